@@ -1,0 +1,196 @@
+//! Messages, drawn as a stream against the finished timeline.
+//!
+//! Every reader draws every turn's group and sender, so that all agree; it follows up, numbers and
+//! remembers only the turns of its own devices.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::ops::Range;
+
+use crate::action::{Action, ActionKind};
+use crate::ids::{DeviceId, GroupId};
+use crate::population::Group;
+use crate::random::{REDRAWS, Random, Stream, Weights, quantile};
+use crate::time::Time;
+use crate::timeline::Timeline;
+use crate::workload::{EventKind, Workload};
+
+/// How many messages each device has sent to each group.
+pub(crate) type Counters = HashMap<(DeviceId, GroupId), u32>;
+
+/// All that is needed to draw the traffic.
+#[derive(Debug)]
+pub(crate) struct Talk {
+    seed: u64,
+    start_s: f64,
+    duration_s: f64,
+    turn_mean: f64,
+    turn_gap_s: f64,
+    /// The mean time between the starts of turns, in all groups together.
+    turn_every_s: f64,
+    /// The rate of the unnamed groups together, and then of each named one.
+    sources: Weights,
+    unnamed: Weights,
+    /// For each group, the weight of each seat that it ever has.
+    senders: Vec<Weights>,
+    /// The messages of `send` events.
+    bursts: Vec<(Time, DeviceId, GroupId)>,
+    skipped: u64,
+}
+
+impl Talk {
+    pub(crate) fn new(
+        workload: &Workload,
+        groups: &[Group],
+        loudness: &[f64],
+        timeline: &Timeline,
+    ) -> Self {
+        let traffic = &workload.traffic;
+        let rates = || std::iter::once(traffic.rate).chain(workload.groups.iter().map(|g| g.rate));
+        let unnamed = groups.iter().zip(1..=workload.population.groups).map(|(group, i)| {
+            let luck = quantile((f64::from(i) * 0.618_033_988_7).fract());
+            libm::pow(group.founders.len() as f64, traffic.size_exponent)
+                * libm::exp(traffic.group_sigma * luck)
+        });
+        let senders = (0..groups.len() as u32).map(|group| {
+            Weights::new(timeline.seats(GroupId(group)).iter().map(|s| loudness[s.device.index()]))
+        });
+        let mut talk = Self {
+            seed: workload.seed,
+            start_s: -workload.warmup_s,
+            duration_s: workload.duration_s,
+            turn_mean: traffic.turn_mean,
+            turn_gap_s: traffic.turn_gap_ms / 1e3,
+            turn_every_s: traffic.turn_mean / rates().sum::<f64>(),
+            sources: Weights::new(rates()),
+            unnamed: Weights::new(unnamed),
+            senders: senders.collect(),
+            bursts: Vec::new(),
+            skipped: 0,
+        };
+        talk.draw_bursts(workload, timeline);
+        talk
+    }
+
+    /// How many messages of `send` events could not be placed.
+    pub(crate) fn skipped(&self) -> u64 {
+        self.skipped
+    }
+
+    /// The sends of the devices in `own`, in order of time, numbered on from `counters`.
+    pub(crate) fn sends<'a>(
+        &'a self,
+        timeline: &'a Timeline,
+        own: Range<u32>,
+        counters: Counters,
+    ) -> Sends<'a> {
+        let mut random = Random::new(self.seed, Stream::Turns);
+        let bursts = self.bursts.iter().filter(|(_, sender, _)| own.contains(&sender.0));
+        Sends {
+            talk: self,
+            timeline,
+            next_turn_s: self.start_s + random.exponential(self.turn_every_s),
+            waiting: bursts.copied().map(Reverse).collect(),
+            own,
+            counters,
+            random,
+        }
+    }
+
+    fn draw_bursts(&mut self, workload: &Workload, timeline: &Timeline) {
+        let mut random = Random::new(self.seed, Stream::Bursts);
+        for entry in workload.events.iter().filter(|entry| entry.kind == EventKind::Send) {
+            let named = entry.group.map(|named| workload.group_id(named));
+            for repeat in 0..entry.times {
+                let start_s = entry.at_s + f64::from(repeat) * entry.every_s;
+                for _ in 0..entry.count {
+                    let at = Time::from_secs(start_s + random.unit() * entry.over_s);
+                    match self.speaker(timeline, &mut random, named, at) {
+                        Some((sender, group)) if at <= Time::from_secs(self.duration_s) => {
+                            self.bursts.push((at, sender, group));
+                        }
+                        _ => self.skipped += 1,
+                    }
+                }
+            }
+        }
+    }
+
+    /// Draws an online member of the `named` group, or of an unnamed one that has any.
+    fn speaker(
+        &self,
+        timeline: &Timeline,
+        random: &mut Random,
+        named: Option<GroupId>,
+        at: Time,
+    ) -> Option<(DeviceId, GroupId)> {
+        let tries = if named.is_some() { 1 } else { REDRAWS.min(self.unnamed.len() * 64) };
+        (0..tries).find_map(|_| {
+            let group = named.unwrap_or_else(|| GroupId(self.unnamed.draw(random) as u32));
+            let seats = timeline.seats(group);
+            let present = |i: usize| {
+                (seats[i].from..seats[i].until).contains(&at)
+                    && timeline.online(seats[i].device, at, at)
+            };
+            let seat = self.senders[group.index()].pick(random, 0..seats.len(), present)?;
+            Some((seats[seat].device, group))
+        })
+    }
+}
+
+/// Some devices' sends, in order of time.
+pub(crate) struct Sends<'a> {
+    talk: &'a Talk,
+    timeline: &'a Timeline,
+    own: Range<u32>,
+    counters: Counters,
+    random: Random,
+    next_turn_s: f64,
+    /// Messages of turns that have started, and of bursts.
+    waiting: BinaryHeap<Reverse<(Time, DeviceId, GroupId)>>,
+}
+
+impl Sends<'_> {
+    fn start_turn(&mut self) {
+        let Self { talk, timeline, .. } = *self;
+        let start = Time::from_secs(self.next_turn_s);
+        self.next_turn_s += self.random.exponential(talk.turn_every_s);
+        let mut random = self.random.fork();
+        let named = talk.sources.draw(&mut random).checked_sub(1);
+        let named = named.map(|named| GroupId((talk.unnamed.len() + named) as u32));
+        let speaker = talk.speaker(timeline, &mut random, named, start);
+        let Some((sender, group)) = speaker.filter(|(sender, _)| self.own.contains(&sender.0))
+        else {
+            return;
+        };
+        let mut at = start;
+        loop {
+            self.waiting.push(Reverse((at, sender, group)));
+            if random.unit() * talk.turn_mean < 1.0 {
+                return;
+            }
+            at = at.after(random.exponential(talk.turn_gap_s));
+            if at > Time::from_secs(talk.duration_s)
+                || !timeline.online(sender, start, at)
+                || !timeline.seated(sender, group, start, at)
+            {
+                return;
+            }
+        }
+    }
+}
+
+impl Iterator for Sends<'_> {
+    type Item = Action;
+
+    fn next(&mut self) -> Option<Action> {
+        while self.next_turn_s < self.talk.duration_s
+            && self.waiting.peek().is_none_or(|next| Time::from_secs(self.next_turn_s) <= next.0.0)
+        {
+            self.start_turn();
+        }
+        let Reverse((at, device, group)) = self.waiting.pop()?;
+        let n = *self.counters.entry((device, group)).and_modify(|n| *n += 1).or_insert(1);
+        Some(Action { at, device, kind: ActionKind::Send { group, n } })
+    }
+}

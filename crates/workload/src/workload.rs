@@ -1,0 +1,267 @@
+//! A workload file with its defaults filled in. Each field is the key of the same name in
+//! `workloads/FORMAT.md`, which says exactly what it means.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::action::ChangeKind;
+use crate::ids::{GroupId, Region};
+
+/// What devices ask for and what befalls the relay.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Workload {
+    /// Seeds every draw.
+    pub seed: u64,
+    /// Unmeasured traffic and churn before time 0.
+    pub warmup_s: f64,
+    /// Measured traffic and churn from time 0.
+    pub duration_s: f64,
+    /// The time allowed afterwards for everything owed to arrive.
+    pub drain_s: f64,
+    /// The factor by which this was scaled down from its file; 1 if it was not.
+    pub scale: f64,
+    /// `[cluster]`.
+    pub cluster: Cluster,
+    /// `[population]`.
+    pub population: Population,
+    /// Each `[[group]]`.
+    pub groups: Vec<NamedGroup>,
+    /// `[traffic]`.
+    pub traffic: Traffic,
+    /// `[churn]`.
+    pub churn: Churn,
+    /// Each `[[event]]`.
+    pub events: Vec<EventEntry>,
+    /// Each `[[fault]]`.
+    pub faults: Vec<FaultEntry>,
+}
+
+impl Workload {
+    /// The id of the named group with this index in [`Workload::groups`].
+    pub fn group_id(&self, named: usize) -> GroupId {
+        GroupId(self.population.groups + named as u32)
+    }
+}
+
+/// The relay's nodes and the distances between regions.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cluster {
+    /// Nodes in each region.
+    pub nodes: [u32; 3],
+    /// Round trips between regions 0–1, 0–2 and 1–2.
+    pub rtt_ms: [f64; 3],
+    /// Round trip from a device to its own region.
+    pub client_rtt_ms: f64,
+}
+
+impl Cluster {
+    /// The round trip between two regions.
+    pub fn rtt(&self, a: Region, b: Region) -> Duration {
+        let ms = if a == b { 0.0 } else { self.rtt_ms[a.index() + b.index() - 1] };
+        Duration::from_secs_f64(ms / 1e3)
+    }
+
+    /// The round trip from a device in region `device` to a node in region `node`.
+    pub fn client_rtt(&self, device: Region, node: Region) -> Duration {
+        Duration::from_secs_f64(self.client_rtt_ms / 1e3) + self.rtt(device, node)
+    }
+
+    /// The floor under a delivery wait, given the regions of sender, group and recipient.
+    pub fn floor(&self, sender: Region, home: Region, recipient: Region) -> Duration {
+        let other = |step| self.rtt(home, Region((home.0 + step) % 3));
+        let travel = self.client_rtt(sender, home) + self.client_rtt(recipient, home);
+        travel / 2 + other(1).min(other(2))
+    }
+}
+
+/// The devices and the unnamed groups.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Population {
+    /// How many devices there are.
+    pub devices: u32,
+    /// How many unnamed groups there are.
+    pub groups: u32,
+    /// Their median size.
+    pub size_median: f64,
+    /// The spread of their sizes.
+    pub size_sigma: f64,
+    /// Their largest size.
+    pub size_max: u32,
+    /// The chance of each region.
+    pub region_share: [f64; 3],
+    /// The chance that a seat is in its group's home.
+    pub locality: f64,
+    /// The spread of how many seats a device has.
+    pub device_sigma: f64,
+    /// The chance that a device starts online.
+    pub online: f64,
+}
+
+/// A group that events, faults and the report can name.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NamedGroup {
+    /// Its name.
+    pub name: String,
+    /// Its starting size.
+    pub size: u32,
+    /// Its home.
+    pub home: Region,
+    /// The chance that a seat is in its home.
+    pub locality: f64,
+    /// Its own messages a second.
+    pub rate: f64,
+    /// Its key tree before any past.
+    pub tree: Tree,
+    /// Epochs of history.
+    pub past_epochs: u32,
+    /// Messages of history.
+    pub past_messages: u32,
+    /// The span of that history.
+    pub past_days: f64,
+}
+
+/// The shape of a key tree as it is dealt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tree {
+    /// No blank parent over a member, and no unmerged leaf.
+    Full,
+    /// One member has just added all the others.
+    Fresh,
+}
+
+/// Who sends how much.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Traffic {
+    /// Sends a second over all unnamed groups.
+    pub rate: f64,
+    /// How a group's share depends on its size.
+    pub size_exponent: f64,
+    /// The spread of groups' shares.
+    pub group_sigma: f64,
+    /// The spread of senders' shares.
+    pub sender_sigma: f64,
+    /// Mean messages in a turn.
+    pub turn_mean: f64,
+    /// Mean gap between them.
+    pub turn_gap_ms: f64,
+    /// Median plaintext length.
+    pub bytes_median: f64,
+    /// The spread of plaintext lengths.
+    pub bytes_sigma: f64,
+}
+
+/// How often seats, keys and connections change.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Churn {
+    /// Requests per seat per day, in the order of [`ChangeKind::ALL`].
+    pub rates: [f64; 4],
+    /// Mean online period; 0 for no such changes.
+    pub online_s: f64,
+}
+
+/// Something that devices do at a set time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct EventEntry {
+    /// When it starts.
+    pub at_s: f64,
+    /// The span over which it is spread.
+    pub over_s: f64,
+    /// What is done.
+    pub kind: EventKind,
+    /// How many times over.
+    pub count: u32,
+    /// Where, as an index into [`Workload::groups`].
+    pub group: Option<usize>,
+    /// Only devices of this region.
+    pub region: Option<Region>,
+    /// Subjects per request.
+    pub batch: u32,
+    /// How many epochs behind a returning device is.
+    pub epochs: u32,
+    /// How long a drop or stall lasts.
+    pub for_s: f64,
+    /// How many times the entry happens.
+    pub times: u32,
+    /// How far apart.
+    pub every_s: f64,
+}
+
+/// What an event has devices do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EventKind {
+    /// Send one extra message.
+    Send,
+    /// Ask for a key change.
+    Change(ChangeKind),
+    /// Connect.
+    Return,
+    /// Go offline together, and connect again.
+    Drop,
+    /// Stay connected, but read and ask nothing.
+    Stall,
+}
+
+/// Something that befalls the relay.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FaultEntry {
+    /// When.
+    pub at_s: f64,
+    /// What.
+    pub kind: FaultKind,
+    /// To which nodes. A group is an index into [`Workload::groups`].
+    pub target: Target<usize>,
+    /// For how long; `None` is for ever.
+    pub for_s: Option<f64>,
+    /// The group whose next commit it waits for, as an index into [`Workload::groups`].
+    pub mid_commit: Option<usize>,
+    /// The age of a restored disk.
+    pub age_s: f64,
+    /// Whether a partition loses only what its targets send.
+    pub one_way: bool,
+    /// How many times the entry happens.
+    pub times: u32,
+    /// How far apart.
+    pub every_s: f64,
+}
+
+/// What a fault does to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FaultKind {
+    /// The process dies.
+    Kill,
+    /// The process dies, unsynced writes vanish, and its connections fall silent.
+    PowerLoss,
+    /// The process freezes.
+    Pause,
+    /// Power loss, and the disk comes back empty.
+    Wipe,
+    /// Power loss, and the disk comes back old.
+    Restore,
+    /// Traffic with other nodes is lost.
+    Partition,
+}
+
+impl FaultKind {
+    /// Every kind.
+    pub const ALL: [Self; 6] =
+        [Self::Kill, Self::PowerLoss, Self::Pause, Self::Wipe, Self::Restore, Self::Partition];
+
+    /// Its name in workloads and reports.
+    pub fn name(self) -> &'static str {
+        ["kill", "power_loss", "pause", "wipe", "restore", "partition"][self as usize]
+    }
+}
+
+/// The nodes that a fault strikes. `G` names a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target<G> {
+    /// One node under no fault.
+    Any,
+    /// The largest minority, from nodes under no fault.
+    Minority,
+    /// All nodes of a region.
+    Region(Region),
+    /// The node that orders a group's commits.
+    Orderer(G),
+}
