@@ -1,0 +1,339 @@
+//! The archive's face: it takes the host's calls, and routes events between the parts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{
+    audit::Audit,
+    config::Config,
+    context::Context,
+    control::Control,
+    fetch::Fetches,
+    format::FormatError,
+    holder::Holder,
+    ids::{NodeId, SegmentId, ShardId, Stream},
+    job::{Done, Outcome},
+    keeper::Keeper,
+    message::Message,
+    output::{Fault, Output},
+    page::{Read, Record},
+    reads::Reads,
+    roster::{Node, Roster},
+    scrub::Scrub,
+    snapshot::Snapshot,
+    stats::{Health, Stats},
+    steward::Steward,
+    survey::Survey,
+    transfer::PIECE_BYTES,
+    walk::{Query, Span},
+};
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// One node's share of the history store.
+///
+/// # Calling contract
+///
+/// - [`append`](Self::append), [`apply`](Self::apply) and [`expire`](Self::expire) change
+///   replicated state. Call them only while applying committed log entries, with the same
+///   arguments in the same order on every node.
+/// - After a batch of calls of any kind, drain [`poll`](Self::poll). Call [`tick`](Self::tick) at
+///   the [`deadline`](Self::deadline); it is the only way in which time enters.
+/// - To snapshot a shard, [`capture`](Self::capture) it between two log entries, together with
+///   your own state. Save the pair, send it to a peer or trim the log to it only once it
+///   [`is_safe`](Self::is_safe). To load one, [`restore`](Self::restore) it and replay the log from
+///   there. A new archive is at the start of every log.
+///
+/// No call blocks, and none does work in proportion to the bytes retained. A call panics if its
+/// shard is out of range.
+pub struct Archive {
+    context: Context,
+    next_tick: Duration,
+    reads: Reads,
+    fetches: Fetches,
+    holder: Holder,
+    audit: Audit,
+    scrub: Scrub,
+    keeper: Keeper,
+    survey: Survey,
+    steward: Steward,
+}
+
+impl Archive {
+    /// The largest datagram that the archive sends.
+    pub const MAX_DATAGRAM: usize = PIECE_BYTES as usize + 128;
+
+    /// An archive of `shards` empty shards on node `me`. Call [`tick`](Self::tick) and
+    /// [`set_nodes`](Self::set_nodes) next.
+    pub fn new(config: Config, me: NodeId, shards: u16, seed: u64) -> Self {
+        Self {
+            next_tick: Duration::ZERO,
+            reads: Reads::new(&config),
+            fetches: Fetches::default(),
+            holder: Holder::default(),
+            audit: Audit::new(shards),
+            scrub: Scrub::new(&config, seed),
+            keeper: Keeper::default(),
+            survey: Survey::new(shards),
+            steward: Steward::new(&config, shards),
+            context: Context::new(config, me, shards, seed),
+        }
+    }
+
+    /// Gives the whole node list, this node included, whenever it or a node's liveness changes.
+    ///
+    /// To change the list safely, mark nodes as [joining or leaving](crate::Role), wait until
+    /// every shard's [`health`](Self::health) is settled, and only then change who votes. A node
+    /// that is gone for good can simply be left out.
+    pub fn set_nodes(&mut self, nodes: Vec<Node>) {
+        self.context.roster = Roster::new(nodes);
+    }
+
+    /// Says which node leads a shard, as far as this node knows. A wrong belief costs only time.
+    pub fn set_leader(&mut self, shard: ShardId, leader: Option<NodeId>) {
+        self.context.leaders[shard.index()] = leader;
+    }
+
+    /// Adds a record to a stream. Its number must be above every earlier one of that stream.
+    pub fn append(
+        &mut self,
+        shard: ShardId,
+        stream: Stream,
+        number: u64,
+        time_ms: u64,
+        data: Bytes,
+    ) {
+        let Context { shards, outbox, config, .. } = &mut self.context;
+        let state = &mut shards[shard.index()];
+        state.append(stream, Record { number, time_ms, data }, outbox);
+        if state.tail().bytes() >= config.seal_bytes {
+            self.steward.consider_seal(shard, &mut self.context);
+        }
+    }
+
+    /// Applies a committed entry that some node's archive [proposed](Output::Propose).
+    /// An entry that cannot be read changes nothing.
+    pub fn apply(&mut self, shard: ShardId, entry: &[u8]) -> Result<(), FormatError> {
+        let Context { shards, outbox, .. } = &mut self.context;
+        let state = &mut shards[shard.index()];
+        match Control::decode(entry)? {
+            Control::Seal { segment } => state.seal(segment, outbox),
+            Control::Manifest { segment, manifest } => {
+                if state.store(segment, manifest) {
+                    self.audit.touch(SegmentId { shard, number: segment });
+                    self.retire_stored(shard);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the oldest segments, as long as all their records are older than `before_time_ms`.
+    ///
+    /// A segment spans at most an hour of log time, so a record outlives its due by no more.
+    /// Whatever must last longer, such as the latest checkpoint, has to be appended again in time.
+    pub fn expire(&mut self, shard: ShardId, before_time_ms: u64) {
+        let Context { shards, outbox, .. } = &mut self.context;
+        if shards[shard.index()].expire(before_time_ms, outbox) {
+            self.audit.floor_rose(shard, &self.context);
+            self.keeper.evict(&mut self.context);
+            self.retire_stored(shard);
+        }
+    }
+
+    /// Asks for a seal ahead of size and age, so that the log can be trimmed. Only a leader heeds it.
+    pub fn seal_soon(&mut self, shard: ShardId) {
+        self.steward.seal_soon(shard, &mut self.context);
+    }
+
+    /// The shard's replicated state, if its tail is empty, as it is right after a seal is applied.
+    /// This copies a few hundred pointers at most.
+    pub fn capture(&self, shard: ShardId) -> Option<Snapshot> {
+        self.context.shards[shard.index()].capture()
+    }
+
+    /// Whether the records before a snapshot captured here no longer need the log. Ask right after
+    /// the capture, and again at each [`Output::Stored`].
+    pub fn is_safe(&self, shard: ShardId, snapshot: &Snapshot) -> bool {
+        self.context.shards[shard.index()].is_safe(snapshot)
+    }
+
+    /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node. Forget
+    /// any snapshot of the shard that was captured earlier and is not yet safe.
+    pub fn restore(&mut self, shard: ShardId, snapshot: Snapshot) {
+        let Context { shards, outbox, .. } = &mut self.context;
+        shards[shard.index()].restore(snapshot, outbox);
+        self.audit.restart(shard, &self.context);
+        self.keeper.evict(&mut self.context);
+    }
+
+    /// Reads a stream's records numbered `from` and up, as far as this node has applied them.
+    /// A page holds at most `max_bytes` of data, unless its only record is larger.
+    pub fn read(&mut self, shard: ShardId, stream: Stream, from: u64, max_bytes: usize) -> Read {
+        let query = Query { shard, stream, span: Span::From { number: from, max_bytes } };
+        self.reads.start(query, &mut self.fetches, &mut self.context)
+    }
+
+    /// Reads the last record of a stream that is numbered `at_most` or lower, such as the
+    /// checkpoint to start from. The page holds that record or none, and `more` is false. If it
+    /// has expired, `expired_through` is set, though later records may have expired too.
+    pub fn read_last(&mut self, shard: ShardId, stream: Stream, at_most: u64) -> Read {
+        let query = Query { shard, stream, span: Span::Last { at_most } };
+        self.reads.start(query, &mut self.fetches, &mut self.context)
+    }
+
+    /// Takes a datagram from another node's archive.
+    pub fn handle_datagram(&mut self, from: NodeId, datagram: Bytes) -> Result<(), FormatError> {
+        let context = &mut self.context;
+        let (message, payload) = Message::decode(datagram, context.shards.len())?;
+        match message {
+            Message::Get(piece) => match self.steward.supply(&piece) {
+                Some(bytes) => {
+                    context.outbox.send_datagram(from, Message::Got(piece).encode(bytes))
+                }
+                None => self.holder.serve(from, piece, context),
+            },
+            Message::Got(piece) => context.transfers.got(&piece, payload, &mut context.outbox),
+            Message::Absent(piece) => context.transfers.absent(&piece),
+            Message::Hold { fragment, supplied } => {
+                self.holder.hold(from, fragment, supplied, context);
+            }
+            Message::Held(fragment) => {
+                self.survey.repaired(from, fragment.segment);
+                self.steward.held(from, &fragment, context);
+            }
+            Message::Report(report) => self.survey.report(from, report, context),
+            Message::Verdict { shard, roster, health } => {
+                self.survey.verdict(shard, roster, health, context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the result of a job that this archive gave out.
+    pub fn handle_done(&mut self, done: Done) {
+        let context = &mut self.context;
+        match done.0 {
+            Outcome::Built { shard, built } => {
+                let Context { shards, outbox, .. } = context;
+                shards[shard.index()].built(built, outbox);
+                self.holder.resume(shard, context);
+                self.steward.place_sealed(shard, context);
+                self.retire_stored(shard);
+            }
+            Outcome::Written { fragment, result } if fragment.is_kept() => {
+                self.keeper.written(fragment, result, context);
+            }
+            Outcome::Written { fragment, result } => {
+                if result.is_ok() {
+                    self.audit.written(&fragment, context);
+                }
+                self.holder.written(fragment, result, context);
+            }
+            Outcome::Served { to, datagram, unreadable } => {
+                self.holder.served(to, datagram, context);
+                if let Some((fragment, flaw)) = unreadable {
+                    self.audit.unreadable(fragment, flaw, context);
+                }
+            }
+            Outcome::Scrubbed { fragment, flaw } => {
+                if let Some(flaw) = flaw {
+                    self.audit.unreadable(fragment, flaw, context);
+                }
+                self.scrub.checked(&fragment, context);
+            }
+            Outcome::Listed { shard, bucket, result } => {
+                for fragment in self.audit.listed(shard, bucket, result, context) {
+                    self.holder.rebuild(fragment, context);
+                }
+            }
+            Outcome::Assembled { extent, bytes } => self.fetches.assembled(extent, bytes, context),
+            Outcome::Encoded { template, fragments } => {
+                self.steward.encoded(&template, fragments, context);
+            }
+            Outcome::Cleaned(Ok(())) => {}
+            Outcome::Cleaned(Err(error)) => context.outbox.push(Output::Fault(Fault::Disk(error))),
+        }
+    }
+
+    /// When [`tick`](Self::tick) is next due.
+    pub fn deadline(&self) -> Duration {
+        self.next_tick
+    }
+
+    /// Gives the time, on a monotonic clock with any origin. Calling early is cheap.
+    pub fn tick(&mut self, now: Duration) {
+        let context = &mut self.context;
+        context.now = now;
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + TICK;
+        context.transfers.tick(now, &mut context.outbox);
+        self.fetches.tick(context);
+        self.audit.tick(context);
+        self.scrub.tick(context);
+        self.survey.tick(&self.audit, &self.holder, context);
+        self.steward.tick(&self.survey, &mut self.fetches, context);
+    }
+
+    /// The next thing for the host to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        while self.context.outbox.outputs.is_empty() && self.step() {}
+        self.context.outbox.outputs.pop_front()
+    }
+
+    /// How safe the shard's history is under the present node list, if its leader has said lately.
+    pub fn health(&self, shard: ShardId) -> Option<Health> {
+        self.survey.health(shard, &self.context)
+    }
+
+    /// This node's figures.
+    pub fn stats(&self) -> Stats {
+        let mut stats = self.context.stats.clone();
+        for shard in &self.context.shards {
+            shard.add_to(&mut stats);
+        }
+        stats.cache_bytes = (self.context.recent.bytes() + self.reads.cache_bytes()) as u64;
+        stats.keeper_bytes = self.keeper.bytes();
+        stats.lacking_fragments = self.audit.lacking_count();
+        stats.pending_reads = self.reads.pending_count();
+        stats
+    }
+
+    /// Passes one event from one part to another, if any waits.
+    fn step(&mut self) -> bool {
+        let context = &mut self.context;
+        if let Some(datagram) = context.outbox.loopback.pop_front() {
+            let me = context.me;
+            self.handle_datagram(me, datagram).expect("our own datagrams are well formed");
+        } else if let Some((transfer, pieces)) = context.transfers.poll() {
+            if self.holder.awaits(transfer) {
+                self.holder.pulled(transfer, pieces, context);
+            } else {
+                self.fetches.transferred(transfer, pieces, context);
+            }
+        } else if let Some((extent, bytes)) = self.fetches.poll(context) {
+            self.steward.fetched(&extent, bytes.as_ref(), context);
+            self.reads.fetched(extent, bytes, &mut self.fetches, context);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Moves the segments that no longer depend on the log into the caches.
+    fn retire_stored(&mut self, shard: ShardId) {
+        let context = &mut self.context;
+        for (id, bytes) in context.shards[shard.index()].take_stored(&mut context.outbox) {
+            self.audit.touch(id);
+            self.keeper.offer(id, &bytes, context);
+            let evicted = context.recent.insert(id, bytes);
+            if !evicted.is_empty() {
+                context.outbox.discard(evicted);
+            }
+        }
+        context.outbox.push(Output::Stored(shard));
+    }
+}

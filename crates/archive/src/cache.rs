@@ -1,0 +1,51 @@
+//! A least-recently-used cache, bounded in bytes.
+
+use std::hash::Hash;
+
+use bytes::Bytes;
+use lru::LruCache;
+
+/// Roughly what an entry costs beyond its value.
+const ENTRY_OVERHEAD: usize = 128;
+
+pub(crate) struct Cache<K> {
+    entries: LruCache<K, Bytes>,
+    bytes: usize,
+    limit: usize,
+}
+
+impl<K: Hash + Eq> Cache<K> {
+    pub(crate) fn new(limit: usize) -> Self {
+        Self { entries: LruCache::unbounded(), bytes: 0, limit }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn get(&mut self, key: &K) -> Option<&Bytes> {
+        self.entries.get(key)
+    }
+
+    /// Like `get`, but does not count as a use.
+    pub(crate) fn peek(&self, key: &K) -> Option<&Bytes> {
+        self.entries.peek(key)
+    }
+
+    /// Returns the values that had to go.
+    pub(crate) fn insert(&mut self, key: K, value: Bytes) -> Vec<Bytes> {
+        let mut evicted = Vec::new();
+        self.bytes += value.len() + ENTRY_OVERHEAD;
+        let mut next = self.entries.put(key, value);
+        loop {
+            if let Some(value) = next {
+                self.bytes -= value.len() + ENTRY_OVERHEAD;
+                evicted.push(value);
+            }
+            if self.bytes <= self.limit {
+                return evicted;
+            }
+            next = self.entries.pop_lru().map(|(_, value)| value);
+        }
+    }
+}

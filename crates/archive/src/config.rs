@@ -1,0 +1,46 @@
+//! One node's settings. None affects replicated state, so nodes may differ in any of them.
+
+use std::time::Duration;
+
+/// Sizes, rates and timeouts. The defaults suit 40 nodes at 150,000 records a second.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A leader seals a shard's tail when it holds this many bytes. Each node needs memory for
+    /// about this much for every shard.
+    pub seal_bytes: usize,
+    /// A leader seals a shard's tail when its oldest record has waited this long.
+    pub seal_age: Duration,
+    /// Memory for the segments stored most recently, over all shards.
+    pub recent_bytes: usize,
+    /// Memory for runs and index pages that were fetched, over all shards.
+    pub cache_bytes: usize,
+    /// Disk for the whole segments that this node keeps for its region. Zero turns keepers off.
+    pub keeper_bytes: u64,
+    /// Bytes being fetched at once. Further fetches queue.
+    pub fetch_bytes: usize,
+    /// How long a peer may be silent before it is asked again. Well above the longest round trip.
+    pub peer_timeout: Duration,
+    /// Segment bytes a second that this node rebuilds, for the shards that it leads.
+    pub repair_bytes_per_s: u64,
+    /// Fragment bytes a second that this node reads back to check.
+    pub scrub_bytes_per_s: u64,
+    /// The rest between one pass over all fragments and the next. The first begins at start.
+    pub scrub_rest: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            seal_bytes: 16 << 20,
+            seal_age: Duration::from_secs(300),
+            recent_bytes: 256 << 20,
+            cache_bytes: 128 << 20,
+            keeper_bytes: 2 << 30,
+            fetch_bytes: 64 << 20,
+            peer_timeout: Duration::from_millis(500),
+            repair_bytes_per_s: 32 << 20,
+            scrub_bytes_per_s: 8 << 20,
+            scrub_rest: Duration::from_secs(24 * 3600),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What every part of the archive works with: the world as the host describes it, the replicated
+//! state, and the ways out.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{
+    cache::Cache,
+    catalog::Catalog,
+    config::Config,
+    fragment::{Content, Fragment},
+    ids::{NodeId, SegmentId, ShardId},
+    layout::Manifest,
+    output::Outbox,
+    roster::Roster,
+    shard::Shard,
+    stats::Stats,
+    transfer::Transfers,
+};
+
+pub(crate) struct Context {
+    pub config: Config,
+    pub me: NodeId,
+    pub now: Duration,
+    pub roster: Roster,
+    pub leaders: Vec<Option<NodeId>>,
+    pub shards: Vec<Shard>,
+    /// The segments that were built here and stored last.
+    pub recent: Cache<SegmentId>,
+    pub transfers: Transfers,
+    pub outbox: Outbox,
+    /// Only the counters are kept up to date.
+    pub stats: Stats,
+}
+
+impl Context {
+    pub(crate) fn new(config: Config, me: NodeId, shards: u16, seed: u64) -> Self {
+        Self {
+            me,
+            now: Duration::ZERO,
+            roster: Roster::default(),
+            leaders: vec![None; shards.into()],
+            shards: (0..shards).map(|id| Shard::new(ShardId(id))).collect(),
+            recent: Cache::new(config.recent_bytes),
+            transfers: Transfers::new(config.peer_timeout, seed),
+            outbox: Outbox::new(me),
+            stats: Stats::default(),
+            config,
+        }
+    }
+
+    pub(crate) fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
+    }
+
+    pub(crate) fn leads(&self, shard: ShardId) -> bool {
+        self.leaders[shard.index()] == Some(self.me)
+    }
+
+    pub(crate) fn catalog(&self, shard: ShardId) -> &Catalog {
+        self.shards[shard.index()].catalog()
+    }
+
+    pub(crate) fn manifest(&self, segment: SegmentId) -> Option<&Manifest> {
+        self.catalog(segment.shard).manifest(segment.number)
+    }
+
+    pub(crate) fn is_expired(&self, segment: SegmentId) -> bool {
+        segment.number < self.catalog(segment.shard).floor()
+    }
+
+    /// The fragment that this node should hold of a segment.
+    pub(crate) fn own_fragment(&self, segment: SegmentId) -> Option<Fragment> {
+        self.manifest(segment)?.fragment_of(segment, self.me)
+    }
+
+    /// Whether no manifest, present or future, can call on this node for the fragment.
+    ///
+    /// The floor and a segment's generation only rise, so what is obsolete at any point of the log
+    /// is obsolete for good, however far behind this node is.
+    pub(crate) fn is_obsolete(&self, fragment: &Fragment) -> bool {
+        let superseded = |manifest: &Manifest| {
+            fragment.generation <= manifest.generation
+                && manifest.fragment_of(fragment.segment, self.me) != Some(*fragment)
+        };
+        self.is_expired(fragment.segment) || self.manifest(fragment.segment).is_some_and(superseded)
+    }
+
+    /// A whole segment, if it is in memory.
+    pub(crate) fn segment(&self, id: SegmentId) -> Option<(Content, &Bytes)> {
+        match self.shards[id.shard.index()].unstored().get(&id.number) {
+            Some(segment) => Some((segment.content, &segment.bytes)),
+            None => Some((self.manifest(id)?.content, self.recent.peek(&id)?)),
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! The little that the archive asks of a disk: whole files, written once.
+
+pub(crate) mod files;
+#[cfg(feature = "sim")]
+pub(crate) mod sim;
+
+use std::{io, ops::Range};
+
+/// How long a file must last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// Through a power cut, from the moment that the write returns.
+    Synced,
+    /// It is only a cache, and must be gone when the disk is next opened. Such files, and no
+    /// others, are under `kept/`.
+    Scratch,
+}
+
+/// Where [jobs](crate::Job) keep their files. Paths are relative, with `/` between their parts.
+/// Calls come from several threads at once.
+pub trait Disk {
+    /// Creates or replaces a file, and any directories above it. A reader sees all of the old
+    /// content or all of the new.
+    fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()>;
+
+    /// Reads exactly this range. The error is `NotFound` if there is no such file.
+    fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>>;
+
+    /// The names and lengths of what is in a directory, in any order. Empty if there is none.
+    fn list(&self, directory: &str) -> io::Result<Vec<(String, u64)>>;
+
+    /// Removes a file, or a directory with all in it, if it exists. A power cut may undo this.
+    fn remove(&self, path: &str) -> io::Result<()>;
+}

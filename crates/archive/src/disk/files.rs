@@ -1,0 +1,148 @@
+//! The real disk.
+//!
+//! A file is written under `incoming/`, synced, and renamed into place, so a crash leaves no torn
+//! fragment. `FORMAT` holds the version of everything below it.
+
+use std::{
+    collections::HashSet,
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Mutex, PoisonError,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use super::{Disk, Durability};
+use crate::format::VERSION;
+
+/// A [`Disk`] in a directory of its own.
+#[derive(Debug)]
+pub struct FileDisk {
+    root: PathBuf,
+    next_incoming: AtomicU64,
+    /// Directories that this process has made durable. That one exists proves nothing: whoever
+    /// created it may not have synced its parent yet.
+    durable: Mutex<HashSet<PathBuf>>,
+}
+
+impl FileDisk {
+    /// Opens or creates the directory, and empties its caches. Refuses one of another version.
+    pub fn open(root: impl Into<PathBuf>) -> io::Result<Self> {
+        let root = std::path::absolute(root.into())?;
+        fs::create_dir_all(&root)?;
+        root.parent().map_or(Ok(()), sync_directory)?;
+        let disk = Self { root, next_incoming: AtomicU64::new(0), durable: Mutex::default() };
+        let found = unless_missing(fs::read(disk.root.join("FORMAT")))?;
+        let found = String::from_utf8_lossy(&found);
+        let version =
+            found.strip_prefix("hawser archive ").and_then(|v| v.trim().parse::<u8>().ok());
+        if let Some(version) = version.filter(|&version| version != VERSION) {
+            let root = disk.root.display();
+            let reason = format!(
+                "{root} has archive format version {version}, but this release reads only {VERSION}"
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+        for scratch in ["incoming", "kept"] {
+            disk.remove(scratch)?;
+            fs::create_dir(disk.root.join(scratch))?;
+        }
+        // A damaged marker is simply replaced: every block's checksum covers the version too.
+        if version.is_none() {
+            let marker = format!("hawser archive {VERSION}\n");
+            disk.write("FORMAT", marker.as_bytes(), Durability::Synced)?;
+        }
+        Ok(disk)
+    }
+
+    fn make_durable(&self, directory: &Path) -> io::Result<()> {
+        let durable = || self.durable.lock().unwrap_or_else(PoisonError::into_inner);
+        if directory == self.root || (durable().contains(directory) && directory.exists()) {
+            return Ok(());
+        }
+        let parent = directory.parent().expect("it is below the root");
+        self.make_durable(parent)?;
+        fs::create_dir_all(directory)?;
+        sync_directory(parent)?;
+        durable().insert(directory.to_owned());
+        Ok(())
+    }
+
+    fn write_through(
+        &self,
+        incoming: &Path,
+        path: &Path,
+        content: &[u8],
+        durability: Durability,
+    ) -> io::Result<()> {
+        let mut file = File::create(incoming)?;
+        file.write_all(content)?;
+        if durability == Durability::Scratch {
+            return fs::rename(incoming, path);
+        }
+        file.sync_all()?;
+        let directory = path.parent().expect("it is below the root");
+        self.make_durable(directory)?;
+        fs::rename(incoming, path)?;
+        sync_directory(directory)
+    }
+}
+
+impl Disk for FileDisk {
+    fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()> {
+        let serial = self.next_incoming.fetch_add(1, Ordering::Relaxed);
+        let incoming = self.root.join(format!("incoming/{serial}"));
+        self.write_through(&incoming, &self.root.join(path), content, durability).inspect_err(
+            |_| {
+                // The first error is the one to report, and the next start removes what is left.
+                let _ = fs::remove_file(&incoming);
+            },
+        )
+    }
+
+    fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
+        let mut content = vec![0; range.len()];
+        File::open(self.root.join(path))?.read_exact_at(&mut content, range.start as u64)?;
+        Ok(content)
+    }
+
+    fn list(&self, directory: &str) -> io::Result<Vec<(String, u64)>> {
+        let entries = unless_missing(fs::read_dir(self.root.join(directory)).map(Some))?;
+        let mut listing = Vec::new();
+        for entry in entries.into_iter().flatten() {
+            let entry = entry?;
+            if let Some(metadata) = unless_missing(entry.metadata().map(Some))? {
+                listing.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
+            }
+        }
+        Ok(listing)
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let path = self.root.join(path);
+        if !path.is_dir() {
+            return unless_missing(fs::remove_file(path));
+        }
+        self.durable.lock().unwrap_or_else(PoisonError::into_inner).remove(&path);
+        match unless_missing(fs::remove_dir_all(path)) {
+            // A late write landed in it. Its own completion asks for another removal.
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+            result => result,
+        }
+    }
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
+}

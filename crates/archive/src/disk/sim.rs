@@ -1,0 +1,111 @@
+//! A disk in memory, for simulators.
+//!
+//! Its faults: a restart loses every scratch file; a byte of any file can be flipped; writes can be
+//! made to fail. Clone it for a backup to roll back to, and take a new one for a wipe. A write is
+//! atomic, as on the real disk, so a crash during one is a job that never ran or was never
+//! handed back.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use bytes::Bytes;
+
+use super::{Disk, Durability};
+
+/// A [`Disk`] in memory. Clones share no state, and are cheap.
+#[derive(Debug, Default)]
+pub struct SimDisk(Mutex<State>);
+
+#[derive(Clone, Debug, Default)]
+struct State {
+    files: BTreeMap<String, (Bytes, Durability)>,
+    full: bool,
+}
+
+impl SimDisk {
+    /// Does what a crash and reopening would.
+    pub fn restart(&self) {
+        self.state().files.retain(|_, (_, durability)| *durability == Durability::Synced);
+    }
+
+    /// Makes every write fail, or work again.
+    pub fn set_full(&self, full: bool) {
+        self.state().full = full;
+    }
+
+    /// Flips one bit of one file, both chosen by `draw`. Returns false if there is no file.
+    pub fn corrupt(&self, draw: u64) -> bool {
+        let mut state = self.state();
+        let chosen = (draw as u32 as usize).checked_rem(state.files.len());
+        let Some((content, _)) = chosen.and_then(|n| state.files.values_mut().nth(n)) else {
+            return false;
+        };
+        let mut damaged = content.to_vec();
+        damaged[(draw >> 32) as usize % content.len()] ^= 1 << (draw >> 61);
+        *content = damaged.into();
+        true
+    }
+
+    /// The total length of the files of one kind.
+    pub fn bytes(&self, kind: Durability) -> u64 {
+        let state = self.state();
+        let files = state.files.values().filter(|(_, durability)| *durability == kind);
+        files.map(|(content, _)| content.len() as u64).sum()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Clone for SimDisk {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.state().clone()))
+    }
+}
+
+/// The paths below a directory: `0` is the character after `/`.
+fn below(directory: &str) -> Range<String> {
+    format!("{directory}/")..format!("{directory}0")
+}
+
+impl Disk for SimDisk {
+    fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()> {
+        let mut state = self.state();
+        if state.full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        state.files.insert(path.to_owned(), (Bytes::copy_from_slice(content), durability));
+        Ok(())
+    }
+
+    fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
+        let state = self.state();
+        let (content, _) = state.files.get(path).ok_or(io::ErrorKind::NotFound)?;
+        Ok(content.get(range).ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
+    }
+
+    fn list(&self, directory: &str) -> io::Result<Vec<(String, u64)>> {
+        let entry = |(path, (content, _)): (&String, &(Bytes, Durability))| {
+            let name = &path[directory.len() + 1..];
+            match name.split_once('/') {
+                Some((subdirectory, _)) => (subdirectory.to_owned(), 0),
+                None => (name.to_owned(), content.len() as u64),
+            }
+        };
+        let mut listing: Vec<_> = self.state().files.range(below(directory)).map(entry).collect();
+        listing.dedup();
+        Ok(listing)
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let mut state = self.state();
+        state.files.remove(path);
+        state.files.extract_if(below(path), |_, _| true).for_each(drop);
+        Ok(())
+    }
+}

@@ -1,0 +1,249 @@
+//! Getting an extent that is not in memory.
+//!
+//! A try asks the region's keeper; or the holders of the plain rows, and if one fails, as many others
+//! as decoding needs. Only bytes that match the extent's checksum leave here. Everyone who wants
+//! the same extent shares one fetch, and the bytes in flight are bounded.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+
+use crate::{
+    context::Context,
+    fragment::Fragment,
+    gather::{Band, Gathered},
+    ids::{Extent, NodeId},
+    job::Work,
+    keeper,
+    transfer::Request,
+};
+
+/// Tries at the fragments before a fetch fails.
+const TRIES: u32 = 4;
+
+/// The wait after the first failed try. It doubles.
+const BACKOFF: Duration = Duration::from_millis(250);
+
+/// A small fetch counts as this large, which bounds the number in flight.
+const LEAST_COST: usize = 16 << 10;
+
+/// Copying and checking this much takes less time than handing it to a worker.
+const INLINE_BYTES: u32 = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct Fetches {
+    fetches: BTreeMap<Extent, Fetch>,
+    queued: VecDeque<Extent>,
+    admitted_bytes: usize,
+    /// For each transfer: its fetch, band and position.
+    transfers: BTreeMap<u64, (Extent, usize, u16)>,
+    resting: BTreeMap<Extent, Duration>,
+    ended: VecDeque<(Extent, Option<Bytes>)>,
+}
+
+#[derive(Default)]
+struct Fetch {
+    asked_keeper: bool,
+    failures: u32,
+    attempt: Option<Attempt>,
+}
+
+struct Attempt {
+    gathered: Gathered,
+    /// By position.
+    holders: Vec<NodeId>,
+    /// One for each band.
+    searches: Vec<Search>,
+}
+
+/// The hunt for one band's rows.
+struct Search {
+    /// Best first.
+    untried: VecDeque<u16>,
+    transfers: Vec<u64>,
+    /// How many rows to have or await: the band's own at first, then enough to decode.
+    target: usize,
+}
+
+fn cost(extent: &Extent) -> usize {
+    LEAST_COST.max(extent.length as usize)
+}
+
+impl Fetches {
+    /// Makes sure that [`Self::poll`] will give this extent.
+    pub(crate) fn want(&mut self, extent: Extent) {
+        self.fetches.entry(extent).or_insert_with(|| {
+            self.queued.push_back(extent);
+            Fetch::default()
+        });
+    }
+
+    /// A fetch that has ended, with its bytes if it succeeded. Also starts those that may.
+    pub(crate) fn poll(&mut self, context: &mut Context) -> Option<(Extent, Option<Bytes>)> {
+        while self.admitted_bytes < context.config.fetch_bytes.max(1)
+            && let Some(extent) = self.queued.pop_front()
+        {
+            self.admitted_bytes += cost(&extent);
+            self.begin(extent, context);
+        }
+        let (extent, bytes) = self.ended.pop_front()?;
+        self.fetches.remove(&extent);
+        self.admitted_bytes -= cost(&extent);
+        Some((extent, bytes))
+    }
+
+    pub(crate) fn tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        let rested: Vec<_> = self.resting.extract_if(.., |_, until| *until <= now).collect();
+        rested.into_iter().for_each(|(extent, _)| self.begin(extent, context));
+    }
+
+    pub(crate) fn transferred(
+        &mut self,
+        id: u64,
+        pieces: Option<Vec<Bytes>>,
+        context: &mut Context,
+    ) {
+        let Some((extent, band, position)) = self.transfers.remove(&id) else { return };
+        let attempt = self.fetch(&extent).attempt.as_mut().expect("it has a transfer");
+        let search = &mut attempt.searches[band];
+        search.transfers.retain(|&other| other != id);
+        match pieces {
+            Some(pieces) => drop(attempt.gathered.bands[band].rows.insert(position, pieces)),
+            None => search.target = attempt.gathered.template.shape.needed.into(),
+        }
+        self.advance(extent, context);
+    }
+
+    pub(crate) fn assembled(
+        &mut self,
+        extent: Extent,
+        bytes: Option<Bytes>,
+        context: &mut Context,
+    ) {
+        if bytes.is_some() {
+            self.ended.push_back((extent, bytes));
+        } else {
+            tracing::error!(?extent, "fetched bytes do not match their checksum");
+            self.fail(extent, context);
+        }
+    }
+
+    fn fetch(&mut self, extent: &Extent) -> &mut Fetch {
+        self.fetches.get_mut(extent).expect("a fetch is removed only after it has ended")
+    }
+
+    fn begin(&mut self, extent: Extent, context: &mut Context) {
+        let segment = extent.segment;
+        if context.is_expired(segment) {
+            return self.ended.push_back((extent, None));
+        }
+        // After a restore, the last segments have no manifest until the log has been replayed.
+        let covers = |length: u32| extent.range().end <= length as usize;
+        let Some(manifest) = context.manifest(segment).filter(|it| covers(it.content.length))
+        else {
+            return self.fail(extent, context);
+        };
+        let fetch = self.fetch(&extent);
+        let keeper = keeper::keeper_of(segment, context).filter(|&id| context.roster.is_live(id));
+        let first = !std::mem::replace(&mut fetch.asked_keeper, true);
+        let (template, holders) = match keeper.filter(|_| first) {
+            Some(keeper) => (Fragment::kept(segment, manifest.content), vec![keeper]),
+            None => (manifest.template(segment), manifest.layout.holders(segment).collect()),
+        };
+        let bands = Band::cover(&extent, &template);
+        let searches =
+            bands.iter().map(|it| Search::new(it, &template, &holders, context)).collect();
+        let gathered = Gathered { extent, template, bands };
+        fetch.attempt = Some(Attempt { gathered, holders, searches });
+        self.advance(extent, context);
+    }
+
+    /// Asks for what each band still needs, and ends the try if it has succeeded or cannot.
+    fn advance(&mut self, extent: Extent, context: &mut Context) {
+        let fetch = self.fetches.get_mut(&extent).expect("it has an attempt");
+        let Some(Attempt { gathered, holders, searches }) = &mut fetch.attempt else { return };
+        let (mut complete, mut hopeless) = (true, false);
+        for (index, (band, search)) in gathered.bands.iter().zip(searches).enumerate() {
+            if band.is_complete(gathered.template.shape) {
+                continue;
+            }
+            while band.rows.len() + search.transfers.len() < search.target
+                && let Some(position) = search.untried.pop_front()
+            {
+                let request = Request {
+                    node: holders[usize::from(position)],
+                    fragment: gathered.template.at(position),
+                    range: band.columns.clone(),
+                    patience: 2 + fetch.failures / 2,
+                };
+                let id = context.transfers.start(request, &mut context.outbox);
+                search.transfers.push(id);
+                self.transfers.insert(id, (extent, index, position));
+            }
+            complete = false;
+            hopeless |= search.transfers.is_empty();
+        }
+        if let Some(attempt) = fetch.attempt.take_if(|_| complete || hopeless) {
+            for id in attempt.searches.iter().flat_map(|search| &search.transfers) {
+                self.transfers.remove(id);
+                context.transfers.cancel(*id);
+            }
+            match (complete, attempt.gathered.template.is_kept()) {
+                (true, _) => self.assemble(attempt.gathered, context),
+                (false, true) => self.begin(extent, context),
+                (false, false) => self.fail(extent, context),
+            }
+        }
+    }
+
+    fn assemble(&mut self, gathered: Gathered, context: &mut Context) {
+        let decode = gathered.needs_decoding();
+        *match (gathered.template.is_kept(), decode) {
+            (true, _) => &mut context.stats.fetches_kept,
+            (false, false) => &mut context.stats.fetches_direct,
+            (false, true) => &mut context.stats.fetches_decoded,
+        } += 1;
+        if decode || gathered.extent.length > INLINE_BYTES {
+            context.outbox.run(Work::Assemble(gathered));
+        } else {
+            self.assembled(gathered.extent, gathered.assemble(), context);
+        }
+    }
+
+    fn fail(&mut self, extent: Extent, context: &Context) {
+        let fetch = self.fetch(&extent);
+        fetch.failures += 1;
+        match fetch.failures {
+            TRIES.. => self.ended.push_back((extent, None)),
+            failures => {
+                self.resting.insert(extent, context.now + BACKOFF * (1 << (failures - 1)));
+            }
+        }
+    }
+}
+
+impl Search {
+    /// The band's own rows if all their holders are up. Otherwise any rows, nearest first.
+    fn new(band: &Band, template: &Fragment, holders: &[NodeId], context: &Context) -> Self {
+        let needed = usize::from(template.shape.needed);
+        let is_up = |position: u16| context.roster.is_live(holders[usize::from(position)]);
+        let direct = needed > 1 && band.positions.clone().all(is_up);
+        let mut ranked: Vec<_> = (0u16..)
+            .zip(holders)
+            .filter_map(|(position, &node)| {
+                let later = !(direct && band.positions.contains(&position));
+                Some((later, context.roster.distance(context.me, node)?, position))
+            })
+            .collect();
+        ranked.sort_unstable();
+        Self {
+            untried: ranked.into_iter().map(|(.., position)| position).collect(),
+            transfers: Vec::new(),
+            target: if direct { band.positions.len() } else { needed },
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The names of nodes, shards, streams and the pieces that history is cut into.
+
+use serde::{Deserialize, Serialize};
+
+/// A relay node. It keeps its id across restarts, and even across the loss of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+/// A shard, counted from zero. Each has a replicated log of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub u16);
+
+impl ShardId {
+    pub(crate) fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// A sequence of numbered records within a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stream {
+    /// What the id names. The archive gives it no meaning.
+    pub kind: u8,
+    /// A group or a device, say.
+    pub id: [u8; 16],
+}
+
+/// A segment. Each shard numbers its own from zero, without gaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct SegmentId {
+    pub shard: ShardId,
+    pub number: u64,
+}
+
+/// Some bytes of a segment, with the checksum that they must have wherever they come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Extent {
+    pub segment: SegmentId,
+    pub offset: u32,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+impl Extent {
+    pub(crate) fn range(&self) -> std::ops::Range<usize> {
+        self.offset as usize..self.offset as usize + self.length as usize
+    }
+}

@@ -1,0 +1,193 @@
+//! The slow work: sorting, coding, checking and file I/O, packed up to run on any thread.
+
+use std::{fmt, io};
+
+use bytes::Bytes;
+
+use crate::{
+    disk::{Disk, Durability},
+    erasure,
+    fragment::{self, Flaw, Fragment},
+    gather::Gathered,
+    ids::{Extent, NodeId, ShardId},
+    message::{Message, Piece},
+    segment::{Build, Built},
+};
+
+/// Work that may block. Run it once, and give the result to the archive that made it.
+pub struct Job(pub(crate) Work);
+
+/// A job's result, for [`Archive::handle_done`](crate::Archive::handle_done).
+pub struct Done(pub(crate) Outcome);
+
+/// Where a fragment's bytes come from.
+pub(crate) enum Source {
+    Segment(Bytes),
+    Pieces(Vec<Bytes>),
+}
+
+pub(crate) enum Work {
+    Build {
+        shard: ShardId,
+        build: Build,
+    },
+    Write {
+        fragment: Fragment,
+        source: Source,
+    },
+    Encode {
+        template: Fragment,
+        segment: Bytes,
+    },
+    Serve {
+        to: NodeId,
+        piece: Piece,
+    },
+    Assemble(Gathered),
+    Scrub(Fragment),
+    List {
+        shard: ShardId,
+        bucket: u64,
+    },
+    Remove(Vec<Fragment>),
+    /// Removes every bucket below this one.
+    Sweep {
+        shard: ShardId,
+        bucket: u64,
+    },
+    Discard(Box<dyn Send>),
+}
+
+pub(crate) enum Outcome {
+    Built {
+        shard: ShardId,
+        built: Built,
+    },
+    Written {
+        fragment: Fragment,
+        result: io::Result<()>,
+    },
+    Encoded {
+        template: Fragment,
+        fragments: Vec<Bytes>,
+    },
+    Served {
+        to: NodeId,
+        datagram: Bytes,
+        unreadable: Option<(Fragment, Flaw)>,
+    },
+    Assembled {
+        extent: Extent,
+        bytes: Option<Bytes>,
+    },
+    Scrubbed {
+        fragment: Fragment,
+        flaw: Option<Flaw>,
+    },
+    /// Each fragment in the bucket, and whether its file has the right length.
+    Listed {
+        shard: ShardId,
+        bucket: u64,
+        result: io::Result<Vec<(Fragment, bool)>>,
+    },
+    Cleaned(io::Result<()>),
+}
+
+impl Job {
+    /// Whether a read waits for this job, which is then short. With few workers, run these first
+    /// or on a thread of their own, so that they do not queue behind a seal's syncs.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.0, Work::Serve { .. } | Work::Assemble(_))
+    }
+
+    /// Does the work.
+    pub fn run(self, disk: &(impl Disk + ?Sized)) -> Done {
+        Done(match self.0 {
+            Work::Build { shard, build } => Outcome::Built { shard, built: build.run() },
+            Work::Write { fragment, source } => {
+                Outcome::Written { fragment, result: write(disk, &fragment, source) }
+            }
+            Work::Encode { template, segment } => {
+                let fragments = erasure::encode(&segment, template.shape, 0..template.shape.total);
+                Outcome::Encoded { template, fragments }
+            }
+            Work::Serve { to, piece } => {
+                let (datagram, unreadable) = match read(disk, &piece.fragment, piece.range()) {
+                    Ok(bytes) => (Message::Got(piece).encode(&bytes), None),
+                    Err(flaw) => (Message::Absent(piece).encode(&[]), Some((piece.fragment, flaw))),
+                };
+                Outcome::Served { to, datagram, unreadable }
+            }
+            Work::Assemble(gathered) => {
+                Outcome::Assembled { extent: gathered.extent, bytes: gathered.assemble() }
+            }
+            Work::Scrub(fragment) => {
+                let flaw = read(disk, &fragment, 0..fragment.width()).err();
+                Outcome::Scrubbed { fragment, flaw }
+            }
+            Work::List { shard, bucket } => {
+                Outcome::Listed { shard, bucket, result: list(disk, shard, bucket) }
+            }
+            Work::Remove(fragments) => {
+                Outcome::Cleaned(fragments.iter().try_for_each(|it| disk.remove(&it.path())))
+            }
+            Work::Sweep { shard, bucket } => Outcome::Cleaned(sweep(disk, shard, bucket)),
+            Work::Discard(garbage) => {
+                drop(garbage);
+                Outcome::Cleaned(Ok(()))
+            }
+        })
+    }
+}
+
+fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io::Result<()> {
+    let Fragment { shape, position, .. } = *fragment;
+    let row = match source {
+        Source::Segment(bytes) => erasure::encode(&bytes, shape, position..position + 1).remove(0),
+        Source::Pieces(pieces) => pieces.concat().into(),
+    };
+    let durability = if fragment.is_kept() { Durability::Scratch } else { Durability::Synced };
+    disk.write(&fragment.path(), &fragment.frame(&row), durability)
+}
+
+fn read(
+    disk: &(impl Disk + ?Sized),
+    fragment: &Fragment,
+    range: std::ops::Range<usize>,
+) -> Result<Vec<u8>, Flaw> {
+    fragment.unframe(&range, &disk.read(&fragment.path(), fragment.framed_range(&range))?)
+}
+
+fn list(
+    disk: &(impl Disk + ?Sized),
+    shard: ShardId,
+    bucket: u64,
+) -> io::Result<Vec<(Fragment, bool)>> {
+    let files = disk.list(&fragment::bucket_directory(shard, bucket))?;
+    let parse = |(name, length): (String, u64)| {
+        Fragment::parse(shard, &name).map(|it| (it, it.file_length() as u64 == length))
+    };
+    let mut fragments: Vec<_> = files.into_iter().filter_map(parse).collect();
+    fragments.sort_unstable();
+    Ok(fragments)
+}
+
+fn sweep(disk: &(impl Disk + ?Sized), shard: ShardId, first_kept: u64) -> io::Result<()> {
+    let buckets = disk.list(&fragment::shard_directory(shard))?;
+    let buckets = buckets.into_iter().filter_map(|(name, _)| name.parse::<u64>().ok());
+    buckets
+        .filter(|&bucket| bucket < first_kept)
+        .try_for_each(|bucket| disk.remove(&fragment::bucket_directory(shard, bucket)))
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Job").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for Done {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Done").finish_non_exhaustive()
+    }
+}

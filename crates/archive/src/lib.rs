@@ -1,0 +1,72 @@
+//! Hawser's history store: numbered streams of opaque records, kept through the loss of any
+//! minority of nodes.
+//!
+//! Every node runs one [`Archive`] beside a replicated log for each shard, and feeds it the same
+//! records in the same order. A record then lives through four stages:
+//!
+//! 1. **Tail.** It is in memory on every node, and the log keeps it safe.
+//! 2. **Sealed.** The shard's leader proposes a *seal*. On applying it, every node builds the
+//!    same segment from its own tail, and syncs one erasure-coded fragment of it. No fragment
+//!    crosses the network.
+//! 3. **Stored.** Once enough nodes have synced to outlast any minority, the leader proposes the
+//!    segment's *manifest*. When that is applied, the log may be trimmed to the seal.
+//! 4. **Expired.** Whole segments are dropped, oldest first.
+//!
+//! Reads come from memory, else from the segment's *keeper* in the reader's region, else from the
+//! fragments. Each node audits and scrubs what it should hold. The leader rebuilds what is lacking,
+//! and codes a segment afresh when the node list has moved away from its layout.
+//!
+//! [`Archive`] does no I/O, reads no clock, and is deterministic. Whatever is slow leaves it as a
+//! [`Job`], to be run against a [`Disk`] on any thread. Its documentation has the calling contract.
+
+mod archive;
+mod audit;
+mod cache;
+mod catalog;
+mod config;
+mod context;
+mod control;
+mod disk;
+mod erasure;
+mod fetch;
+mod format;
+mod fragment;
+mod gather;
+mod holder;
+mod ids;
+mod index;
+mod job;
+mod keeper;
+mod layout;
+mod message;
+mod output;
+mod pace;
+mod page;
+mod placement;
+mod reads;
+mod roster;
+mod run;
+mod scrub;
+mod segment;
+mod shard;
+mod snapshot;
+mod stats;
+mod steward;
+mod survey;
+mod tail;
+mod transfer;
+mod walk;
+
+pub use archive::Archive;
+pub use config::Config;
+#[cfg(feature = "sim")]
+pub use disk::sim::SimDisk;
+pub use disk::{Disk, Durability, files::FileDisk};
+pub use format::FormatError;
+pub use ids::{NodeId, ShardId, Stream};
+pub use job::{Done, Job};
+pub use output::{Fault, Output};
+pub use page::{Page, Read, Record, Ticket, Unavailable};
+pub use roster::{Node, Role};
+pub use snapshot::Snapshot;
+pub use stats::{Health, Stats};

@@ -1,0 +1,88 @@
+//! The datagrams between archives. Each is idempotent, and whoever wants an answer asks again.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    format::{self, FormatError},
+    fragment::Fragment,
+    ids::ShardId,
+    stats::Health,
+};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Asks for some bytes of a fragment.
+    Get(Piece),
+    /// Answers `Get`. The bytes follow.
+    Got(Piece),
+    /// Answers `Get`: the fragment is missing or damaged here.
+    Absent(Piece),
+    /// A leader asks a node to sync a fragment. If `supplied`, the node may `Get` it from the
+    /// leader; otherwise it must compute it.
+    Hold { fragment: Fragment, supplied: bool },
+    /// Answers `Hold`, after the sync.
+    Held(Fragment),
+    /// A node tells a leader what its audit found.
+    Report(Report),
+    /// Answers `Report`, for the node list with this fingerprint.
+    Verdict { shard: ShardId, roster: u64, health: Health },
+}
+
+/// An answer repeats all of this, so one meant for an earlier process cannot be mistaken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub transfer: u64,
+    pub fragment: Fragment,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Piece {
+    pub(crate) fn range(&self) -> std::ops::Range<usize> {
+        self.offset as usize..self.offset as usize + self.length as usize
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub shard: ShardId,
+    /// How many of the shard's manifests the audit covers, once it has covered the whole disk.
+    pub audited: Option<u64>,
+    /// Some of the segments whose fragment the node lacks. Empty only if it lacks none.
+    pub lacking: Vec<u64>,
+}
+
+impl Message {
+    pub(crate) fn encode(&self, payload: &[u8]) -> Bytes {
+        let mut out = format::versioned(self);
+        out.extend_from_slice(payload);
+        out.into()
+    }
+
+    /// The message and its payload, checked against the number of shards.
+    pub(crate) fn decode(datagram: Bytes, shards: usize) -> Result<(Self, Bytes), FormatError> {
+        let mut input = &datagram[..];
+        format::take_version("datagram", &mut input)?;
+        let message = format::take::<Self>(&mut input)
+            .filter(|message| message.is_valid(shards))
+            .ok_or(FormatError::Malformed("datagram"))?;
+        Ok((message, datagram.slice_ref(input)))
+    }
+
+    fn is_valid(&self, shards: usize) -> bool {
+        let sound =
+            |fragment: &Fragment| fragment.segment.shard.index() < shards && fragment.is_valid();
+        match self {
+            Self::Get(piece) | Self::Got(piece) | Self::Absent(piece) => {
+                sound(&piece.fragment) && piece.range().end <= piece.fragment.width()
+            }
+            Self::Hold { fragment, .. } | Self::Held(fragment) => {
+                sound(fragment) && !fragment.is_kept()
+            }
+            Self::Report(Report { shard, .. }) | Self::Verdict { shard, .. } => {
+                shard.index() < shards
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! A leader getting one segment's fragments onto the nodes' disks.
+//!
+//! It asks each node until it answers. For a new generation it then proposes the manifest, once
+//! those that have answered would outlast any minority. Until that is applied, the generation
+//! before it (or the log) is untouched, so a placement may be dropped at any point.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+
+use crate::{
+    context::Context,
+    control::Control,
+    fragment::Fragment,
+    ids::{NodeId, SegmentId},
+    job::Work,
+    layout::Manifest,
+    message::{Message, Piece},
+};
+
+/// The wait before a request or a proposal is repeated.
+pub(crate) const RETRY: Duration = Duration::from_secs(2);
+
+/// With enough answers, the wait for the rest, which are slack.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// A placement that has taken this long begins again, so no manifest rests on old answers.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// The first generation, which every node computes from its own memory.
+    Seal,
+    /// A later generation.
+    Recode,
+    /// The present generation, for the nodes that lack their fragments.
+    Repair(BTreeSet<NodeId>),
+}
+
+enum Stage {
+    Fetching,
+    Encoding,
+    /// With every fragment to supply, except for a seal.
+    Asking {
+        supply: Vec<Bytes>,
+        since: Duration,
+        asked: Duration,
+    },
+}
+
+pub(crate) enum Progress {
+    Going,
+    Over,
+    /// The nodes that it relies on are down, or have not answered in time.
+    Stalled {
+        silent: Vec<NodeId>,
+    },
+}
+
+pub(crate) struct Placement {
+    segment: SegmentId,
+    purpose: Purpose,
+    manifest: Manifest,
+    stage: Stage,
+    held: BTreeSet<NodeId>,
+    proposed: Option<Duration>,
+}
+
+impl Placement {
+    pub(crate) fn new(segment: SegmentId, purpose: Purpose, manifest: Manifest) -> Self {
+        let (stage, held) = (Stage::Fetching, BTreeSet::new());
+        Self { segment, purpose, manifest, stage, held, proposed: None }
+    }
+
+    pub(crate) fn purpose(&self) -> &Purpose {
+        &self.purpose
+    }
+
+    pub(crate) fn is_fetching(&self) -> bool {
+        matches!(self.stage, Stage::Fetching)
+    }
+
+    pub(crate) fn fetched(&mut self, bytes: Bytes, context: &mut Context) {
+        self.stage = Stage::Encoding;
+        let template = self.manifest.template(self.segment);
+        context.outbox.run(Work::Encode { template, segment: bytes });
+    }
+
+    pub(crate) fn encoded(
+        &mut self,
+        template: &Fragment,
+        supply: Vec<Bytes>,
+        context: &mut Context,
+    ) {
+        if matches!(self.stage, Stage::Encoding)
+            && *template == self.manifest.template(self.segment)
+        {
+            self.begin_asking(supply, context);
+        }
+    }
+
+    pub(crate) fn begin_asking(&mut self, supply: Vec<Bytes>, context: &mut Context) {
+        self.stage = Stage::Asking { supply, since: context.now, asked: context.now };
+        self.ask(context);
+    }
+
+    pub(crate) fn supply(&self, piece: &Piece) -> Option<&[u8]> {
+        let Stage::Asking { supply, .. } = &self.stage else { return None };
+        let ours = piece.fragment.at(0) == self.manifest.template(self.segment);
+        supply.get(usize::from(piece.fragment.position)).filter(|_| ours)?.get(piece.range())
+    }
+
+    pub(crate) fn held(&mut self, node: NodeId, fragment: &Fragment) {
+        if self.manifest.fragment_of(self.segment, node) == Some(*fragment) {
+            self.held.insert(node);
+        }
+    }
+
+    /// Does whatever is due. `usable` tells the nodes that are worth waiting for.
+    pub(crate) fn advance(&mut self, usable: &BTreeSet<NodeId>, context: &mut Context) -> Progress {
+        let repair = matches!(self.purpose, Purpose::Repair(_));
+        let builds_on = self.manifest.generation - u32::from(!repair);
+        let generation = context.catalog(self.segment.shard).generation(self.segment.number);
+        if generation != Some(builds_on) || !context.leads(self.segment.shard) {
+            return Progress::Over;
+        }
+        let now = context.now;
+        let Stage::Asking { since, asked, .. } = &mut self.stage else { return Progress::Going };
+        let waited = now - *since;
+        if now >= *asked + RETRY {
+            *asked = now;
+            self.ask(context);
+        }
+        let silent: Vec<_> =
+            self.awaited().map(|(_, node)| node).filter(|node| usable.contains(node)).collect();
+        let is_enough = |counts: &dyn Fn(NodeId) -> bool| {
+            context.roster.survivors(counts) >= self.manifest.layout.needed.into()
+        };
+        // A node that has gone down since it answered may have lost its disk, so it does not count.
+        let holds = |node: NodeId| self.held.contains(&node) && context.roster.is_live(node);
+        if repair && silent.is_empty() {
+            Progress::Over
+        } else if !repair && is_enough(&holds) && waited < PATIENCE {
+            let due =
+                self.proposed.map_or(silent.is_empty() || waited >= GRACE, |at| now >= at + RETRY);
+            if due {
+                self.proposed = Some(now);
+                let (segment, manifest) = (self.segment.number, self.manifest.clone());
+                context
+                    .outbox
+                    .propose(self.segment.shard, &Control::Manifest { segment, manifest });
+            }
+            Progress::Going
+        } else if waited >= PATIENCE {
+            Progress::Stalled { silent }
+        } else if repair || is_enough(&|node| holds(node) || silent.contains(&node)) {
+            Progress::Going
+        } else {
+            Progress::Stalled { silent: Vec::new() }
+        }
+    }
+
+    /// The nodes that have yet to answer, with their positions.
+    fn awaited(&self) -> impl Iterator<Item = (u16, NodeId)> {
+        (0..).zip(self.manifest.layout.holders(self.segment)).filter(|(_, node)| {
+            let asked = !matches!(&self.purpose, Purpose::Repair(nodes) if !nodes.contains(node));
+            asked && !self.held.contains(node)
+        })
+    }
+
+    fn ask(&self, context: &mut Context) {
+        let (template, supplied) =
+            (self.manifest.template(self.segment), self.purpose != Purpose::Seal);
+        for (position, node) in self.awaited().filter(|(_, node)| context.roster.is_live(*node)) {
+            context.outbox.send(node, &Message::Hold { fragment: template.at(position), supplied });
+        }
+    }
+}

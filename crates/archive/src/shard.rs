@@ -1,0 +1,200 @@
+//! One shard's replicated state, and the segments on their way from its tail to the disks.
+//!
+//! The catalogue and the tail change only as the log is applied. Sealed tails are built into
+//! segments one at a time, on a worker, because each extends the index of the one before. A built
+//! segment stays here until it has a manifest.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+
+use crate::{
+    catalog::Catalog,
+    ids::{SegmentId, ShardId, Stream},
+    index::Index,
+    job::Work,
+    layout::Manifest,
+    output::{Fault, Outbox, Output},
+    page::Record,
+    segment::{Build, Built, Segment},
+    snapshot::{IndexSlot, Snapshot},
+    stats::Stats,
+    tail::Tail,
+};
+
+/// A tail that has been sealed and not yet built.
+struct Sealed {
+    number: u64,
+    floor: u64,
+    tail: Arc<Tail>,
+    index: IndexSlot,
+}
+
+pub(crate) struct Shard {
+    id: ShardId,
+    incarnation: u64,
+    catalog: Catalog,
+    tail: Tail,
+    /// The first is being built.
+    sealed: VecDeque<Sealed>,
+    /// Covers every segment before those in `sealed`.
+    index: Arc<Index>,
+    built: BTreeMap<u64, Segment>,
+}
+
+impl Shard {
+    pub(crate) fn new(id: ShardId) -> Self {
+        Self {
+            id,
+            incarnation: 0,
+            catalog: Catalog::default(),
+            tail: Tail::default(),
+            sealed: VecDeque::new(),
+            index: Arc::default(),
+            built: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub(crate) fn tail(&self) -> &Tail {
+        &self.tail
+    }
+
+    pub(crate) fn index(&self) -> &Index {
+        &self.index
+    }
+
+    /// The tails that the index does not cover, oldest first, with the segments that they will be.
+    pub(crate) fn tails(&self) -> impl DoubleEndedIterator<Item = (u64, &Tail)> {
+        let sealed = self.sealed.iter().map(|sealed| (sealed.number, &*sealed.tail));
+        sealed.chain([(self.catalog.retained().end, &self.tail)])
+    }
+
+    /// The segments that are built and wait for a manifest.
+    pub(crate) fn unstored(&self) -> &BTreeMap<u64, Segment> {
+        &self.built
+    }
+
+    pub(crate) fn first_unbuilt(&self) -> u64 {
+        self.sealed.front().map_or(self.catalog.retained().end, |sealed| sealed.number)
+    }
+
+    pub(crate) fn append(&mut self, stream: Stream, record: Record, outbox: &mut Outbox) {
+        if self.tail.is_closed_to(record.time_ms) {
+            self.cut(outbox);
+        }
+        self.tail.push(stream, record);
+    }
+
+    pub(crate) fn seal(&mut self, number: u64, outbox: &mut Outbox) {
+        if number == self.catalog.retained().end && !self.tail.is_empty() {
+            self.cut(outbox);
+        }
+    }
+
+    /// Accepts a manifest if it is the segment's next. Nodes delete a generation's rivals only
+    /// after this, so the fragments that a manifest was proposed for are still there.
+    pub(crate) fn store(&mut self, number: u64, manifest: Manifest) -> bool {
+        let next = self.catalog.generation(number).and_then(|now| now.checked_add(1));
+        let accepted = next == Some(manifest.generation);
+        if accepted {
+            self.catalog.store(number, manifest);
+        }
+        accepted
+    }
+
+    /// Returns whether any segment expired.
+    pub(crate) fn expire(&mut self, before_time_ms: u64, outbox: &mut Outbox) -> bool {
+        if !self.tail.is_empty() && self.tail.latest_time_ms() < before_time_ms {
+            self.cut(outbox);
+        }
+        self.catalog.expire(before_time_ms)
+    }
+
+    pub(crate) fn built(&mut self, built: Built, outbox: &mut Outbox) {
+        if built.incarnation != self.incarnation {
+            return outbox.discard(built);
+        }
+        let sealed = self.sealed.pop_front().expect("it was being built");
+        sealed.index.get_or_init(|| built.index.clone());
+        self.built.insert(sealed.number, built.segment);
+        outbox.discard((sealed, mem::replace(&mut self.index, built.index)));
+        self.build_next(outbox);
+    }
+
+    /// Gives up the built segments that have a manifest, and drops those that have expired.
+    pub(crate) fn take_stored(&mut self, outbox: &mut Outbox) -> Vec<(SegmentId, Bytes)> {
+        let (shard, catalog) = (self.id, &self.catalog);
+        let mut stored = Vec::new();
+        for (number, segment) in self.built.extract_if(.., |&n, _| !catalog.is_unstored(n)) {
+            match catalog.manifest(number) {
+                Some(manifest) if manifest.content == segment.content => {
+                    stored.push((SegmentId { shard, number }, segment.bytes));
+                }
+                Some(_) => outbox.push(Output::Fault(Fault::Diverged { shard, segment: number })),
+                None => outbox.discard(segment),
+            }
+        }
+        stored
+    }
+
+    pub(crate) fn capture(&self) -> Option<Snapshot> {
+        self.tail.is_empty().then(|| Snapshot {
+            catalog: self.catalog.clone(),
+            index: match self.sealed.back() {
+                Some(sealed) => sealed.index.clone(),
+                None => Arc::new(self.index.clone().into()),
+            },
+        })
+    }
+
+    pub(crate) fn is_safe(&self, snapshot: &Snapshot) -> bool {
+        snapshot.index.get().is_some()
+            && self.catalog.first_unstored() >= snapshot.catalog.retained().end
+    }
+
+    pub(crate) fn restore(&mut self, snapshot: Snapshot, outbox: &mut Outbox) {
+        let restored = Self {
+            incarnation: self.incarnation + 1,
+            index: snapshot.built_index().clone(),
+            catalog: snapshot.catalog,
+            ..Self::new(self.id)
+        };
+        outbox.discard(mem::replace(self, restored));
+    }
+
+    pub(crate) fn add_to(&self, stats: &mut Stats) {
+        let tails: usize = self.tails().map(|(_, tail)| tail.bytes()).sum();
+        let built: usize = self.built.values().map(|segment| segment.bytes.len()).sum();
+        let retained = self.catalog.retained();
+        stats.unstored_bytes += (tails + built) as u64;
+        stats.index_bytes += (self.index.bytes() + self.catalog.bytes()) as u64;
+        stats.segments += retained.end - retained.start;
+        stats.stored_bytes += self.catalog.stored_bytes();
+    }
+
+    fn cut(&mut self, outbox: &mut Outbox) {
+        let tail = Arc::new(mem::take(&mut self.tail));
+        let number = self.catalog.push(tail.latest_time_ms());
+        let floor = self.catalog.floor();
+        self.sealed.push_back(Sealed { number, floor, tail, index: IndexSlot::default() });
+        if self.sealed.len() == 1 {
+            self.build_next(outbox);
+        }
+    }
+
+    fn build_next(&self, outbox: &mut Outbox) {
+        if let Some(&Sealed { number, floor, ref tail, .. }) = self.sealed.front() {
+            let (incarnation, index) = (self.incarnation, self.index.clone());
+            let build = Build { incarnation, number, floor, tail: tail.clone(), index };
+            outbox.run(Work::Build { shard: self.id, build });
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! A shard's replicated state at one point of its log, and its encoding.
+
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    catalog::{Catalog, Entry},
+    format::{self, FormatError},
+    fragment::Content,
+    index::Index,
+    layout::{Layout, Manifest},
+};
+
+/// An index that is filled in when its segment has been built.
+pub(crate) type IndexSlot = Arc<OnceLock<Arc<Index>>>;
+
+/// A shard's catalogue of segments and index of streams. It holds no records, and is the same on
+/// every node that captures it at the same entry. Encode and decode it on any thread.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) catalog: Catalog,
+    pub(crate) index: IndexSlot,
+}
+
+/// After the version byte come this, the index, and a checksum of all that precedes it.
+#[derive(Serialize, Deserialize)]
+struct SavedCatalog {
+    floor: u64,
+    manifests: u64,
+    layouts: Vec<Arc<Layout>>,
+    entries: Vec<SavedEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SavedEntry {
+    /// Since the entry before.
+    elapsed_ms: u64,
+    /// Generation, content, and place among the layouts.
+    manifest: Option<(u32, Content, usize)>,
+}
+
+impl Snapshot {
+    /// About 16 bytes for each segment, 20 for each stream, and 20 for each pointer to its runs.
+    ///
+    /// # Panics
+    ///
+    /// If it was captured and has not yet been found [safe](crate::Archive::is_safe).
+    pub fn encode(&self) -> Vec<u8> {
+        let catalog = &self.catalog;
+        let layouts: Vec<_> = catalog.layouts().cloned().collect();
+        let mut time_ms = 0;
+        let save = |entry: &Entry| SavedEntry {
+            elapsed_ms: entry.time_ms.wrapping_sub(std::mem::replace(&mut time_ms, entry.time_ms)),
+            manifest: entry.manifest.as_ref().map(|manifest| {
+                let place = layouts.binary_search(&manifest.layout).expect("it is in use");
+                (manifest.generation, manifest.content, place)
+            }),
+        };
+        let entries = catalog.retained().filter_map(|n| catalog.entry(n)).map(save).collect();
+        let (floor, manifests) = (catalog.floor(), catalog.manifests());
+        let mut out = format::versioned(&SavedCatalog { floor, manifests, layouts, entries });
+        format::put(&mut out, self.built_index());
+        out.extend(format::checksum(&out).to_le_bytes());
+        out
+    }
+
+    /// Checks and reads what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        format::take_version("snapshot", &mut &*bytes)?;
+        Self::parse(bytes).ok_or(FormatError::Malformed("snapshot"))
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        let mut input =
+            body.get(1..).filter(|_| format::checksum(body).to_le_bytes() == *checksum)?;
+        let (saved, index): (SavedCatalog, Arc<Index>) = format::take(&mut input)?;
+        let mut time_ms = 0u64;
+        let mut entries = Vec::with_capacity(saved.entries.len());
+        for entry in saved.entries {
+            time_ms = time_ms.wrapping_add(entry.elapsed_ms);
+            let manifest = match entry.manifest {
+                Some((generation, content, place)) => Some(Manifest {
+                    generation,
+                    content,
+                    layout: saved.layouts.get(place)?.clone(),
+                }),
+                None => None,
+            };
+            entries.push(Entry { time_ms, manifest });
+        }
+        let catalog = Catalog::rebuild(saved.floor, saved.manifests, entries);
+        Some(Self { catalog, index: Arc::new(index.into()) })
+    }
+
+    pub(crate) fn built_index(&self) -> &Arc<Index> {
+        self.index.get().expect("a snapshot is used only once it is safe")
+    }
+}
+
+impl std::fmt::Debug for Snapshot {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Snapshot").field("segments", &self.catalog.retained()).finish()
+    }
+}

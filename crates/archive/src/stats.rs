@@ -1,0 +1,61 @@
+//! Figures for operators.
+
+use serde::{Deserialize, Serialize};
+
+/// How safe a shard's stored history is, as its leader last reckoned it.
+///
+/// The reckoning is cautious: a node that is silent, still auditing or lacking any fragment of the
+/// shard counts as holding none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// How many more nodes may be lost with every stored segment still readable.
+    pub spare_nodes: u32,
+    /// Whether every segment would outlast any minority, of the node list both as it is and as it
+    /// will be when the joining nodes have joined and the leaving ones have left.
+    pub settled: bool,
+}
+
+/// One node's gauges and counters, over all shards. Counters run from the start of the process.
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    /// Gauge: bytes in memory that only the log keeps safe. It grows while archiving is stalled.
+    pub unstored_bytes: u64,
+    /// Gauge: memory for recent segments and fetched runs.
+    pub cache_bytes: u64,
+    /// Gauge: memory for the catalogues of segments and the indexes of streams.
+    pub index_bytes: u64,
+    /// Gauge: segments retained.
+    pub segments: u64,
+    /// Gauge: the size of the stored segments before coding. It is the same on every node.
+    pub stored_bytes: u64,
+    /// Gauge: disk for the segments that this node keeps for its region.
+    pub keeper_bytes: u64,
+    /// Gauge: fragments that this node should hold and does not.
+    pub lacking_fragments: u64,
+    /// Gauge: reads that wait for a fetch.
+    pub pending_reads: u64,
+    /// Counter: reads answered at once from memory.
+    pub reads_ready: u64,
+    /// Counter: reads that had to wait.
+    pub reads_waited: u64,
+    /// Counter: reads that ended as unavailable.
+    pub reads_failed: u64,
+    /// Counter: fetches answered by a keeper.
+    pub fetches_kept: u64,
+    /// Counter: fetches answered by fragments without decoding.
+    pub fetches_direct: u64,
+    /// Counter: fetches that had to be decoded.
+    pub fetches_decoded: u64,
+    /// Counter: fragments that this node synced.
+    pub fragments_written: u64,
+    /// Counter: fragments that were found damaged.
+    pub fragments_damaged: u64,
+    /// Counter: fragment bytes read back and checked.
+    pub scrubbed_bytes: u64,
+    /// Counter: segments for which this node, as leader, rebuilt lacking fragments.
+    pub repairs: u64,
+    /// Counter: segments that this node, as leader, coded afresh.
+    pub recodes: u64,
+    /// Counter: layouts that this node, as leader, gave up because too few nodes synced.
+    pub replans: u64,
+}

@@ -1,0 +1,139 @@
+//! Getting a range of one fragment from one node, over datagrams that may be lost.
+//!
+//! The receiver pulls, a few pieces at a time, so a large range never floods a link that the log
+//! shares. Every transfer ends: with all its pieces, or when the node lacks them or stays silent.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use bytes::Bytes;
+
+use crate::{
+    fragment::Fragment,
+    ids::NodeId,
+    message::{Message, Piece},
+    output::Outbox,
+};
+
+pub(crate) const PIECE_BYTES: u32 = 128 << 10;
+
+/// Pieces asked for and not yet received.
+const WINDOW: usize = 4;
+
+/// What to get.
+pub(crate) struct Request {
+    pub node: NodeId,
+    pub fragment: Fragment,
+    pub range: Range<u32>,
+    /// How many timeouts in a row end the transfer. Each is twice as long as the one before.
+    pub patience: u32,
+}
+
+struct Transfer {
+    request: Request,
+    /// One for each piece asked for so far.
+    pieces: Vec<Option<Bytes>>,
+    timeouts: u32,
+    /// Set at the first tick after any progress, because only a tick knows the time.
+    deadline: Option<Duration>,
+}
+
+pub(crate) struct Transfers {
+    timeout: Duration,
+    next_id: u64,
+    active: BTreeMap<u64, Transfer>,
+    ended: VecDeque<(u64, Option<Vec<Bytes>>)>,
+}
+
+impl Transfer {
+    fn piece_count(&self) -> usize {
+        self.request.range.len().div_ceil(PIECE_BYTES as usize)
+    }
+
+    fn piece(&self, id: u64, index: usize) -> Piece {
+        let Request { fragment, ref range, .. } = self.request;
+        let offset = range.start + index as u32 * PIECE_BYTES;
+        Piece { transfer: id, fragment, offset, length: PIECE_BYTES.min(range.end - offset) }
+    }
+
+    /// Which of the awaited pieces this is.
+    fn awaited(&self, piece: &Piece) -> Option<usize> {
+        let index = (piece.offset.checked_sub(self.request.range.start)? / PIECE_BYTES) as usize;
+        let awaited = self.pieces.get(index)?.is_none();
+        (awaited && self.piece(piece.transfer, index) == *piece).then_some(index)
+    }
+
+    fn ask_next(&mut self, id: u64, outbox: &mut Outbox) {
+        if self.pieces.len() < self.piece_count() {
+            outbox.send(self.request.node, &Message::Get(self.piece(id, self.pieces.len())));
+            self.pieces.push(None);
+        }
+    }
+}
+
+impl Transfers {
+    pub(crate) fn new(timeout: Duration, seed: u64) -> Self {
+        let next_id = u64::from(seed as u32);
+        Self { timeout, next_id, active: BTreeMap::new(), ended: VecDeque::new() }
+    }
+
+    /// Begins a transfer of a range that is not empty, and returns its id.
+    pub(crate) fn start(&mut self, request: Request, outbox: &mut Outbox) -> u64 {
+        self.next_id += 1;
+        let mut transfer = Transfer { request, pieces: Vec::new(), timeouts: 0, deadline: None };
+        (0..WINDOW).for_each(|_| transfer.ask_next(self.next_id, outbox));
+        self.active.insert(self.next_id, transfer);
+        self.next_id
+    }
+
+    pub(crate) fn cancel(&mut self, id: u64) {
+        self.active.remove(&id);
+    }
+
+    pub(crate) fn got(&mut self, piece: &Piece, payload: Bytes, outbox: &mut Outbox) {
+        let id = piece.transfer;
+        let Some(transfer) = self.active.get_mut(&id) else { return };
+        let whole = payload.len() == piece.length as usize;
+        let Some(index) = transfer.awaited(piece).filter(|_| whole) else { return };
+        transfer.pieces[index] = Some(payload);
+        (transfer.timeouts, transfer.deadline) = (0, None);
+        transfer.ask_next(id, outbox);
+        if transfer.pieces.iter().all(Option::is_some) {
+            self.ended.push_back((id, Some(transfer.pieces.drain(..).flatten().collect())));
+            self.cancel(id);
+        }
+    }
+
+    pub(crate) fn absent(&mut self, piece: &Piece) {
+        if self.active.get(&piece.transfer).is_some_and(|it| it.awaited(piece).is_some()) {
+            self.cancel(piece.transfer);
+            self.ended.push_back((piece.transfer, None));
+        }
+    }
+
+    pub(crate) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
+        self.active.retain(|&id, transfer| {
+            if now < *transfer.deadline.get_or_insert(now + self.timeout) {
+                return true;
+            }
+            transfer.timeouts += 1;
+            if transfer.timeouts >= transfer.request.patience {
+                self.ended.push_back((id, None));
+                return false;
+            }
+            transfer.deadline = Some(now + self.timeout * (1 << transfer.timeouts));
+            for index in (0..transfer.pieces.len()).filter(|&i| transfer.pieces[i].is_none()) {
+                outbox.send(transfer.request.node, &Message::Get(transfer.piece(id, index)));
+            }
+            true
+        });
+    }
+
+    /// A transfer that has ended, with its pieces in order if it succeeded.
+    pub(crate) fn poll(&mut self) -> Option<(u64, Option<Vec<Bytes>>)> {
+        self.ended.pop_front()
+    }
+}

@@ -1,0 +1,10 @@
+//! Archives in a simulated cluster, with every answer checked against what was appended.
+
+mod chaos;
+mod cluster;
+mod disk;
+mod expiry;
+mod formats;
+mod reading;
+mod storing;
+mod world;

@@ -1,0 +1,115 @@
+//! Where reads are answered from, and how many fetches they cost.
+
+use hawser_archive::{Config, Durability, NodeId, Read, Stats};
+
+use crate::world::{Ask, DAY_MS, Question, SHARD, World, seconds, stream, uncached};
+
+fn fetches(stats: &Stats) -> u64 {
+    stats.fetches_kept + stats.fetches_direct + stats.fetches_decoded
+}
+
+fn from_start(n: u8) -> Question {
+    let ask = Ask::From { number: 0, max_bytes: 1 << 20 };
+    Question { node: NodeId(0), shard: SHARD, stream: stream(n), ask }
+}
+
+#[test]
+fn recent_records_are_answered_at_once() {
+    let mut world = World::new(5, 1, Config { recent_bytes: 1 << 20, ..uncached() }, 1);
+    world.cluster.trims = false;
+    world.fill(3);
+    world.chatter(SHARD, 50);
+    world.cluster.run_for(seconds(1));
+    assert!(matches!(world.ask(&from_start(0)), Read::Ready(page) if !page.more));
+}
+
+#[test]
+fn a_reader_that_is_up_to_date_fetches_nothing() {
+    let mut world = World::new(5, 1, uncached(), 2);
+    world.fill(3);
+    let number = world.history.streams[&(SHARD, stream(0))].len() as u64;
+    let question = Question { ask: Ask::From { number, max_bytes: 1000 }, ..from_start(0) };
+    assert!(matches!(world.ask(&question), Read::Ready(_)));
+    assert!(matches!(world.ask(&from_start(200)), Read::Ready(_)));
+}
+
+#[test]
+fn two_thousand_readers_share_each_fetch() {
+    let mut world = World::new(9, 1, uncached(), 3);
+    world.fill(10);
+    let reads: Vec<_> = (0..2000).map(|_| world.ask(&from_start(0))).collect();
+    world.cluster.run_for(seconds(1));
+    for read in reads {
+        let Read::Pending(ticket) = read else { panic!("nothing is cached") };
+        assert!(!world.collect(&from_start(0), ticket).unwrap().unwrap().more);
+    }
+    assert_eq!(world.total(fetches), 10);
+}
+
+#[test]
+fn a_quiet_stream_costs_a_fetch_for_each_segment_that_it_is_in() {
+    let config = Config { seal_bytes: 1, ..uncached() };
+    let mut world = World::new(5, 1, config, 4);
+    for segment in 0..1000 {
+        world.time_ms += 29 * DAY_MS / 1000;
+        world.append(SHARD, &[(stream(if segment % 200 == 0 { 2 } else { 0 }), 300)]);
+        world.cluster.run_for(seconds(1) / 3);
+    }
+    world.store_all();
+    assert_eq!(world.cluster.archive(NodeId(0)).stats().segments, 1000);
+    assert_eq!(world.answer(&from_start(2)).unwrap().records.len(), 5);
+    assert_eq!(world.total(fetches), 5);
+
+    // The busy stream's 995 runs are two index pages deep.
+    world.answer(&Question { ask: Ask::Last { at_most: 300 }, ..from_start(0) }).unwrap();
+    assert_eq!(world.total(fetches), 5 + 3);
+    assert_eq!(world.read_everything(), Ok(()));
+}
+
+#[test]
+fn keepers_serve_what_fits_their_budget_and_fragments_the_rest() {
+    let mut world = World::new(9, 1, Config { keeper_bytes: 200_000, ..uncached() }, 5);
+    world.fill(30);
+    let mut disks = world.cluster.disks.values();
+    assert!(disks.all(|disk| (1..=200_000).contains(&disk.bytes(Durability::Scratch))));
+    assert_eq!(world.read_everything(), Ok(()));
+    assert!(world.total(|it| it.fetches_kept) > 0 && world.total(|it| it.fetches_direct) > 0);
+    assert_eq!(world.total(|it| it.fetches_decoded), 0);
+}
+
+#[test]
+fn a_keeper_saves_the_trip_across_the_ocean() {
+    let mut world = World::new(9, 1, Config { keeper_bytes: 1 << 30, ..uncached() }, 6);
+    world.fill(10);
+    let Read::Pending(ticket) = world.ask(&from_start(0)) else { panic!("nothing is cached") };
+    world.cluster.run_for(seconds(1) / 50);
+    assert!(!world.collect(&from_start(0), ticket).unwrap().unwrap().more);
+}
+
+#[test]
+fn the_largest_record_is_decoded_over_a_lossy_network() {
+    let mut world = World::new(9, 1, uncached(), 7);
+    world.append(SHARD, &[(stream(0), 100), (stream(0), 16 << 20), (stream(0), 0), (stream(2), 1)]);
+    world.store_all();
+    world.cluster.loss = 0.02;
+    (0..4).for_each(|node| world.crash(NodeId(node)));
+    assert_eq!(world.read_everything(), Ok(()));
+    assert!(world.total(|it| it.fetches_decoded) > 0);
+}
+
+#[test]
+fn holders_that_look_alive_and_say_nothing_only_delay_a_read() {
+    let mut world = World::new(9, 1, Config { keeper_bytes: 1 << 30, ..uncached() }, 8);
+    world.fill(9);
+    world.cluster.deaf = (3..7).map(NodeId).collect();
+    assert!(!world.answer(&from_start(0)).unwrap().more);
+}
+
+#[test]
+fn caches_stay_within_their_budgets() {
+    let config = Config { recent_bytes: 200_000, cache_bytes: 100_000, ..uncached() };
+    let mut world = World::new(1, 1, config, 9);
+    world.fill(40);
+    assert_eq!(world.read_everything(), Ok(()));
+    assert!((200_000..=300_000).contains(&world.total(|it| it.cache_bytes)));
+}
