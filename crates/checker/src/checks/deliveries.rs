@@ -1,0 +1,164 @@
+//! P9: those who decrypted a message are the members of its epoch, less its sender.
+//!
+//! A message that anyone was shown is owed to all, acknowledged or not. Each delivery, made or
+//! missing, is handed on to be measured.
+
+use std::ops::Range;
+
+use hawser_workload::{DeviceId, Time};
+
+use super::catch_up::CatchUp;
+use super::chain::Chain;
+use super::messages::{Message, Messages, Outcome};
+use super::rosters::Rosters;
+use super::scope::Scope;
+use super::seat::Seat;
+use crate::event::Event;
+use crate::histogram::Wait;
+use crate::measures::{SIZE_CLASSES, size_class};
+use crate::violation::Promise;
+
+pub(super) fn check(
+    scope: &mut Scope<'_>,
+    chain: &Chain<'_>,
+    seats: &[Seat<'_>],
+    rosters: Option<&Rosters>,
+    messages: &Messages,
+) {
+    // For each message, the last device found to have decrypted it.
+    let mut reached = vec![None; messages.all.len()];
+    for seat in seats {
+        let spans = rosters.map(|rosters| rosters.spans(seat.device));
+        for seen in seat.events {
+            let Event::Decrypted { sender, stamp, epoch, .. } = seen.event else { continue };
+            let index = messages.find(sender, stamp.n).expect("every decrypted message is listed");
+            if reached[index].replace(seat.device) != Some(seat.device) {
+                count(scope, seat.device, &messages.all[index], seen.t);
+                measure(scope, seat.device, &messages.all[index], seen.t);
+            }
+            spans.inspect(|spans| entitled(scope, seat.device, spans, epoch));
+        }
+        for &(t, entry) in &seat.entries {
+            scope.setting.catch_up.owed(seat.device, chain.links[&entry.epoch].first_seen, t);
+        }
+        spans.inspect(|spans| had_all(scope, seat.device, spans, Some(seat), messages, &reached));
+    }
+    for (&device, spans) in rosters.iter().flat_map(|rosters| &rosters.spans) {
+        if Seat::of(seats, device).is_none() {
+            had_all(scope, device, spans, None, messages, &reached);
+        }
+    }
+    // A message that never reached the log keeps everyone waiting.
+    for message in
+        messages.all.iter().filter(|m| m.epoch.is_none() && m.outcome == Outcome::Unknown)
+    {
+        for seat in scope.plan.seats(scope.id).iter().filter(|seat| seat.device != message.sender) {
+            if (seat.from..seat.until).contains(&message.stamp.at) {
+                measure(scope, seat.device, message, Time::NEVER);
+            }
+        }
+    }
+}
+
+fn entitled(scope: &mut Scope<'_>, device: DeviceId, spans: &[Range<u64>], epoch: u64) {
+    if !spans.iter().any(|span| span.contains(&epoch)) {
+        let removed = spans.iter().any(|span| span.end <= epoch);
+        let promise = if removed { Promise::RemovedCannotRead } else { Promise::EveryMessage };
+        scope.flag(
+            promise,
+            format_args!("{device}, no member, decrypted a message of epoch {epoch}"),
+        );
+    }
+}
+
+/// `device` has been reached by every message of its epochs.
+fn had_all(
+    scope: &mut Scope<'_>,
+    device: DeviceId,
+    spans: &[Range<u64>],
+    seat: Option<&Seat<'_>>,
+    messages: &Messages,
+    reached: &[Option<DeviceId>],
+) {
+    let start_of = |epoch| messages.all.partition_point(|message| message.epoch < Some(epoch));
+    for index in spans.iter().flat_map(|span| start_of(span.start)..start_of(span.end)) {
+        let message = &messages.all[index];
+        if reached[index] == Some(device) || message.sender == device {
+            continue;
+        }
+        let (Message { sender, stamp, first_seen, .. }, Some(epoch)) = (message, message.epoch)
+        else {
+            continue;
+        };
+        if seat.is_some_and(|seat| seat.excused(epoch)) {
+            continue;
+        }
+        let n = stamp.n;
+        let what =
+            format_args!("{device} never decrypted message {n} of {sender}, of epoch {epoch}");
+        scope.owe(Promise::EveryMessage, what);
+        // The same loss may break narrower promises too.
+        if !scope.plan.online(device, *first_seen, *first_seen) {
+            scope.flag(Promise::Saved, format_args!("{what}, saved while it was offline"));
+        }
+        if is_aged(scope, message) {
+            scope.flag(Promise::Retention, format_args!("{what}, and was told of no gap"));
+        }
+        if messages.find(*sender, n + 1).is_some_and(|next| reached[next] == Some(device)) {
+            scope.flag(Promise::SenderOrder, format_args!("{what}, but did decrypt the next"));
+        }
+        measure(scope, device, message, Time::NEVER);
+    }
+}
+
+/// The group's index among the named ones.
+fn named(scope: &Scope<'_>) -> Option<usize> {
+    scope.id.index().checked_sub(scope.plan.workload().population.groups as usize)
+}
+
+/// Whether a message is from a past that spans some time by the relay's clocks.
+fn is_aged(scope: &Scope<'_>, message: &Message) -> bool {
+    message.stamp.at == Time::PAST
+        && named(scope).is_some_and(|named| scope.plan.workload().groups[named].past_days > 0.0)
+}
+
+/// Counts a delivery as live if the recipient has been online since the message was due.
+fn count(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) {
+    let (aged, measured) = (is_aged(scope, message), scope.measured(t));
+    let measures = &mut scope.findings.measures;
+    measures.counts.decryptions += 1;
+    measures.counts.aged_decryptions += u64::from(aged);
+    if measured {
+        let session = scope.plan.sessions(device).iter().rfind(|session| session.from <= t);
+        let live = u64::from(session.is_some_and(|session| session.from <= message.stamp.at));
+        measures.counts.live += live;
+        measures.counts.catch_up += 1 - live;
+        let slice = measures.slice(t, scope.plan.end());
+        slice.live += live;
+        slice.catch_up += 1 - live;
+    }
+}
+
+/// Measures a delivery that was made at `t`, or never.
+fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) {
+    let (plan, at) = (scope.plan, message.stamp.at);
+    if !scope.setting.own.contains(&device.0) {
+        return;
+    }
+    let owed_since = match scope.setting.whole {
+        true => message.first_seen,
+        false => CatchUp::owed_since_in_part(plan, message.sender, at, message.first_seen),
+    };
+    scope.setting.catch_up.owed(device, owed_since, t);
+    if message.steady && plan.steady(device, scope.id, at) {
+        let class = named(scope).map_or_else(
+            || size_class(scope.group.founders.len()),
+            |named| SIZE_CLASSES.len() + named,
+        );
+        let (measures, wait) = (&mut scope.findings.measures, Wait::between(at, t));
+        let floor = plan.floor(message.sender, scope.id, device);
+        measures.deliveries[class].wait.record(wait);
+        measures.deliveries[class].excess.record(Wait::between(at + floor, t));
+        measures.slice(at, plan.end()).waits.record(wait);
+    }
+}

@@ -1,0 +1,17 @@
+//! The promises, checked against the record one group at a time.
+//!
+//! A record of all the devices is checked exactly. A part's is checked as far as its own devices
+//! can tell, and the rest is left to [`crate::balance`] when the parts are merged.
+
+mod books;
+mod catch_up;
+mod chain;
+mod deliveries;
+mod messages;
+mod requests;
+mod rosters;
+mod run;
+mod scope;
+mod seat;
+
+pub use run::check;

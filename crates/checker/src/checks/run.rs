@@ -1,0 +1,168 @@
+//! Runs every check on every group, and then those that look across groups.
+
+use std::path::Path;
+
+use hawser_workload::{
+    ActionKind, DeviceId, GroupId, Part, PastKind, Plan, RequestId, Stamp, Time,
+};
+use rayon::prelude::*;
+
+use super::catch_up::CatchUp;
+use super::chain::Chain;
+use super::messages::{Messages, send_digest};
+use super::rosters::Rosters;
+use super::scope::{Scope, Setting};
+use super::seat::Seat;
+use super::{books, deliveries, requests};
+use crate::error::Error;
+use crate::event::{Digest, Event};
+use crate::measures::{Counts, Measures};
+use crate::observations::Observations;
+use crate::record::{Reader, SHARDS, Seen, may_expire};
+use crate::summary::{Findings, Run, Summary};
+use crate::violation::Promise;
+
+/// An exported hash, and the group and epoch that it belongs to.
+type Exported = (Digest, GroupId, u64);
+
+/// Checks the record in `dir`, which holds the events of the devices of `part`, on all cores.
+pub fn check(
+    dir: &Path,
+    plan: &Plan,
+    part: Part,
+    observations: Observations,
+) -> Result<Summary, Error> {
+    let reader = Reader::open(dir)?;
+    let mut requests = vec![Vec::new(); plan.groups().len()];
+    for (id, request) in (0..).map(RequestId).zip(plan.requests()) {
+        requests[request.group.index()].push(id);
+    }
+    let setting = Setting {
+        plan,
+        own: plan.devices_of(part),
+        whole: part == Part::WHOLE,
+        ended: reader.ended,
+        faults: &observations.faults,
+        requests,
+        catch_up: CatchUp::new(plan, plan.devices_of(part)),
+    };
+    let (planned, found) = rayon::join(|| planned(plan, part), || shards(&reader, &setting));
+    let (mut findings, exported) = found?;
+    setting.catch_up.measure(&mut findings.measures);
+    no_hash_repeats(exported, &mut findings);
+    all_were_pressed(planned, &mut findings);
+    Ok(Summary { run: Run::new(plan, part), parts: vec![part.index], findings, observations })
+}
+
+fn shards(reader: &Reader, setting: &Setting<'_>) -> Result<(Findings, Vec<Exported>), Error> {
+    let plan = setting.plan;
+    let blank = || {
+        let workload = plan.workload();
+        let measures =
+            Measures::new(workload.groups.len(), workload.duration_s, setting.faults.len());
+        (Findings { measures, ..Findings::default() }, Vec::new())
+    };
+    let one = |shard| {
+        let (mut findings, mut exported) = blank();
+        // What comes after the drain's limit is too late to count.
+        let mut events = reader.shard(shard, |seen| seen.t <= plan.limit())?;
+        if !events.iter().all(|seen| belongs(seen, setting)) {
+            return Err(Error::Foreign);
+        }
+        events.sort_unstable_by_key(|seen| (seen.group, seen.device, seen.t));
+        let mut rest = &events[..];
+        for (id, group) in (0..).map(GroupId).zip(plan.groups()).skip(shard).step_by(SHARDS) {
+            let own;
+            (own, rest) = rest.split_at(rest.partition_point(|seen| seen.group == id));
+            let mut scope = Scope { setting, plan, id, group, findings: &mut findings };
+            one_group(&mut scope, own, &mut exported);
+        }
+        Ok((findings, exported))
+    };
+    (0..SHARDS).into_par_iter().with_max_len(1).map(one).try_reduce(blank, |mut all, other| {
+        all.0.merge(other.0);
+        all.1.extend(other.1);
+        Ok(all)
+    })
+}
+
+/// Whether every number in an event is one that the plan has.
+fn belongs(seen: &Seen, setting: &Setting<'_>) -> bool {
+    let plan = setting.plan;
+    let mentions_exist = match &seen.event {
+        Event::Decrypted { sender, .. } => sender.index() < plan.devices().len(),
+        Event::Committed(commit) => commit.added.iter().all(|d| d.index() < plan.devices().len()),
+        _ => true,
+    };
+    mentions_exist
+        && setting.own.contains(&seen.device.0)
+        && seen.group.index() < plan.groups().len()
+}
+
+/// `events` are in order of device and then of time.
+fn one_group(scope: &mut Scope<'_>, events: &[Seen], exported: &mut Vec<Exported>) {
+    let chain = Chain::read(scope, events);
+    exported.extend(chain.entries().map(|entry| (entry.secret, scope.id, entry.epoch)));
+    let seats: Vec<Seat<'_>> =
+        events.chunk_by(|a, b| a.device == b.device).map(|own| Seat::follow(scope, own)).collect();
+    let rosters = scope.setting.whole.then(|| Rosters::replay(scope, &chain, &seats));
+    let messages = Messages::read(scope, &chain, &seats);
+    deliveries::check(scope, &chain, &seats, rosters.as_ref(), &messages);
+    requests::check(scope, &seats, rosters.as_ref());
+    // A gap excuses deliveries that a sender in another part cannot know to leave out.
+    if !scope.setting.whole && !may_expire(scope.plan, scope.id) {
+        books::post(scope, &seats, &messages);
+    }
+}
+
+/// P5: an exported hash belongs to one epoch of one group.
+fn no_hash_repeats(mut exported: Vec<Exported>, findings: &mut Findings) {
+    exported.par_sort_unstable();
+    for [(hash, group, epoch), (next_hash, next_group, next_epoch)] in exported.array_windows() {
+        if hash == next_hash {
+            let what = format_args!(
+                "epoch {epoch} of {group} and epoch {next_epoch} of {next_group} export one hash"
+            );
+            findings.violations.flag(Promise::SameSecrets, what);
+        }
+    }
+}
+
+/// The counts that a record would have if its devices had pressed send just as the plan says.
+fn planned(plan: &Plan, part: Part) -> Counts {
+    let own = plan.devices_of(part);
+    let mut counts = Counts::default();
+    let mut press = |sender: DeviceId, group, stamp: Stamp| {
+        counts.planned += u64::from(stamp.at >= Time::ZERO);
+        counts.pressed += 1;
+        counts.pressed_digest =
+            counts.pressed_digest.wrapping_add(send_digest(sender, group, stamp));
+    };
+    for group in (0..plan.groups().len() as u32).map(GroupId) {
+        for step in plan.past(group) {
+            if let PastKind::Send { sender, n } = step.kind
+                && own.contains(&sender.0)
+            {
+                press(sender, group, Stamp { n, at: Time::PAST });
+            }
+        }
+    }
+    for action in plan.actions(part) {
+        if let ActionKind::Send { group, n } = action.kind {
+            press(action.device, group, Stamp { n, at: action.at });
+        }
+    }
+    counts
+}
+
+/// A load generator that left messages out would otherwise pass every check.
+fn all_were_pressed(planned: Counts, findings: &mut Findings) {
+    let counts = &mut findings.measures.counts;
+    counts.planned = planned.planned;
+    counts.owed += planned.pressed.saturating_sub(counts.pressed);
+    if counts.pressed_digest != planned.pressed_digest {
+        let (pressed, planned) = (counts.pressed, planned.pressed);
+        let what = format_args!("the {pressed} sends on record are not the {planned} in the plan");
+        findings.violations.flag(Promise::EveryMessage, what);
+    }
+}

@@ -1,0 +1,53 @@
+//! What every check of a group is given.
+
+use std::fmt;
+use std::ops::Range;
+
+use hawser_workload::{Group, GroupId, Plan, RequestId, Time};
+
+use super::catch_up::CatchUp;
+use crate::observations::Struck;
+use crate::summary::Findings;
+use crate::violation::Promise;
+
+/// What is the same for all groups.
+pub(super) struct Setting<'a> {
+    pub(super) plan: &'a Plan,
+    /// The devices whose events are in the record.
+    pub(super) own: Range<u32>,
+    /// Whether that is all of them.
+    pub(super) whole: bool,
+    /// Epochs that nobody had seen by this instant are owed to nobody.
+    pub(super) ended: Time,
+    pub(super) faults: &'a [Struck],
+    /// By group, the requests in the plan.
+    pub(super) requests: Vec<Vec<RequestId>>,
+    pub(super) catch_up: CatchUp<'a>,
+}
+
+/// One group under examination.
+pub(super) struct Scope<'a> {
+    pub(super) setting: &'a Setting<'a>,
+    pub(super) plan: &'a Plan,
+    pub(super) id: GroupId,
+    pub(super) group: &'a Group,
+    pub(super) findings: &'a mut Findings,
+}
+
+impl Scope<'_> {
+    pub(super) fn flag(&mut self, promise: Promise, what: fmt::Arguments<'_>) {
+        let place: &dyn fmt::Display = self.group.name.as_ref().map_or(&self.id, |name| name);
+        self.findings.violations.flag(promise, format_args!("{place}: {what}"));
+    }
+
+    /// Flags something that should have happened by the end of the drain, and counts it as owed.
+    pub(super) fn owe(&mut self, promise: Promise, what: fmt::Arguments<'_>) {
+        self.findings.measures.counts.owed += 1;
+        self.flag(promise, what);
+    }
+
+    /// Whether `t` is between time 0 and the end of traffic.
+    pub(super) fn measured(&self, t: Time) -> bool {
+        (Time::ZERO..=self.plan.end()).contains(&t)
+    }
+}

@@ -1,0 +1,156 @@
+//! What one device can tell by itself, from the order in which it saw things in one group.
+//!
+//! It reads one log, so these checks need no clock and hold in a part as in a whole: P4 (no epoch
+//! skipped or repeated), P6 and P7 (nothing on the wrong side of a removal), P10 and P11.
+
+use std::ops::Range;
+
+use hawser_workload::{DeviceId, PastKind, Time};
+use rustc_hash::FxHashMap;
+
+use super::scope::Scope;
+use crate::event::{Entry, Event};
+use crate::record::{RETENTION, Seen};
+use crate::violation::Promise;
+
+/// One device's dealings with one group, over all the seats that it has had there.
+pub(super) struct Seat<'a> {
+    pub(super) device: DeviceId,
+    pub(super) events: &'a [Seen],
+    /// Each epoch that it entered, and when.
+    pub(super) entries: Vec<(Time, &'a Entry)>,
+    /// Each removal that it learnt of, and when.
+    pub(super) removals: Vec<(Time, u64)>,
+    /// Epochs that expired before it could read them.
+    gaps: Vec<Range<u64>>,
+}
+
+/// Where a device stands in the log.
+#[derive(Default)]
+struct Cursor {
+    /// Its unbroken run of epochs, up to the present one. Empty while it is no member.
+    epochs: Range<u64>,
+    /// The last epoch that it knows to have removed someone.
+    fence: u64,
+    /// The last message that it has had from each sender, itself included.
+    counters: FxHashMap<DeviceId, u32>,
+}
+
+impl<'a> Seat<'a> {
+    /// `events` are one device's, in order, and not none.
+    pub(super) fn follow(scope: &mut Scope<'_>, events: &'a [Seen]) -> Self {
+        let device = events[0].device;
+        let mut seat =
+            Self { device, events, entries: Vec::new(), removals: Vec::new(), gaps: Vec::new() };
+        let mut cursor = Cursor::default();
+        for Seen { t, event, .. } in events {
+            match *event {
+                Event::Entered(ref entry) => seat.entered(scope, &mut cursor, *t, entry),
+                Event::Removed { epoch } => seat.removed(scope, &mut cursor, *t, epoch),
+                Event::Gap { from, to } => seat.gap(scope, &mut cursor, from..to),
+                Event::Acked { n, epoch } => seat.read(scope, &mut cursor, device, n, epoch),
+                Event::Decrypted { sender, stamp, epoch, .. } => {
+                    seat.read(scope, &mut cursor, sender, stamp.n, epoch);
+                }
+                Event::Failed { ref reason } => {
+                    scope.flag(Promise::EveryMessage, format_args!("{device} at {t}: {reason}"));
+                }
+                _ => {}
+            }
+        }
+        seat
+    }
+
+    /// Finds a device's among a group's, which are in order of device.
+    pub(super) fn of(seats: &[Self], device: DeviceId) -> Option<&Self> {
+        seats.binary_search_by_key(&device, |seat| seat.device).ok().map(|index| &seats[index])
+    }
+
+    /// The last epoch that it had entered by `t`.
+    pub(super) fn entry_at(&self, t: Time) -> Option<(Time, &'a Entry)> {
+        self.entries[..self.entries.partition_point(|&(entered, _)| entered <= t)].last().copied()
+    }
+
+    /// Whether it knew itself to be a member at `t`, and was never removed afterwards.
+    pub(super) fn stayed_from(&self, t: Time) -> bool {
+        let removed = self.removals.last().map_or(Time::PAST, |&(removed, _)| removed);
+        self.entry_at(t).is_some_and(|(entered, _)| entered > removed)
+    }
+
+    /// Whether it was told that this epoch had expired.
+    pub(super) fn excused(&self, epoch: u64) -> bool {
+        self.gaps.iter().any(|gap| gap.contains(&epoch))
+    }
+
+    fn entered(&mut self, scope: &mut Scope<'_>, cursor: &mut Cursor, t: Time, entry: &'a Entry) {
+        let (device, epoch, next) = (self.device, entry.epoch, cursor.epochs.end);
+        let joins = cursor.epochs.is_empty();
+        if epoch < next || (epoch > next && !joins) {
+            let what = format_args!("{device} entered epoch {epoch} when its next was {next}");
+            scope.flag(Promise::SameSequence, what);
+        }
+        cursor.epochs = if joins { epoch } else { cursor.epochs.start }..epoch + 1;
+        if entry.removal {
+            cursor.fence = epoch;
+        }
+        self.entries.push((t, entry));
+    }
+
+    fn removed(&mut self, scope: &mut Scope<'_>, cursor: &mut Cursor, t: Time, epoch: u64) {
+        let (device, next) = (self.device, cursor.epochs.end);
+        if epoch != next {
+            let what =
+                format_args!("{device} was removed at epoch {epoch} when its next was {next}");
+            scope.flag(Promise::SameSequence, what);
+        }
+        (cursor.epochs, cursor.fence) = (epoch..epoch, epoch);
+        self.removals.push((t, epoch));
+    }
+
+    fn gap(&mut self, scope: &mut Scope<'_>, cursor: &mut Cursor, gap: Range<u64>) {
+        let (device, from) = (self.device, gap.start);
+        let kept_back = scope.plan.past(scope.id).iter().find(
+            |step| matches!(&step.kind, PastKind::KeepBack(devices) if devices.contains(&device)),
+        );
+        let first = self.gaps.is_empty() && from + 1 == cursor.epochs.end;
+        if first && kept_back.is_some_and(|step| step.age > RETENTION) {
+            self.gaps.push(gap.clone());
+        } else {
+            let what =
+                format_args!("{device} was told that epoch {from} had expired, within 30 days");
+            scope.flag(Promise::Retention, what);
+        }
+        scope.findings.measures.counts.gaps += 1;
+        cursor.epochs = gap.end..gap.end;
+    }
+
+    /// The device came to a message in the log: its own, or one that it decrypted.
+    fn read(
+        &self,
+        scope: &mut Scope<'_>,
+        cursor: &mut Cursor,
+        sender: DeviceId,
+        n: u32,
+        epoch: u64,
+    ) {
+        let (device, fence) = (self.device, cursor.fence);
+        let read = format_args!("{device} saw message {n} of {sender}, for epoch {epoch},");
+        if epoch < fence {
+            scope.flag(Promise::Immediately, format_args!("{read} after the removal at {fence}"));
+        }
+        if !cursor.epochs.contains(&epoch) {
+            let removed = self.removals.last().is_some_and(|&(_, removal)| epoch >= removal);
+            let promise = match (removed, sender == device) {
+                (true, true) => Promise::Immediately,
+                (true, false) => Promise::RemovedCannotRead,
+                (false, _) => Promise::EveryMessage,
+            };
+            scope.flag(promise, format_args!("{read} when it was no member of that epoch"));
+        }
+        let last = cursor.counters.entry(sender).or_default();
+        if n <= *last {
+            scope.flag(Promise::SenderOrder, format_args!("{read} after its message {last}"));
+        }
+        *last = n.max(*last);
+    }
+}

@@ -1,0 +1,150 @@
+//! Every figure that is read from the record, in a form that adds up across groups and parts.
+
+use hawser_workload::{GroupId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::{Histogram, Wait};
+
+/// Unnamed groups are measured in three classes of starting size.
+pub(crate) const SIZE_CLASSES: [&str; 3] = ["upto_100", "upto_1000", "over_1000"];
+
+/// The index in [`SIZE_CLASSES`] of a group that starts with `size` seats.
+pub(crate) fn size_class(size: usize) -> usize {
+    usize::from(size > 100) + usize::from(size > 1000)
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Measures {
+    pub(crate) counts: Counts,
+    /// For each class of unnamed group, and then for each named group.
+    pub(crate) deliveries: Vec<DeliveryWaits>,
+    /// For each kind of change.
+    pub(crate) changes: [Histogram; 4],
+    pub(crate) catch_up: Histogram,
+    pub(crate) returning: Histogram,
+    pub(crate) lateness: Histogram,
+    /// Equal slices of the measured time.
+    pub(crate) slices: Vec<Slice>,
+    /// For each fault.
+    pub(crate) stalls: Vec<Wait>,
+    /// Of named groups.
+    pub(crate) commits: Vec<CommitCost>,
+}
+
+macro_rules! counts {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+        pub(crate) struct Counts {
+            $($(#[$doc])* pub(crate) $name: u64,)*
+        }
+
+        impl Counts {
+            fn merge(&mut self, other: Self) {
+                $(self.$name = self.$name.wrapping_add(other.$name);)*
+            }
+        }
+    };
+}
+
+counts! {
+    // From time 0 to the end of traffic.
+    planned,
+    acknowledged,
+    moot,
+    live,
+    catch_up,
+    rotation_uploads,
+    rotations,
+    // Over the whole record.
+    owed,
+    messages,
+    decryptions,
+    commits,
+    entries,
+    removals,
+    requests,
+    gaps,
+    /// Decryptions of messages from a past that spans some days.
+    aged_decryptions,
+    /// Commits held to the logarithmic bound.
+    healthy_commits,
+    pressed,
+    /// The sum of a hash of each send that was pressed.
+    pressed_digest,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DeliveryWaits {
+    pub(crate) wait: Histogram,
+    pub(crate) excess: Histogram,
+}
+
+impl DeliveryWaits {
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.wait.merge(&other.wait);
+        self.excess.merge(&other.excess);
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Slice {
+    /// Of the messages scheduled in it.
+    pub(crate) waits: Histogram,
+    /// Deliveries made in it.
+    pub(crate) live: u64,
+    pub(crate) catch_up: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CommitCost {
+    pub(crate) group: GroupId,
+    pub(crate) at: Time,
+    pub(crate) epoch: u64,
+    pub(crate) encryptions: u32,
+    pub(crate) bytes: u32,
+    pub(crate) repair: bool,
+}
+
+impl Measures {
+    pub(crate) fn new(named_groups: usize, duration_s: f64, faults: usize) -> Self {
+        let slice = Slice { waits: Histogram::new(6), live: 0, catch_up: 0 };
+        Self {
+            deliveries: vec![DeliveryWaits::default(); SIZE_CLASSES.len() + named_groups],
+            slices: vec![slice; ((duration_s * 4.0) as usize).clamp(1, 120)],
+            stalls: vec![Wait(0); faults],
+            ..Self::default()
+        }
+    }
+
+    /// The slice that holds `t`, of a run measured from 0 to `end`.
+    pub(crate) fn slice(&mut self, t: Time, end: Time) -> &mut Slice {
+        let slices = self.slices.len();
+        let index = (t.0 as f64 / end.0 as f64 * slices as f64) as usize;
+        &mut self.slices[index.min(slices - 1)]
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.counts.merge(other.counts);
+        self.deliveries.iter_mut().zip(&other.deliveries).for_each(|(a, b)| a.merge(b));
+        self.changes.iter_mut().zip(&other.changes).for_each(|(a, b)| a.merge(b));
+        self.catch_up.merge(&other.catch_up);
+        self.returning.merge(&other.returning);
+        self.lateness.merge(&other.lateness);
+        for (ours, theirs) in self.slices.iter_mut().zip(&other.slices) {
+            ours.waits.merge(&theirs.waits);
+            ours.live += theirs.live;
+            ours.catch_up += theirs.catch_up;
+        }
+        self.stalls.resize(self.stalls.len().max(other.stalls.len()), Wait(0));
+        self.stalls.iter_mut().zip(other.stalls).for_each(|(a, b)| *a = b.max(*a));
+        self.commits.extend(other.commits);
+    }
+
+    /// Shrinks the histograms for travel: reported waits to within 1%, and the chart's to 12%.
+    pub(crate) fn coarsen(&mut self) {
+        let deliveries = self.deliveries.iter_mut().flat_map(|d| [&mut d.wait, &mut d.excess]);
+        let rest = [&mut self.catch_up, &mut self.returning, &mut self.lateness];
+        deliveries.chain(&mut self.changes).chain(rest).for_each(|waits| waits.coarsen(7));
+        self.slices.iter_mut().for_each(|slice| slice.waits.coarsen(3));
+    }
+}

@@ -1,0 +1,94 @@
+//! What whoever ran the workload saw, beside what the devices did.
+
+use hawser_workload::{DeviceId, FaultKind, GroupId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::search::Searched;
+use crate::violation::Violation;
+
+/// Everything that goes into a report but is not in the record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Observations {
+    /// The workload's name, for headings.
+    pub name: String,
+    /// The faults that struck, in order of time.
+    pub faults: Vec<Struck>,
+    /// What the relay's nodes used.
+    pub relay: RelayUse,
+    /// The load generator's CPU time from time 0 to the end of traffic.
+    pub client_cpu_s: f64,
+    /// The load generator's own measure of its lateness. The report takes the larger of this and
+    /// the lateness of the sends and requests in the record.
+    pub lateness_p99_ms: f64,
+    /// How many devices shared nothing with any other.
+    pub independent_devices: u64,
+    /// The attacks of P6.
+    pub attacks: Vec<Attack>,
+    /// The search of P8, if there were disks to search.
+    pub searched: Option<Searched>,
+    /// Broken promises found by other means.
+    pub violations: Vec<Violation>,
+}
+
+impl Observations {
+    /// Adds another part's. Parts that know of the same faults and relays do not count them twice.
+    pub(crate) fn merge(&mut self, other: Self) {
+        if other.faults.len() > self.faults.len() {
+            self.faults = other.faults;
+        }
+        if other.relay.cpu_s > self.relay.cpu_s {
+            self.relay = other.relay;
+        }
+        self.client_cpu_s += other.client_cpu_s;
+        self.lateness_p99_ms = self.lateness_p99_ms.max(other.lateness_p99_ms);
+        self.independent_devices += other.independent_devices;
+        self.attacks.extend(other.attacks);
+        self.violations.extend(other.violations);
+        if let Some(searched) = other.searched {
+            self.searched.get_or_insert_default().merge(searched);
+        }
+    }
+}
+
+/// A fault as it happened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Struck {
+    /// When it struck, after any wait for a commit.
+    pub at: Time,
+    /// When it was undone, if it was.
+    pub until: Option<Time>,
+    /// What it did.
+    pub kind: FaultKind,
+    /// To which nodes.
+    pub nodes: Vec<String>,
+}
+
+/// What the relay's nodes used, according to the operating system.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RelayUse {
+    /// CPU time of all nodes, from time 0 to the end of traffic.
+    pub cpu_s: f64,
+    /// The peak resident memory of the largest node.
+    pub peak_rss_mb: f64,
+    /// The size of all nodes' disks.
+    pub disk_bytes: u64,
+    /// How often a node exited when no fault told it to.
+    pub unplanned_exits: u32,
+}
+
+/// An attacker, given a removed device's saved state and all the group's later records.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attack {
+    /// Whose state it had.
+    pub device: DeviceId,
+    /// Of which group.
+    pub group: GroupId,
+    /// The first epoch that the device was not part of.
+    pub epoch: u64,
+    /// Whether it could read the epoch before, as it must for its failure to mean anything.
+    pub control: bool,
+    /// How many messages and commits of that epoch or later it tried.
+    pub tried: u32,
+    /// How many of those it opened.
+    pub opened: u32,
+}

@@ -1,0 +1,69 @@
+//! `report.json`. Its keys are an interface (`workloads/REPORT.md`): add to them, but rename none.
+
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::figures::Figures;
+
+pub(super) fn render(figures: &Figures) -> Value {
+    let Figures { run, counts, observed, deliveries, .. } = figures;
+    let violations = (figures.violations.iter()).map(
+        |violation| json!({"promise": violation.promise.to_string(), "detail": violation.detail}),
+    );
+    let commits = run.named.iter().map(|(group, name, _)| {
+        let commits = figures.commits(*group).map(|commit| {
+            json!({
+                "at_s": commit.at.as_secs(),
+                "epoch": commit.epoch,
+                "encryptions": commit.encryptions,
+                "bytes": commit.bytes,
+                "repair": commit.repair,
+            })
+        });
+        (name, commits.collect::<Value>())
+    });
+    let faults = figures.faults().map(|(fault, stall_ms)| {
+        json!({
+            "at_s": fault.at.as_secs(),
+            "kind": fault.kind.name(),
+            "nodes": fault.nodes,
+            "stall_ms": stall_ms,
+        })
+    });
+    let promises = figures.promises.iter().map(|standing| {
+        let outcome = json!({"violations": standing.broken, "checked_against": standing.evidence});
+        (standing.promise, outcome)
+    });
+    json!({
+        "workload": {
+            "name": observed.name,
+            "seed": run.seed,
+            "scale": run.scale,
+            "parts": run.parts,
+            "partial": figures.partial,
+            "skipped": run.skipped,
+        },
+        "violations": violations.collect::<Value>(),
+        "promises": object(promises),
+        "owed_at_end": figures.owed,
+        "sends": {"planned": counts.planned, "acknowledged": counts.acknowledged, "moot": counts.moot},
+        "deliveries": {"live": counts.live, "catch_up": counts.catch_up},
+        "wait_ms": object(deliveries.iter().map(|row| (&row.key, row.wait))),
+        "excess_ms": object(deliveries.iter().map(|row| (&row.key, row.excess))),
+        "change_wait_ms": object(figures.changes),
+        "catch_up_wait_ms": object(figures.catch_up),
+        "uploads_per_rotation": figures.uploads_per_rotation(),
+        "commits": object(commits),
+        "faults": faults.collect::<Value>(),
+        "relay": observed.relay,
+        "clients": {
+            "cpu_s": observed.client_cpu_s,
+            "lateness_p99_ms": figures.lateness_p99_ms,
+            "independent_share": observed.independent_devices as f64 / f64::from(run.devices),
+        },
+    })
+}
+
+fn object(entries: impl IntoIterator<Item = (impl ToString, impl Serialize)>) -> Value {
+    entries.into_iter().map(|(key, value)| (key.to_string(), json!(value))).collect()
+}

@@ -1,0 +1,91 @@
+//! The checks that need all parts, or more than the record; and what each promise was tried on.
+
+use hawser_workload::FaultKind;
+
+use super::units::{bytes, grouped};
+use crate::observations::{Attack, Struck};
+use crate::summary::Summary;
+use crate::violation::{Promise, Violations};
+
+/// Every violation of a run, and how much is owed at its end.
+pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
+    let Summary { run, parts, findings, observations } = summary;
+    let mut violations = findings.violations.clone();
+    let mut owed = findings.measures.counts.owed;
+    if parts.len() == run.parts as usize {
+        owed += findings.balance.audit(&mut violations);
+    }
+    for violation in &observations.violations {
+        violations.flag(violation.promise, &violation.detail);
+    }
+    for leak in observations.searched.iter().flat_map(|searched| &searched.leaks) {
+        violations.flag(Promise::OnlyCiphertext, leak);
+    }
+    for &Attack { device, group, epoch, control, opened, .. } in &observations.attacks {
+        let attacker = format_args!("{group}: an attacker with {device}'s keys");
+        if opened > 0 {
+            let what =
+                format_args!("{attacker} opened {opened} records from its removal at {epoch} on");
+            violations.flag(Promise::RemovedCannotRead, what);
+        } else if !control {
+            let what = format_args!("{attacker} could not read before {epoch}, so proves nothing");
+            violations.flag(Promise::RemovedCannotRead, what);
+        }
+    }
+    if owed > 0 {
+        let what = format_args!("{owed} deliveries and requests were still owed after the drain");
+        violations.flag(Promise::Partitions, what);
+        let gone = lost_for_good(&observations.faults);
+        if (1..=(run.nodes as usize - 1) / 2).contains(&gone) {
+            violations.flag(Promise::AnyMinority, format_args!("with {gone} nodes gone, {what}"));
+        }
+    }
+    (violations, owed)
+}
+
+fn lost_for_good(faults: &[Struck]) -> usize {
+    let lasting = faults.iter().filter(|fault| fault.until.is_none());
+    let mut nodes: Vec<&String> = lasting.flat_map(|fault| &fault.nodes).collect();
+    nodes.sort();
+    nodes.dedup();
+    nodes.len()
+}
+
+/// What a promise was checked against in this run; `None` if nothing in the run put it to the test.
+pub(super) fn evidence(summary: &Summary, promise: Promise) -> Option<String> {
+    let (counts, observations) = (&summary.findings.measures.counts, &summary.observations);
+    let faults = &observations.faults;
+    let some = |count: u64, what: &str| (count > 0).then(|| format!("{} {what}", grouped(count)));
+    match promise {
+        Promise::Saved => some(counts.messages + counts.commits, "records acknowledged"),
+        Promise::AnyMinority => some(lost_for_good(faults) as u64, "nodes lost for good"),
+        Promise::OneCommit => some(counts.commits, "commits"),
+        Promise::SameSequence => some(counts.entries, "entries into epochs"),
+        Promise::SameSecrets => some(counts.entries, "exported hashes"),
+        Promise::RemovedCannotRead => {
+            let attacks = observations.attacks.iter().filter(|attack| attack.tried > 0).count();
+            some(counts.removals, &format!("removals, {attacks} of them attacked"))
+        }
+        Promise::Immediately => some(counts.removals, "removals"),
+        Promise::OnlyCiphertext => {
+            observations.searched.as_ref().filter(|s| s.bytes > 0).map(|s| {
+                format!(
+                    "{} searched for plaintexts and {} secrets",
+                    bytes(s.bytes),
+                    grouped(s.secrets)
+                )
+            })
+        }
+        Promise::EveryMessage => some(counts.decryptions, "decryptions"),
+        Promise::SenderOrder => some(counts.messages, "messages"),
+        Promise::Retention => some(counts.aged_decryptions, "decryptions of days-old history")
+            .or_else(|| some(counts.gaps, "gaps")),
+        Promise::Partitions => {
+            let cuts =
+                |fault: &&Struck| matches!(fault.kind, FaultKind::Partition | FaultKind::Pause);
+            some(faults.iter().filter(cuts).count() as u64, "partitions and pauses")
+        }
+        Promise::Logarithmic => some(counts.healthy_commits, "commits in full trees"),
+        Promise::StormsEnd => some(counts.requests, "requests"),
+    }
+}

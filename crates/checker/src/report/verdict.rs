@@ -1,0 +1,57 @@
+//! The report in a screenful, with the outcome last.
+
+use std::fmt::{self, Formatter};
+
+use super::figures::Figures;
+use super::units::{bytes, grouped, wait};
+use crate::histogram::Spread;
+use crate::measures::SIZE_CLASSES;
+
+pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
+    let Figures { counts, observed, .. } = figures;
+    writeln!(f, "{}: {}\n", observed.name, figures.setting())?;
+    writeln!(f, "{:<22}{:>12}{:>10}{:>10}{:>10}", "", "n", "p50", "p99", "max")?;
+    let mut row = |what: &str, of: &str, spread: Spread| {
+        let [p50, p99, max] = [spread.p50, spread.p99, spread.max].map(wait);
+        let (name, n) = (format!("{what} {of}"), grouped(spread.n));
+        if spread.n == 0 {
+            Ok(())
+        } else {
+            writeln!(f, "{name:<22}{n:>12}{p50:>10}{p99:>10}{max:>10}")
+        }
+    };
+    row("delivery", "wait", figures.deliveries[0].wait)?;
+    for class in &figures.deliveries[..=SIZE_CLASSES.len()] {
+        row("excess,", &class.key, class.excess)?;
+    }
+    figures.changes.iter().try_for_each(|&(kind, spread)| row(kind, "wait", spread))?;
+    figures.catch_up.iter().try_for_each(|&(who, spread)| row("catch-up,", who, spread))?;
+
+    let [planned, acknowledged, moot, live, catch_up] =
+        [counts.planned, counts.acknowledged, counts.moot, counts.live, counts.catch_up]
+            .map(grouped);
+    writeln!(f, "\nsends       {planned} planned, {acknowledged} acknowledged, {moot} moot")?;
+    writeln!(f, "deliveries  {live} live, {catch_up} in catch-up")?;
+    if let Some(rate) = figures.deliveries_per_cpu_s() {
+        let relay = observed.relay;
+        let (rate, disk) = (grouped(rate), bytes(relay.disk_bytes));
+        write!(f, "relay       {:.1} CPU-s, {rate} deliveries a CPU-s, ", relay.cpu_s)?;
+        writeln!(f, "{:.0} MB at most, {disk} on disk", relay.peak_rss_mb)?;
+    }
+    if observed.relay.unplanned_exits > 0 {
+        writeln!(f, "            {} UNPLANNED EXITS", observed.relay.unplanned_exits)?;
+    }
+    let lateness = wait(figures.lateness_p99_ms);
+    writeln!(f, "clients     {:.1} CPU-s, {lateness} late at p99", observed.client_cpu_s)?;
+    for (fault, stall_ms) in figures.faults() {
+        let (kind, nodes, stall) = (fault.kind.name(), fault.nodes.join(" "), wait(stall_ms));
+        writeln!(f, "fault       {kind} of {nodes} at {}: sends stalled for {stall}", fault.at)?;
+    }
+    writeln!(f)?;
+    for examples in figures.violations.chunk_by(|a, b| a.promise == b.promise) {
+        for violation in examples.iter().take(2) {
+            writeln!(f, "{:<4} {}", violation.promise, violation.detail)?;
+        }
+    }
+    write!(f, "{}.", figures.headline())
+}
