@@ -1,0 +1,22 @@
+//! One member's state in one group, and everything that needs its secrets.
+
+mod author;
+mod commit;
+mod epochs;
+mod join;
+mod messages;
+mod pending;
+mod propose;
+mod save;
+mod stage;
+mod state;
+
+pub use author::BuiltCommit;
+pub use commit::CommitRequest;
+pub use epochs::Limits;
+pub use join::TreeSource;
+pub use messages::{Decrypted, Padding, SignatureCache};
+pub use pending::{Held, PendingCommit, UpdateSecret};
+pub use save::Write;
+pub use stage::{Staged, StagedCommit};
+pub use state::Group;

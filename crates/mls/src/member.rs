@@ -1,0 +1,127 @@
+//! Who is in a group, and the application's part in deciding that (§5.3).
+
+use crate::codec::{Decode, Encode, Reader};
+use crate::error::{Error, Violation};
+use crate::suite::{HpkePublicKey, SignaturePublicKey, SigningKey, hash};
+use crate::wire::{LeafIndex, LeafNode, UnixTime};
+
+/// The application's stable name for a client. No two leaves of a tree share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MemberId(pub [u8; 16]);
+
+/// The application's judgement of credentials. Everyone who validates a commit must reach the
+/// same verdict, so it may depend only on its arguments and on what the group has agreed.
+pub trait CredentialCheck {
+    /// Names the client that `credential` binds to `key`, or refuses it with `None`.
+    ///
+    /// `now` is given when the credential is entering the group, and is `None` for one that is
+    /// already in a tree, which may have expired since. A member that keeps its credential and
+    /// key through an Update or a commit is not judged again.
+    fn identify(
+        &self,
+        credential: &[u8],
+        key: &SignaturePublicKey,
+        now: Option<UnixTime>,
+    ) -> Option<MemberId>;
+
+    /// Whether `new` may replace `old` in an Update, a commit's path or a resync. Both are already
+    /// known to have the same [`MemberId`].
+    fn may_succeed(&self, _old: &[u8], _new: &[u8]) -> bool {
+        true
+    }
+
+    /// The longest lifetime that a key package may have, in seconds (§7.2).
+    fn max_lifetime_seconds(&self) -> u64 {
+        u64::MAX
+    }
+}
+
+/// Believes every credential, and names a client by its hash. It authenticates nobody.
+#[derive(Clone, Copy, Debug)]
+pub struct AnyCredential;
+
+impl CredentialCheck for AnyCredential {
+    fn identify(
+        &self,
+        credential: &[u8],
+        _: &SignaturePublicKey,
+        _: Option<UnixTime>,
+    ) -> Option<MemberId> {
+        hash(&[credential]).first_chunk().copied().map(MemberId)
+    }
+}
+
+/// What a client puts in its own leaves.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// Signs its leaves and messages.
+    pub signing_key: SigningKey,
+    /// The identity bytes of its basic credential.
+    pub credential: Vec<u8>,
+    /// The extension types from outside the RFC that it supports. A group admits only clients
+    /// that list every such type in its context.
+    pub extension_types: Vec<u16>,
+}
+
+impl Identity {
+    /// An identity that supports only the RFC's own extensions.
+    pub fn new(signing_key: SigningKey, credential: impl Into<Vec<u8>>) -> Self {
+        Self { signing_key, credential: credential.into(), extension_types: Vec::new() }
+    }
+}
+
+/// The occupant of a leaf in some epoch. Cloning is O(1).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    leaf: LeafIndex,
+    id: MemberId,
+    node: LeafNode,
+}
+
+impl Member {
+    /// Seats `node`, whose keys must be of the suite.
+    pub(crate) fn new(leaf: LeafIndex, id: MemberId, node: LeafNode) -> Result<Self, Violation> {
+        HpkePublicKey::parse(node.encryption_key()).ok_or(Violation::PublicKey)?;
+        SignaturePublicKey::from_slice(node.signature_key()).ok_or(Violation::PublicKey)?;
+        Ok(Self { leaf, id, node })
+    }
+
+    /// Its place in the tree, which another client may take once it has gone.
+    pub fn leaf(&self) -> LeafIndex {
+        self.leaf
+    }
+
+    /// The name that the [`CredentialCheck`] gave it.
+    pub fn id(&self) -> MemberId {
+        self.id
+    }
+
+    /// The identity bytes of its basic credential.
+    pub fn credential(&self) -> &[u8] {
+        self.node.credential()
+    }
+
+    /// The key that verifies its signatures.
+    pub fn signature_key(&self) -> SignaturePublicKey {
+        SignaturePublicKey::from_slice(self.node.signature_key()).expect("checked when seated")
+    }
+
+    /// Its leaf's encryption key, which every rotation replaces.
+    pub fn encryption_key(&self) -> &[u8] {
+        self.node.encryption_key()
+    }
+
+    /// Its whole leaf.
+    pub fn node(&self) -> &LeafNode {
+        &self.node
+    }
+
+    pub(crate) fn save(&self, out: &mut Vec<u8>) {
+        self.id.0.encode(out);
+        self.node.encode(out);
+    }
+
+    pub(crate) fn load(leaf: LeafIndex, reader: &mut Reader<'_>) -> Result<Self, Error> {
+        Ok(Self::new(leaf, MemberId(reader.array()?), LeafNode::decode(reader)?)?)
+    }
+}

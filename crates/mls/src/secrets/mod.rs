@@ -1,0 +1,23 @@
+//! The RFC's derivations of secrets, each apart from the group that holds them.
+
+mod envelope;
+mod key_package;
+mod key_schedule;
+mod psk;
+mod secret_tree;
+mod treekem;
+mod welcome;
+mod wiped_map;
+
+pub use key_package::KeyPackageSecrets;
+pub use psk::ExternalPsk;
+
+pub(crate) use envelope::{Envelope, SenderData};
+pub(crate) use key_package::LeafTemplate;
+pub(crate) use key_schedule::{
+    EpochSecrets, KeySchedule, MessageSecrets, joiner_secret, send_init_secret,
+};
+pub(crate) use psk::{find_external_psk, psk_secret};
+pub(crate) use secret_tree::{RatchetLimits, SecretTree, Slot};
+pub(crate) use treekem::{OwnPath, PathKeys};
+pub(crate) use welcome::{GroupSecrets, open_welcome, seal_welcome};

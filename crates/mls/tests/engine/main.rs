@@ -1,0 +1,5 @@
+//! The engine against itself: histories, saving, messages, and what each costs.
+
+mod crew;
+mod dealing;
+mod history;
