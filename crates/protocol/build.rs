@@ -1,0 +1,41 @@
+//! Compiles the schema, with no system `protoc`.
+
+use prost_types::field_descriptor_proto::Label;
+
+const FILES: [&str; 4] = ["identity", "group", "request", "notice"];
+const IDS: [&str; 2] = [".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
+/// Absent, these read as their default, which spares every reader an `Option`.
+const NEVER_OPTIONAL: [&str; 6] = [
+    ".hawser.v1.DeviceId",
+    ".hawser.v1.GroupId",
+    ".hawser.v1.Grant",
+    ".hawser.v1.Federation",
+    ".hawser.v1.Shelf",
+    ".hawser.v1.Warrants",
+];
+/// These are also kept in relays' snapshots and devices' databases.
+const STORED: [&str; 8] =
+    ["DeviceId", "GroupId", "Policy", "Warrants", "Removal", "Revocation", "Federation", "Relay"];
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let mut schema = protox::compile(FILES.map(|f| format!("hawser/v1/{f}.proto")), ["proto"])?;
+    let messages = schema.file.iter_mut().flat_map(|file| &mut file.message_type);
+    for field in messages.flat_map(|message| &mut message.field) {
+        let plain = field.label() == Label::Optional && field.oneof_index.is_none();
+        if plain && NEVER_OPTIONAL.contains(&field.type_name()) {
+            field.set_label(Label::Required);
+        }
+    }
+
+    let mut config = prost_build::Config::new();
+    config.bytes(["."]).skip_debug([IDS[0], IDS[1], ".hawser.v1.Invitation"]);
+    for id in IDS {
+        config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
+    }
+    for name in STORED {
+        let derive = "#[derive(serde::Serialize, serde::Deserialize)]";
+        config.type_attribute(format!(".hawser.v1.{name}"), derive);
+    }
+    Ok(config.compile_fds(schema)?)
+}

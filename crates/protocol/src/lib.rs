@@ -1,0 +1,42 @@
+//! What devices and relays say to each other, and the rules that both of them enforce.
+//!
+//! `docs/protocol.md` is the specification. Nothing here does I/O or reads a clock.
+//!
+//! - [`wire`] is the schema.
+//! - An [`Authority`] invites devices, each of which becomes an [`Identity`]; anyone can check
+//!   one with the federation's [`Trust`].
+//! - [`rules`] judges commits, and the [`Window`] says which epochs' messages are still taken.
+//!   The relay and every member run this same code, so they cannot disagree.
+
+mod authority;
+mod certificate;
+mod id;
+mod identity;
+mod invitation;
+pub mod limits;
+mod policy;
+mod post;
+mod refusal;
+pub mod rules;
+mod statement;
+mod trust;
+mod window;
+pub mod wire;
+
+pub use authority::{Authority, Terms};
+pub use certificate::BadCredential;
+pub use id::BadId;
+pub use identity::Identity;
+pub use invitation::BadInvitation;
+pub use policy::POLICY_EXTENSION;
+pub use post::{PostHeader, sequence_data, sequence_in};
+pub use refusal::{About, Denial};
+pub use trust::Trust;
+pub use window::Window;
+pub use wire::{DeviceId, GroupId};
+
+/// The version of the protocol that this crate speaks.
+pub const VERSION: u32 = 1;
+
+/// The path of the WebSocket endpoint.
+pub const PATH: &str = "/v1";

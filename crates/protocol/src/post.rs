@@ -1,0 +1,35 @@
+//! What anyone can read of a message without its keys.
+
+use hawser_mls::{ContentType, PrivateMessage};
+
+use crate::wire::Post;
+
+/// The part of a message that is authenticated but not hidden.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PostHeader {
+    /// The epoch that it is encrypted for.
+    pub epoch: u64,
+    /// Its number among its seat's messages, from 1.
+    pub sequence: u64,
+}
+
+/// The authenticated data of the message with this sequence number.
+pub fn sequence_data(sequence: u64) -> [u8; 8] {
+    sequence.to_be_bytes()
+}
+
+/// The sequence number in a message's authenticated data.
+pub fn sequence_in(authenticated_data: &[u8]) -> Option<u64> {
+    authenticated_data.try_into().ok().map(u64::from_be_bytes).filter(|sequence| *sequence > 0)
+}
+
+impl Post {
+    /// The header, if this is a numbered application message for the group that it names.
+    pub fn header(&self) -> Option<PostHeader> {
+        let message = PrivateMessage::parse(&self.ciphertext).ok()?;
+        let sequence = sequence_in(message.authenticated_data)?;
+        (message.content_type == ContentType::Application
+            && message.group_id == self.group.to_bytes())
+        .then_some(PostHeader { epoch: message.epoch.0, sequence })
+    }
+}

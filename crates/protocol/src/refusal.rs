@@ -1,0 +1,100 @@
+//! Saying no: why, and to which request.
+
+use std::fmt;
+
+use crate::wire::{GroupId, Notice, Reason, Refusal, Request, Subject, request::Kind};
+
+/// Why something was refused, before it is known of which request.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{detail}")]
+pub struct Denial {
+    /// For programs.
+    pub reason: Reason,
+    /// For people.
+    pub detail: String,
+}
+
+impl Reason {
+    /// A denial for this reason.
+    pub fn because(self, detail: impl fmt::Display) -> Denial {
+        Denial { reason: self, detail: detail.to_string() }
+    }
+
+    /// Whether this means "no", and not "not now".
+    pub fn is_final(self) -> bool {
+        self > Self::NotAMember
+    }
+}
+
+impl From<hawser_mls::Error> for Denial {
+    fn from(error: hawser_mls::Error) -> Self {
+        use hawser_mls::{Error, Violation};
+        match error {
+            Error::Malformed(_) => Reason::Malformed,
+            Error::Invalid(Violation::CredentialRefused) => Reason::BadCredential,
+            Error::Invalid(Violation::Lifetime) => Reason::Expired,
+            _ => Reason::Invalid,
+        }
+        .because(error)
+    }
+}
+
+/// Enough of a request to refuse it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct About {
+    /// Its kind.
+    pub subject: Subject,
+    /// See [`Refusal::group`].
+    pub group: GroupId,
+    /// See [`Refusal::number`].
+    pub number: u64,
+}
+
+impl About {
+    /// A request that names no group and has no number.
+    pub fn subject(subject: Subject) -> Self {
+        Self { subject, group: GroupId::default(), number: 0 }
+    }
+
+    /// The refusal of this request.
+    pub fn refusal(self, denial: Denial) -> Refusal {
+        Refusal {
+            subject: self.subject.into(),
+            reason: denial.reason.into(),
+            group: self.group,
+            number: self.number,
+            detail: denial.detail,
+            retry_after_ms: 0,
+        }
+    }
+
+    /// The notice that refuses this request.
+    pub fn refuse(self, denial: Denial) -> Notice {
+        self.refusal(denial).into()
+    }
+}
+
+impl Request {
+    /// What a refusal of this request would say about it.
+    pub fn about(&self) -> About {
+        let none = GroupId::default();
+        let (subject, group, number) = match &self.kind {
+            None | Some(Kind::Ping(_) | Kind::Credit(_)) => (Subject::Connection, none, 0),
+            Some(Kind::Hello(_)) => (Subject::Hello, none, 0),
+            Some(Kind::Post(post)) => {
+                (Subject::Post, post.group, post.header().map_or(0, |header| header.sequence))
+            }
+            Some(Kind::Follow(follow)) => (Subject::Follow, follow.group, 0),
+            Some(Kind::Enter(enter)) => (Subject::Enter, enter.group, enter.epoch),
+            Some(Kind::Create(create)) => (Subject::Create, create.group, 0),
+            Some(Kind::Ask(ask)) => (Subject::Ask, ask.group, 0),
+            Some(Kind::Propose(propose)) => (Subject::Propose, propose.group, propose.epoch),
+            Some(Kind::Commit(commit)) => (Subject::Commit, commit.group, commit.epoch),
+            Some(Kind::Stock(stock)) => (Subject::Stock, none, stock.batch),
+            Some(Kind::Claim(claim)) => (Subject::Claim, none, claim.id),
+            Some(Kind::Lookup(lookup)) => (Subject::Lookup, none, lookup.id),
+            Some(Kind::Revoke(_)) => (Subject::Revoke, none, 0),
+        };
+        About { subject, group, number }
+    }
+}

@@ -1,0 +1,215 @@
+//! Which commits a group accepts, beyond RFC 9420's rules.
+//!
+//! The relay and every member call [`judge_commit`] with the same bytes and the same time. It
+//! depends on nothing else, so they reach the same verdict, and a relay cannot slip one past.
+
+use std::collections::BTreeMap;
+
+use hawser_mls::wire::{LeafNode, LeafSource};
+use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit};
+
+use crate::limits::GROUP_MEMBERS;
+use crate::refusal::Denial;
+use crate::trust::Trust;
+use crate::wire::{Certificate, DeviceId, GroupId, Message, Policy, Reason, Warrants};
+
+/// What a commit does, in the product's terms. Each list is sorted.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Change {
+    /// Its author.
+    pub committer: DeviceId,
+    /// Whether it is an external commit, by which the author replaces its own leaf.
+    pub rejoin: bool,
+    /// The devices that gain a seat.
+    pub added: Vec<DeviceId>,
+    /// The devices that lose theirs.
+    pub removed: Vec<DeviceId>,
+    /// The devices whose Updates it folds in.
+    pub updated: Vec<DeviceId>,
+    /// The author, and every device whose proposal it cites.
+    pub served: Vec<DeviceId>,
+    /// The devices that it may remove only by a Removal, each with the epoch of that request.
+    pub warranted: Vec<(DeviceId, u64)>,
+    /// The new policy, if it sets one.
+    pub policy: Option<Policy>,
+    /// Whether it shuts every earlier epoch out of the [`Window`](crate::Window).
+    pub closes_window: bool,
+    /// It would be refused at any later time than this.
+    pub valid_until_ms: u64,
+}
+
+/// A commit that the group accepts.
+#[derive(Debug)]
+pub struct Judged {
+    /// For members to stage.
+    pub commit: ValidatedCommit,
+    /// What it does.
+    pub change: Change,
+}
+
+/// MLS's time for a time in the log.
+pub fn unix_time(time_ms: u64) -> UnixTime {
+    UnixTime(time_ms / 1000)
+}
+
+/// Judges a commit at the time of its record.
+pub fn judge_commit(
+    trust: &Trust,
+    group: &PublicGroup,
+    commit: &[u8],
+    proposals: &[impl AsRef<[u8]>],
+    time_ms: u64,
+) -> Result<Judged, Denial> {
+    let commit = group.validate_commit(commit, proposals, unix_time(time_ms), trust)?;
+    let change = judge_change(trust, group, &commit)?;
+    Ok(Judged { commit, change })
+}
+
+/// Judges a proposal that a Turn asks a member to fold in: only an Update or a permitted Add.
+pub fn judge_proposal(
+    trust: &Trust,
+    group: &PublicGroup,
+    proposal: &[u8],
+    time_ms: u64,
+) -> Result<(), Denial> {
+    let proposal = group.validate_proposal(proposal, unix_time(time_ms), trust)?;
+    match &proposal.change {
+        hawser_mls::Change::Update(_) => Ok(()),
+        hawser_mls::Change::Add(_, package) => {
+            check_addition(&Policy::of(group.extensions())?, &proposal.proposer, &package.leaf_node)
+        }
+        _ => Err(Reason::Invalid.because("only updates and additions are folded in")),
+    }
+}
+
+/// Checks a group that is new to the caller, and returns its id and policy.
+pub fn judge_group(group: &PublicGroup) -> Result<(GroupId, Policy), Denial> {
+    if group.member_count() > GROUP_MEMBERS {
+        return Err(Reason::TooLarge.because(format!("a group holds {GROUP_MEMBERS} devices")));
+    }
+    let id = GroupId::try_from(group.group_id()).map_err(|e| Reason::Invalid.because(e))?;
+    Ok((id, Policy::of(group.extensions())?))
+}
+
+fn judge_change(
+    trust: &Trust,
+    group: &PublicGroup,
+    commit: &ValidatedCommit,
+) -> Result<Change, Denial> {
+    let policy = Policy::of(group.extensions())?;
+    let (_, next_policy) = judge_group(commit.next())?;
+    let (committer, rejoin) = (DeviceId::from(commit.committer().id()), commit.is_external());
+    if !commit.psks().is_empty() {
+        return Err(Reason::Invalid.because("pre-shared keys are not used"));
+    }
+    if rejoin && commit.removed().is_empty() {
+        return Err(Reason::Forbidden.because("only a member may rejoin by an external commit"));
+    }
+    for added in commit.added() {
+        check_addition(&policy, &added.proposer, added.member.node())?;
+    }
+    if let Some(change) = commit.extension_change()
+        && !policy.is_admin(proposer(&change.proposer)?.person())
+    {
+        return Err(Reason::Forbidden.because("only admins may change the policy"));
+    }
+    let warranted =
+        if rejoin { Vec::new() } else { check_removals(trust, group, &policy, commit)? };
+
+    let removed = sorted(commit.removed().iter().filter(|_| !rejoin).map(|gone| &gone.member));
+    let added = sorted(commit.added().iter().map(|added| &added.member));
+    if added.iter().any(|device| removed.binary_search(device).is_ok()) {
+        return Err(Reason::Invalid.because("a commit removes a device and adds it again"));
+    }
+    let updaters = commit.updated().iter().map(|update| &update.after);
+    let adders = commit.added().iter().filter_map(|added| added.proposer.member());
+    let entering = commit.added().iter().map(|added| &added.member);
+    let entering = entering.chain(rejoin.then(|| commit.committer()));
+    Ok(Change {
+        committer,
+        rejoin,
+        added,
+        removed,
+        updated: sorted(updaters.clone()),
+        served: sorted(updaters.chain(adders).chain([commit.committer()])),
+        warranted,
+        policy: commit.extension_change().map(|_| next_policy),
+        closes_window: !commit.removed().is_empty() || commit.extension_change().is_some(),
+        valid_until_ms: entering.map(valid_until_ms).min().unwrap_or(u64::MAX),
+    })
+}
+
+fn check_addition(policy: &Policy, by: &Proposer, leaf: &LeafNode) -> Result<(), Denial> {
+    let newcomer = Certificate::decode(leaf.credential()).unwrap_or_default();
+    match policy.may_add(proposer(by)?.person(), newcomer.person()) {
+        true => Ok(()),
+        false => Err(Reason::Forbidden.because("only admins may add other people")),
+    }
+}
+
+/// Returns the removals that rest on another member's request, each with that request's epoch.
+fn check_removals(
+    trust: &Trust,
+    group: &PublicGroup,
+    policy: &Policy,
+    commit: &ValidatedCommit,
+) -> Result<Vec<(DeviceId, u64)>, Denial> {
+    let mut unjustified = BTreeMap::new();
+    for gone in commit.removed() {
+        let owner = Certificate::of(&gone.member).grant.person;
+        if !policy.may_remove(proposer(&gone.proposer)?.person(), &owner) {
+            unjustified.insert(DeviceId::from(gone.member.id()), owner);
+        }
+    }
+    if unjustified.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut warrants = Warrants::decode(commit.authenticated_data()).unwrap_or_default();
+    for revocation in &warrants.revocations {
+        if let Some(owner) = unjustified.get(&revocation.device)
+            && trust.verify_revocation(revocation, Some(owner)).is_ok()
+        {
+            unjustified.remove(&revocation.device);
+        }
+    }
+    let (id, _) = judge_group(group)?;
+    let mut warranted = Vec::new();
+    // The latest first, as the relay refuses a request that is older than its target's seat.
+    warrants.removals.sort_by_key(|removal| std::cmp::Reverse(removal.epoch));
+    for removal in warrants.removals.iter().filter(|removal| removal.epoch <= group.epoch().0) {
+        let asker = group.member_by_id(removal.asker.into()).map(Certificate::of);
+        let Some(asker) = asker.filter(|asker| removal.is_signed_by(id, asker)) else { continue };
+        for target in &removal.targets {
+            if unjustified.get(target).is_some_and(|owner| policy.may_remove(asker.person(), owner))
+            {
+                unjustified.remove(target);
+                warranted.push((*target, removal.epoch));
+            }
+        }
+    }
+    if !unjustified.is_empty() {
+        return Err(Reason::Forbidden.because("only admins may remove other people"));
+    }
+    warranted.sort_unstable();
+    Ok(warranted)
+}
+
+fn proposer(proposer: &Proposer) -> Result<Certificate, Denial> {
+    let outsider = || Reason::Forbidden.because("only members may propose changes");
+    proposer.member().map(Certificate::of).ok_or_else(outsider)
+}
+
+fn valid_until_ms(member: &Member) -> u64 {
+    let lifetime = match member.node().fields().source {
+        LeafSource::KeyPackage(lifetime) => lifetime.not_after.0,
+        _ => u64::MAX,
+    };
+    Certificate::of(member).grant.valid_until_ms.min(lifetime.saturating_mul(1000))
+}
+
+fn sorted<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<DeviceId> {
+    let mut devices: Vec<DeviceId> = members.map(|member| member.id().into()).collect();
+    devices.sort_unstable();
+    devices.dedup();
+    devices
+}
