@@ -1,0 +1,144 @@
+//! A leader's own state for one group. None of it is replicated: losing it costs a retry.
+
+mod moves;
+mod removals;
+mod repair;
+mod turns;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hawser_protocol::rules::Change;
+use hawser_protocol::wire::{Reason, Turn};
+use hawser_protocol::{Denial, DeviceId, GroupId};
+
+pub(crate) use self::moves::{Move, Task};
+use self::removals::Removals;
+pub(crate) use self::removals::check_removal;
+use self::repair::Repair;
+pub(crate) use self::turns::Grant;
+use self::turns::Turns;
+use crate::origin::Origin;
+use crate::state::{Group, State};
+use crate::trees::Tree;
+
+/// A lease allows for a distant phone's round trip, and for the work that its commit will take.
+const LEASE: Duration = Duration::from_millis(400);
+const LEASE_PER_OPERATION: Duration = Duration::from_micros(200);
+/// How many of each node's online members are remembered as able to commit a removal.
+const VOLUNTEERS: usize = 3;
+
+pub(crate) struct Desk {
+    /// The group as it will be once everything proposed is committed.
+    pub(crate) tip: Group,
+    pub(crate) turns: Turns,
+    pub(crate) removals: Removals,
+    pub(crate) repair: Repair,
+    /// The epoch that is proposed, but not yet committed.
+    pub(crate) proposed: Option<Proposed>,
+    /// When the desk is next to be looked at.
+    pub(crate) alarm: Option<Instant>,
+}
+
+pub(crate) struct Proposed {
+    pub(crate) tree: Arc<Tree>,
+    /// What its commit does. A group's first epoch has none.
+    pub(crate) change: Option<Change>,
+    /// The commit's size, if it is only a repair.
+    pub(crate) repair_bytes: Option<usize>,
+}
+
+impl Desk {
+    pub(crate) fn new(tip: Group, now: Instant) -> Self {
+        let (turns, removals, repair) = (Turns::new(now), Removals::default(), Repair::new(now));
+        Self { tip, turns, removals, repair, proposed: None, alarm: None }
+    }
+
+    /// What to start, when nothing is under way: removals first, and repair last.
+    pub(crate) fn next(&mut self, tree: &Tree, now: Instant) -> Move {
+        let going = self.removals.targets(&self.tip);
+        self.turns.next(&going, now).unwrap_or_else(|| match going.is_empty() {
+            true => self.repair.next(tree, now),
+            false => self.removals.search(now),
+        })
+    }
+
+    /// Leases the current epoch to a device.
+    pub(crate) fn invite(
+        &mut self,
+        group: GroupId,
+        holder: DeviceId,
+        task: Task,
+        tree: &Tree,
+        now: Instant,
+    ) -> Turn {
+        let mut turn = Turn { group, epoch: self.tip.epoch(), ..Turn::default() };
+        match task {
+            Task::Change => {
+                turn.proposals = self.turns.hand_proposals(holder);
+                turn.remove = self.removals.targets(&self.tip);
+                turn.warrants = self.removals.warrants(&self.tip);
+            }
+            Task::Rejoin => {
+                turn.group_info = tree.start.group_info.clone();
+                turn.sequence = self.tip.seat(holder).map_or(0, |seat| seat.sequence);
+            }
+            Task::Repair => turn.repair = true,
+        }
+        let blanked = (turn.proposals.len() + turn.remove.len()) * tree.public.depth() as usize;
+        let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count());
+        let lease = LEASE + LEASE_PER_OPERATION * operations as u32;
+        turn.lease_ms = lease.as_millis() as u32;
+        let grant = Grant { remove: turn.remove.clone(), repair: turn.repair };
+        self.turns.lease(holder, grant, now + lease);
+        turn
+    }
+
+    /// Takes one node's sample of online members.
+    pub(crate) fn note_present(&mut self, present: &[Origin]) {
+        self.repair.note_present(present);
+        let going = self.removals.targets(&self.tip);
+        if !going.is_empty() {
+            let staying = present.iter().filter(|origin| {
+                self.tip.seat(origin.device).is_ok() && going.binary_search(&origin.device).is_err()
+            });
+            staying.take(VOLUNTEERS).for_each(|origin| self.turns.volunteer(*origin));
+        }
+    }
+
+    /// Checks what only the leader knows: that a valid commit is also the one that is due.
+    pub(crate) fn check(&self, change: &Change, grant: &Grant) -> Result<(), Denial> {
+        let removes = |device: &DeviceId| change.removed.binary_search(device).is_ok();
+        if !grant.remove.iter().all(removes) {
+            return Err(Reason::Invalid.because("the commit leaves out a removal of its turn"));
+        }
+        if !change.rejoin && !self.tip.departure.devices.iter().all(removes) {
+            return Err(Reason::Halted.because("the commit leaves out a departure"));
+        }
+        for (device, signed_at) in &change.warranted {
+            if self.tip.seat(*device)?.epoch > *signed_at {
+                return Err(Reason::Forbidden.because("a warrant is older than its target's seat"));
+            }
+        }
+        Ok(())
+    }
+
+    /// The proposed epoch is committed. Returns its tree.
+    pub(crate) fn committed(&mut self, state: &State, now: Instant) -> Option<Arc<Tree>> {
+        let Proposed { tree, change, repair_bytes } = self.proposed.take()?;
+        self.removals.prune(&self.tip, state);
+        let served = change.as_ref().map_or(&[][..], |change| &change.served);
+        self.turns.committed(
+            |device| served.binary_search(&device).is_err() && self.tip.seat(device).is_ok(),
+            |device| self.removals.is_asker(device),
+        );
+        if change.is_some_and(|change| change.closes_window) {
+            self.turns.space(now);
+        }
+        match repair_bytes {
+            Some(bytes) => self.repair.charge(bytes, tree.public.member_count(), now),
+            None => self.repair.note_activity(now),
+        }
+        Some(tree)
+    }
+}

@@ -1,0 +1,55 @@
+//! What a leader puts in its shard's log.
+
+use bytes::Bytes;
+use hawser_protocol::wire::{Policy, Revocation};
+use hawser_protocol::{DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LogEntry {
+    pub(crate) time_ms: u64,
+    pub(crate) action: Action,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Action {
+    /// An encoded `Record`, with a transition if it begins an epoch.
+    Record(Bytes, Option<Box<Transition>>),
+    /// A silent group's tree again, so that the history under its last checkpoint can expire.
+    Checkpoint {
+        group: GroupId,
+        epoch: u64,
+        checkpoint: Bytes,
+    },
+    /// An encoded `Certificate`. The first for each device stands.
+    Enrol(Bytes),
+    Stock {
+        device: DeviceId,
+        batch: u64,
+        one_time: Vec<Bytes>,
+        last_resort: Bytes,
+    },
+    Claim {
+        device: DeviceId,
+        claimer: DeviceId,
+        id: u64,
+    },
+    Revoke(Revocation),
+    /// Forget what has passed out of retention.
+    Sweep,
+}
+
+/// What is saved with the record that begins an epoch, in the same entry, but not sent to every
+/// member. Only the leader has the tree, so this also tells the others what the commit meant.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Transition {
+    pub(crate) group_info: Bytes,
+    /// Encoded `Welcomes`.
+    pub(crate) welcomes: Option<Bytes>,
+    /// An encoded `Checkpoint` of the new epoch.
+    pub(crate) checkpoint: Option<Bytes>,
+    pub(crate) policy: Option<Policy>,
+    pub(crate) closes_window: bool,
+    /// The members of a new group.
+    pub(crate) founders: Vec<DeviceId>,
+}

@@ -1,0 +1,33 @@
+//! How the sequencer's own data is stored: a version byte, then postcard.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const VERSION: u8 = 1;
+
+/// Stored bytes that this build cannot read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    /// They were written by another version.
+    #[error("stored data has format {0}, but this relay reads format {VERSION}; upgrade it")]
+    Version(u8),
+    /// They do not parse.
+    #[error("stored data is malformed")]
+    Malformed,
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let size = postcard::experimental::serialized_size(value).unwrap_or(0);
+    let mut bytes = Vec::with_capacity(1 + size);
+    bytes.push(VERSION);
+    postcard::to_io(value, bytes).expect("our types always serialise into memory").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    match bytes {
+        [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Unreadable::Malformed),
+        [other, ..] => Err(Unreadable::Version(*other)),
+        [] => Err(Unreadable::Malformed),
+    }
+}

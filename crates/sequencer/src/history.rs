@@ -1,0 +1,76 @@
+//! What the sequencer keeps in history: everything bulky, so that its own state stays small.
+
+use bytes::Bytes;
+use hawser_protocol::{DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use crate::format;
+
+/// A series of stored items, whose numbers rise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Stream {
+    /// A group's log: encoded `Record`s by their number, ready to send.
+    Records(GroupId),
+    /// A group's commits again, by epoch, so that replaying them reads no messages.
+    Epochs(GroupId),
+    /// The Welcomes of those epochs that added devices.
+    Welcomes(GroupId),
+    /// A group's public tree, now and then.
+    Checkpoints(GroupId),
+    /// A device's one-time key packages.
+    KeyPackages(DeviceId),
+}
+
+impl Stream {
+    /// A key that names this stream and no other.
+    pub fn key(self) -> [u8; 17] {
+        let (kind, id) = match self {
+            Self::Records(group) => (0, group.to_bytes()),
+            Self::Epochs(group) => (1, group.to_bytes()),
+            Self::Welcomes(group) => (2, group.to_bytes()),
+            Self::Checkpoints(group) => (3, group.to_bytes()),
+            Self::KeyPackages(device) => (4, device.to_bytes()),
+        };
+        let mut key = [kind; 17];
+        key[1..].copy_from_slice(&id);
+        key
+    }
+}
+
+/// An item of [`Stream::Epochs`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EpochStart {
+    /// The encoded `Record` of the commit.
+    pub(crate) record: Bytes,
+    pub(crate) group_info: Bytes,
+}
+
+/// An item of [`Stream::Welcomes`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Welcomes {
+    pub(crate) welcome: Bytes,
+    /// Each added device, and the reference of the key package that it was added with.
+    pub(crate) invitees: Vec<(DeviceId, [u8; 32])>,
+}
+
+/// An item of [`Stream::Checkpoints`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub(crate) public: Bytes,
+    pub(crate) start: Start,
+}
+
+/// How an epoch began.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub(crate) record: u64,
+    pub(crate) time_ms: u64,
+    pub(crate) group_info: Bytes,
+}
+
+impl Start {
+    /// The encoded [`Checkpoint`] of this epoch, given its tree.
+    pub(crate) fn checkpoint(&self, public: Bytes) -> Bytes {
+        format::encode(&Checkpoint { public, start: self.clone() })
+    }
+}

@@ -1,0 +1,116 @@
+//! Validating a commit, or a new group, with all that must be saved beside it.
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use hawser_mls::{Extension, GroupInfo, Member, PublicGroup, ValidatedCommit, Welcome};
+use hawser_protocol::rules::{Change, Judged, judge_commit, judge_group};
+use hawser_protocol::wire::{Commit, Create, Policy, Reason};
+use hawser_protocol::{About, Denial, DeviceId, Trust};
+
+use crate::desk::Grant;
+use crate::format;
+use crate::history::Welcomes;
+use crate::origin::Origin;
+
+/// A commit that may be the next.
+pub(crate) struct Offer {
+    pub(crate) origin: Origin,
+    pub(crate) about: About,
+    pub(crate) commit: Commit,
+    pub(crate) grant: Grant,
+    pub(crate) reign: u64,
+    pub(crate) time_ms: u64,
+    /// Whether the new tree is to be checkpointed.
+    pub(crate) checkpoint: bool,
+}
+
+/// A valid commit.
+pub(crate) struct Verdict {
+    pub(crate) public: PublicGroup,
+    pub(crate) change: Change,
+    /// Those of the added devices.
+    pub(crate) certificates: Vec<(DeviceId, Bytes)>,
+    pub(crate) welcomes: Option<Bytes>,
+    pub(crate) exported: Option<Bytes>,
+}
+
+/// A valid new group.
+pub(crate) struct Founded {
+    pub(crate) public: PublicGroup,
+    pub(crate) group_info: Bytes,
+    pub(crate) policy: Policy,
+    pub(crate) certificates: Vec<(DeviceId, Bytes)>,
+    pub(crate) exported: Bytes,
+}
+
+/// Also drops from the offer any proposal that the commit does not cite.
+pub(super) fn commit(
+    trust: &Trust,
+    group: &PublicGroup,
+    offer: &mut Offer,
+) -> Result<Verdict, Denial> {
+    let Commit { commit, proposals, welcome, group_info, .. } = &mut offer.commit;
+    let Judged { commit, change } = judge_commit(trust, group, commit, proposals, offer.time_ms)?;
+    if change.committer != offer.origin.device {
+        return Err(Reason::Invalid.because("the commit is another device's"));
+    }
+    *proposals = commit.cited().iter().map(|place| proposals[*place].clone()).collect();
+    let public = commit.next().clone();
+    public.verify_group_info(&rejoinable(group_info)?)?;
+    Ok(Verdict {
+        change,
+        certificates: certificates(commit.added().iter().map(|added| &added.member)),
+        welcomes: welcomes(&commit, welcome)?,
+        exported: offer.checkpoint.then(|| public.to_checkpoint().into()),
+        public,
+    })
+}
+
+pub(super) fn creation(
+    trust: &Trust,
+    creator: DeviceId,
+    create: Create,
+) -> Result<Founded, Denial> {
+    let info = rejoinable(&create.group_info)?;
+    let public = PublicGroup::new(&info, Some(&create.tree), trust)?;
+    let (id, policy) = judge_group(&public)?;
+    if id != create.group || public.verify_group_info(&info)?.id() != creator.into() {
+        return Err(
+            Reason::Invalid.because("the group info is another group's, or another device's")
+        );
+    }
+    // Far from the end of the numbers, which a log must never reach.
+    if public.epoch().0 > u64::from(u32::MAX) {
+        return Err(Reason::TooLarge.because("the group's epoch is implausibly high"));
+    }
+    let (certificates, exported) = (certificates(public.members()), public.to_checkpoint().into());
+    Ok(Founded { public, group_info: create.group_info, policy, certificates, exported })
+}
+
+fn rejoinable(group_info: &[u8]) -> Result<GroupInfo, Denial> {
+    let info = GroupInfo::from_bytes(group_info)?;
+    let has = |kind| info.extensions.get(kind).is_some();
+    if !has(Extension::EXTERNAL_PUB) || has(Extension::RATCHET_TREE) {
+        return Err(Reason::Invalid.because("a group info needs external_pub, and no tree"));
+    }
+    Ok(info)
+}
+
+fn welcomes(commit: &ValidatedCommit, welcome: &Bytes) -> Result<Option<Bytes>, Denial> {
+    if commit.added().is_empty() {
+        return Ok(None);
+    }
+    let welcomed: HashSet<_> = Welcome::from_bytes(welcome)?.key_package_refs().collect();
+    if !commit.added().iter().all(|added| welcomed.contains(&added.key_package)) {
+        return Err(Reason::Invalid.because("the Welcome leaves out an added device"));
+    }
+    let invitees =
+        commit.added().iter().map(|added| (added.member.id().into(), added.key_package.0));
+    Ok(Some(format::encode(&Welcomes { welcome: welcome.clone(), invitees: invitees.collect() })))
+}
+
+fn certificates<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<(DeviceId, Bytes)> {
+    members
+        .map(|member| (member.id().into(), Bytes::copy_from_slice(member.credential())))
+        .collect()
+}

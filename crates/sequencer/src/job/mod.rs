@@ -1,0 +1,105 @@
+//! Slow work, done off the node's thread. A job needs nothing but itself, and changes nothing.
+
+mod directory;
+mod judge;
+mod replay;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::wire::{Create, Notice};
+use hawser_protocol::{About, Denial, GroupId, Trust};
+
+pub(crate) use self::directory::DeviceRequest;
+pub(crate) use self::judge::{Founded, Offer, Verdict};
+pub(crate) use self::replay::Base;
+use crate::origin::Origin;
+use crate::trees::Tree;
+
+/// Work for any thread.
+pub struct Job {
+    trust: Trust,
+    work: Box<Work>,
+}
+
+/// What a [`Job`] found, for [`Sequencer::handle_done`](crate::Sequencer::handle_done).
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Work {
+    Check { origin: Origin, about: About, request: DeviceRequest, time_ms: u64 },
+    Found(Origin, About, Create),
+    Judge(Box<Offer>, Arc<Tree>),
+    Replay { group: GroupId, epoch: u64, base: Base, commits: Vec<Bytes> },
+    Entry { to: Origin, about: About, tree: Arc<Tree>, welcomes: Option<Bytes> },
+    Export(GroupId, Arc<Tree>),
+}
+
+pub(crate) enum Outcome {
+    /// Nothing is left but to tell the device.
+    Notice(Origin, Box<Notice>),
+    Checked {
+        origin: Origin,
+        about: About,
+        request: DeviceRequest,
+    },
+    Founded(Origin, About, Box<Founded>),
+    Judged(Box<Offer>, Result<Box<Verdict>, Denial>),
+    Replayed {
+        group: GroupId,
+        epoch: u64,
+        tree: Result<Arc<Tree>, Denial>,
+    },
+    Exported {
+        group: GroupId,
+        epoch: u64,
+        checkpoint: Bytes,
+    },
+}
+
+impl Job {
+    pub(crate) fn new(trust: Trust, work: Work) -> Self {
+        Self { trust, work: Box::new(work) }
+    }
+
+    /// Whether a group's next epoch may be waiting for this, so that it should go first.
+    pub fn is_urgent(&self) -> bool {
+        matches!(*self.work, Work::Judge(..) | Work::Replay { .. })
+    }
+
+    /// Does the work.
+    pub fn run(self) -> Done {
+        let refusal =
+            |to, about: About, denial| Outcome::Notice(to, Box::new(about.refuse(denial)));
+        Done(match *self.work {
+            Work::Check { origin, about, request, time_ms } => {
+                match request.check(&self.trust, origin.device, time_ms) {
+                    Ok(()) => Outcome::Checked { origin, about, request },
+                    Err(denial) => refusal(origin, about, denial),
+                }
+            }
+            Work::Found(origin, about, create) => {
+                match judge::creation(&self.trust, origin.device, create) {
+                    Ok(founded) => Outcome::Founded(origin, about, Box::new(founded)),
+                    Err(denial) => refusal(origin, about, denial),
+                }
+            }
+            Work::Judge(mut offer, tree) => {
+                let verdict = judge::commit(&self.trust, &tree.public, &mut offer);
+                Outcome::Judged(offer, verdict.map(Box::new))
+            }
+            Work::Replay { group, epoch, base, commits } => {
+                Outcome::Replayed { group, epoch, tree: replay::tree(base, &commits).map(Arc::new) }
+            }
+            Work::Entry { to, about, tree, welcomes } => {
+                match replay::entry(about.group, to.device, &tree, welcomes) {
+                    Ok(entry) => Outcome::Notice(to, Box::new(entry.into())),
+                    Err(denial) => refusal(to, about, denial),
+                }
+            }
+            Work::Export(group, tree) => {
+                let checkpoint = tree.start.checkpoint(tree.public.to_checkpoint().into());
+                Outcome::Exported { group, epoch: tree.epoch(), checkpoint }
+            }
+        })
+    }
+}

@@ -1,0 +1,80 @@
+//! Turning history back into a tree, and a tree into what a joiner needs.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_mls::{
+    CredentialCheck, KeyPackageRef, MemberId, PublicGroup, SignaturePublicKey, UnixTime, Welcome,
+};
+use hawser_protocol::rules::unix_time;
+use hawser_protocol::wire::{Certificate, Entry, Message, Reason, Record, record::Body};
+use hawser_protocol::{Denial, DeviceId, GroupId};
+
+use crate::format;
+use crate::history::{Checkpoint, EpochStart, Start, Welcomes};
+use crate::trees::Tree;
+
+/// What a replay starts from.
+pub(crate) enum Base {
+    Tree(Arc<Tree>),
+    Checkpoint(Bytes),
+}
+
+/// Every certificate in the log was checked on its way in.
+struct Logged;
+
+impl CredentialCheck for Logged {
+    fn identify(
+        &self,
+        credential: &[u8],
+        _: &SignaturePublicKey,
+        _: Option<UnixTime>,
+    ) -> Option<MemberId> {
+        Some(Certificate::decode(credential).ok()?.device().into())
+    }
+}
+
+pub(super) fn tree(base: Base, commits: &[Bytes]) -> Result<Tree, Denial> {
+    let (mut public, mut start) = match base {
+        Base::Tree(tree) => (tree.public.clone(), tree.start.clone()),
+        Base::Checkpoint(bytes) => {
+            let Checkpoint { public, start } = format::decode(&bytes).map_err(damaged)?;
+            (PublicGroup::from_checkpoint(&public).map_err(damaged)?, start)
+        }
+    };
+    for item in commits {
+        let EpochStart { record, group_info } = format::decode(item).map_err(damaged)?;
+        let Record { number, time_ms, body, .. } = Record::decode(record).map_err(damaged)?;
+        let Some(Body::Commit(body)) = body else { return Err(damaged("not a commit")) };
+        let commit =
+            public.validate_commit(&body.commit, &body.proposals, unix_time(time_ms), &Logged);
+        public = commit.map_err(damaged)?.next().clone();
+        start = Start { record: number, time_ms, group_info };
+    }
+    Ok(Tree::new(public, start))
+}
+
+/// A Welcome for thousands is cut down to the one device's part.
+pub(super) fn entry(
+    group: GroupId,
+    device: DeviceId,
+    tree: &Tree,
+    welcomes: Option<Bytes>,
+) -> Result<Entry, Denial> {
+    let mut own = Vec::new();
+    if let Some(bytes) = welcomes {
+        let Welcomes { welcome, invitees } = format::decode(&bytes).map_err(damaged)?;
+        let invitee = invitees.into_iter().find(|(invitee, _)| *invitee == device);
+        let welcome = Welcome::from_bytes(&welcome).map_err(damaged)?;
+        let cut = invitee.and_then(|(_, package)| welcome.for_joiner(&KeyPackageRef(package)));
+        own = cut.ok_or_else(|| damaged("no Welcome for this device"))?.to_bytes();
+    }
+    let Start { record, time_ms, group_info } = tree.start.clone();
+    let (epoch, tree, welcome) = (tree.epoch(), tree.exported(), own.into());
+    Ok(Entry { group, epoch, record, time_ms, tree, welcome, group_info })
+}
+
+fn damaged(error: impl Display) -> Denial {
+    Reason::Unavailable.because(format!("this node cannot read the group's history: {error}"))
+}

@@ -1,0 +1,65 @@
+//! Which shard holds each group and device.
+
+use hawser_protocol::wire::{Request, request::Kind};
+use hawser_protocol::{DeviceId, GroupId};
+
+/// A shard's index, from 0.
+pub type ShardId = u16;
+
+/// The shards of a federation. It never changes once the federation holds data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Layout {
+    /// How many regions there are: at least one.
+    pub regions: u8,
+    /// How many shards each is home to: at least one.
+    pub shards_per_region: u16,
+}
+
+/// Which node must handle a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Route {
+    /// The one that the device is connected to.
+    Local,
+    /// The one that leads this shard.
+    Leader(ShardId),
+}
+
+impl Layout {
+    /// How many shards there are.
+    pub fn shards(self) -> u16 {
+        u16::from(self.regions) * self.shards_per_region
+    }
+
+    /// The region from which a shard should be led.
+    pub fn home(self, shard: ShardId) -> u8 {
+        (shard / self.shards_per_region) as u8
+    }
+
+    /// The shard that orders a group: one of its home region's.
+    pub fn group_shard(self, group: GroupId) -> ShardId {
+        let first = u16::from(group.home() % self.regions) * self.shards_per_region;
+        first + (group.low % u64::from(self.shards_per_region)) as u16
+    }
+
+    /// The shard that holds a device's certificate and key packages.
+    pub fn device_shard(self, device: DeviceId) -> ShardId {
+        (device.low % u64::from(self.shards())) as u16
+    }
+
+    /// Where this device's request must go.
+    pub fn route(self, request: &Request, device: DeviceId) -> Route {
+        Route::Leader(match &request.kind {
+            Some(Kind::Post(post)) => self.group_shard(post.group),
+            Some(Kind::Create(create)) => self.group_shard(create.group),
+            Some(Kind::Ask(ask)) => self.group_shard(ask.group),
+            Some(Kind::Propose(propose)) => self.group_shard(propose.group),
+            Some(Kind::Commit(commit)) => self.group_shard(commit.group),
+            Some(Kind::Hello(_) | Kind::Stock(_)) => self.device_shard(device),
+            Some(Kind::Claim(claim)) => self.device_shard(claim.device),
+            Some(Kind::Revoke(revocation)) => self.device_shard(revocation.device),
+            Some(Kind::Enter(_) | Kind::Lookup(_))
+            | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_))
+            | None => return Route::Local,
+        })
+    }
+}

@@ -1,0 +1,33 @@
+//! The rules that put a group's messages and key changes in one order.
+//!
+//! A [`Sequencer`] runs on every node. It turns devices' requests into entries for the shards'
+//! logs, and committed entries into records for devices. It does no I/O, reads no clock and holds
+//! no secret; its doc comment gives the calling contract.
+//!
+//! | Module | What it holds | Where |
+//! |---|---|---|
+//! | `state` | Seats, epochs and the directory: what the logs add up to | every node |
+//! | `desk` | A group's uncommitted tip, whose turn it is, and repair | the leader |
+//! | `trees` | Public ratchet trees, loaded from history when needed | any node |
+//! | `job` | Signature checks and other slow work | worker threads |
+
+mod desk;
+mod entry;
+mod format;
+mod history;
+mod job;
+mod layout;
+mod origin;
+mod output;
+mod sequencer;
+mod state;
+mod trees;
+
+pub use format::Unreadable;
+pub use history::Stream;
+pub use job::{Done, Job};
+pub use layout::{Layout, Route, ShardId};
+pub use origin::{Now, Origin};
+pub use output::{Output, Published, Ticket};
+pub use sequencer::{ApplyError, CANVASS_SAMPLE, Sequencer};
+pub use state::{Snapshot, Span};

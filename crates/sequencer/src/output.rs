@@ -1,0 +1,63 @@
+//! What the sequencer asks of its node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::wire::Notice;
+use hawser_protocol::{About, DeviceId, GroupId};
+
+use crate::history::Stream;
+use crate::job::Job;
+use crate::layout::ShardId;
+use crate::origin::Origin;
+use crate::trees::Tree;
+
+/// Something for the node to do. Outputs must be acted on in order.
+#[expect(missing_docs, reason = "each variant explains its fields")]
+pub enum Output {
+    /// Append this entry to the log of a shard that this node leads.
+    Propose { shard: ShardId, entry: Bytes },
+    /// Keep this in history, durably. Every node is told the same.
+    Append { shard: ShardId, stream: Stream, number: u64, time_ms: u64, bytes: Bytes },
+    /// Push a committed record to the devices on this node that follow its group.
+    Publish(Published),
+    /// Tell a device, wherever it is connected. Losing this costs only a retry.
+    Notify { to: Origin, notice: Box<Notice> },
+    /// Read a stream from this number on, and answer with `handle_read`, whatever happens.
+    Read { ticket: Ticket, shard: ShardId, stream: Stream, from: u64 },
+    /// Run this off the node's thread, and answer with `handle_done`.
+    Job(Job),
+    /// Ask every node, this one included, for a sample of the devices that are following this
+    /// group and are up to date. Pass each answer to `handle_present`.
+    Canvass(GroupId),
+    /// The shard's history from before this time may go. Every node is told the same.
+    Expire { shard: ShardId, before_ms: u64 },
+    /// Close this device's connections to this node.
+    Revoked(DeviceId),
+}
+
+/// A committed record, with what a gateway needs to know about it.
+#[derive(Debug, Clone)]
+pub struct Published {
+    /// Its group.
+    pub group: GroupId,
+    /// Its number.
+    pub number: u64,
+    /// The group's epoch after it.
+    pub epoch: u64,
+    /// The encoded `Record`.
+    pub record: Bytes,
+    /// Devices whose seat begins with it.
+    pub added: Vec<DeviceId>,
+    /// Devices for which it is the last.
+    pub removed: Vec<DeviceId>,
+}
+
+/// What a read is for. The node only hands it back.
+pub struct Ticket(pub(crate) Purpose);
+
+pub(crate) enum Purpose {
+    Tree { group: GroupId, epoch: u64 },
+    Welcome { to: Origin, about: About, tree: Arc<Tree> },
+    KeyPackage { to: Origin, about: About, device: DeviceId, number: u64 },
+}

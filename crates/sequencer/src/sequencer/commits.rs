@@ -1,0 +1,167 @@
+//! A commit's way into the log, and a new group's.
+
+use std::sync::Arc;
+
+use hawser_protocol::wire::{
+    Commit, CommitBody, Create, CreationBody, Message, Reason, Record, record::Body,
+};
+use hawser_protocol::{About, Denial, DeviceId, GroupId};
+
+use super::Sequencer;
+use super::loading::Errand;
+use crate::desk::{Desk, Proposed};
+use crate::entry::{Action, Transition};
+use crate::history::Start;
+use crate::job::{Founded, Offer, Verdict, Work};
+use crate::origin::Origin;
+use crate::state::Group;
+use crate::trees::Tree;
+
+impl Sequencer {
+    /// Starts to judge a commit, if it may be the next.
+    pub(super) fn offer(
+        &mut self,
+        origin: Origin,
+        about: About,
+        commit: Commit,
+    ) -> Result<(), Denial> {
+        let (group, epoch, now) = (commit.group, commit.epoch, self.now.instant);
+        let shard = self.state.layout.group_shard(group);
+        let (reign, time_ms) = (self.reign(shard)?.number, self.log_time_ms(shard));
+        let desk = self.desk(group)?;
+        desk.tip.check_epoch(epoch)?;
+        desk.tip.seat(origin.device)?;
+        if desk.tip.is_departing(origin.device) {
+            return Err(Reason::NotAMember.because("this device is leaving the group"));
+        }
+        let Some(grant) = desk.turns.offer(origin, desk.removals.is_empty(), now) else {
+            self.schedule(group);
+            return Err(Reason::Queued.because("others are committing; wait for a turn"));
+        };
+        let checkpoint = desk.tip.checkpoints.is_due(time_ms);
+        let offer = Offer { origin, about, commit, grant, reign, time_ms, checkpoint };
+        self.with_tree(group, epoch, Errand::Judge(Box::new(offer)));
+        Ok(())
+    }
+
+    pub(super) fn judged(&mut self, offer: Box<Offer>, verdict: Result<Verdict, Denial>) {
+        let Offer { origin, about, reign, .. } = *offer;
+        let shard = self.state.layout.group_shard(about.group);
+        if self.reign(shard).is_ok_and(|current| current.number == reign)
+            && let Err(denial) = verdict.and_then(|verdict| self.accept(*offer, verdict))
+        {
+            if let Ok(desk) = self.desk(about.group) {
+                desk.turns.refused(origin.device);
+            }
+            self.refuse(origin, about, denial);
+            self.schedule(about.group);
+        }
+    }
+
+    fn accept(&mut self, offer: Offer, verdict: Verdict) -> Result<(), Denial> {
+        let Offer {
+            commit: Commit { group, epoch, commit, proposals, group_info, .. }, grant, ..
+        } = offer;
+        let Verdict { public, change, certificates, welcomes, exported } = verdict;
+        let time_ms = self.log_time_ms(self.state.layout.group_shard(group));
+        // Members judge lifetimes at the record's time, which is a little after ours was read.
+        if time_ms > change.valid_until_ms {
+            return Err(Reason::Expired.because("a key package or certificate has just expired"));
+        }
+        self.check_enrolled(&certificates)?;
+        let desk = self.desk(group)?;
+        desk.check(&change, &grant)?;
+
+        let start = Start { record: desk.tip.next_record, time_ms, group_info: group_info.clone() };
+        let transition = Transition {
+            group_info,
+            welcomes,
+            checkpoint: exported.map(|public| start.checkpoint(public)),
+            policy: change.policy.clone(),
+            closes_window: change.closes_window,
+            founders: Vec::new(),
+        };
+        let repair = grant.repair && change.added.is_empty() && !change.closes_window;
+        let repair_bytes = repair.then_some(commit.len());
+        let (added, removed) = (change.added.clone(), change.removed.clone());
+        let (committer, epoch) = (change.committer, epoch + 1);
+        let body = CommitBody { committer, epoch, commit, proposals, added, removed, repair };
+        self.append(group, Body::Commit(body), Some(Box::new(transition)))?;
+        let tree = Arc::new(Tree::new(public, start));
+        self.desk(group)?.proposed = Some(Proposed { tree, change: Some(change), repair_bytes });
+        Ok(())
+    }
+
+    /// A commit or a creation has been applied.
+    pub(super) fn epoch_began(&mut self, group: GroupId, added: &[DeviceId]) {
+        let reign = self.reigns[usize::from(self.state.layout.group_shard(group))].as_mut();
+        let Some(desk) = reign.and_then(|reign| reign.desks.get_mut(&group)) else { return };
+        if let Some(tree) = desk.committed(&self.state, self.now.instant) {
+            self.trees.keep(group, tree, self.now.instant);
+        }
+        // A revocation may have come while the commit was on its way.
+        added.iter().for_each(|device| self.expel(*device));
+        self.schedule(group);
+    }
+
+    pub(super) fn create(
+        &mut self,
+        origin: Origin,
+        about: About,
+        create: Create,
+    ) -> Result<(), Denial> {
+        if self.is_new(create.group, origin.device)? {
+            self.start(Work::Found(origin, about, create));
+        }
+        Ok(())
+    }
+
+    pub(super) fn founded(&mut self, origin: Origin, about: About, founded: Founded) {
+        if let Err(denial) = self.open_log(about.group, origin.device, founded) {
+            self.refuse(origin, about, denial);
+        }
+    }
+
+    fn open_log(
+        &mut self,
+        group: GroupId,
+        creator: DeviceId,
+        founded: Founded,
+    ) -> Result<(), Denial> {
+        if !self.is_new(group, creator)? {
+            return Ok(());
+        }
+        let Founded { public, group_info, policy, certificates, exported } = founded;
+        self.check_enrolled(&certificates)?;
+        let shard = self.state.layout.group_shard(group);
+        let time_ms = self.log_time_ms(shard);
+        let start = Start { record: 0, time_ms, group_info: group_info.clone() };
+        let transition = Transition {
+            group_info,
+            checkpoint: Some(start.checkpoint(exported)),
+            policy: Some(policy),
+            founders: certificates.iter().map(|(device, _)| *device).collect(),
+            ..Transition::default()
+        };
+        let tree = Arc::new(Tree::new(public, start));
+        let body = Body::Creation(CreationBody { creator, epoch: tree.epoch() });
+        let record = Record { group, number: 0, time_ms, body: Some(body) };
+        let mut desk = Desk::new(Group::found(&record, &transition)?, self.now.instant);
+        desk.turns.hold();
+        desk.proposed = Some(Proposed { tree, change: None, repair_bytes: None });
+        self.reign(shard)?.desks.insert(group, desk);
+        let record = record.encode_to_vec().into();
+        self.propose(shard, Action::Record(record, Some(Box::new(transition))));
+        Ok(())
+    }
+
+    /// Whether there is no such group yet. A founder that asks again is answered by record 0.
+    fn is_new(&mut self, group: GroupId, creator: DeviceId) -> Result<bool, Denial> {
+        self.reign(self.state.layout.group_shard(group))?;
+        match self.desk(group) {
+            Err(_) => Ok(true),
+            Ok(desk) if desk.tip.seats_of(creator).any(|(seat, _)| seat.record == 0) => Ok(false),
+            Ok(_) => Err(Reason::GroupExists.because("another group has this id")),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The directory: enrolment, key packages and revocation.
+//!
+//! These need no gate. The log's order decides each one as it is applied, and the leader then
+//! answers from the state.
+
+use bytes::Bytes;
+use hawser_protocol::limits::{KEY_PACKAGE_BYTES, STOCK_PACKAGES};
+use hawser_protocol::wire::{Claim, Claimed, Ready, Reason, Revocation, Revoked, Stock};
+use hawser_protocol::{About, Denial, DeviceId};
+
+use super::Sequencer;
+use crate::entry::Action;
+use crate::history::Stream;
+use crate::job::{DeviceRequest, Work};
+use crate::layout::ShardId;
+use crate::origin::{Now, Origin};
+use crate::output::{Output, Purpose, Ticket};
+use crate::state::Device;
+
+impl Sequencer {
+    /// The answer to a Hello from a device that has proved that it holds this certificate's key.
+    /// `None` if this node does not know the device: send the Hello to its shard's leader.
+    pub fn greet(
+        &self,
+        now: Now,
+        device: DeviceId,
+        certificate: &[u8],
+    ) -> Option<Result<Ready, Denial>> {
+        let known = self.state.device(device).is_some() || self.state.revocation(device).is_some();
+        known.then(|| {
+            let device = self.state.active(device)?;
+            if device.certificate != certificate {
+                return Err(
+                    Reason::InvitationUsed.because("another device has used this invitation")
+                );
+            }
+            device.parsed().check_valid_at(now.wall_ms)?;
+            Ok(Ready { time_ms: now.wall_ms, shelf: device.shelf(now.wall_ms) })
+        })
+    }
+
+    pub(super) fn enrol(
+        &mut self,
+        origin: Origin,
+        about: About,
+        certificate: Bytes,
+    ) -> Result<(), Denial> {
+        match self.greet(self.now, origin.device, &certificate) {
+            Some(answer) => self.notify(origin, answer?),
+            None => self.check(origin, about, DeviceRequest::Enrol(certificate)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn stock(
+        &mut self,
+        origin: Origin,
+        about: About,
+        stock: Stock,
+    ) -> Result<(), Denial> {
+        let largest = stock.one_time.iter().chain([&stock.last_resort]).map(Bytes::len).max();
+        if stock.one_time.len() > STOCK_PACKAGES || largest > Some(KEY_PACKAGE_BYTES) {
+            return Err(Reason::TooLarge.because("too many key packages, or too large a one"));
+        }
+        let certificate = self.state.active(origin.device)?.certificate.clone();
+        self.check(origin, about, DeviceRequest::Stock(stock, certificate));
+        Ok(())
+    }
+
+    pub(super) fn revoke(
+        &mut self,
+        origin: Origin,
+        about: About,
+        revocation: Revocation,
+    ) -> Result<(), Denial> {
+        let target = self.state.device(revocation.device).map(|device| device.certificate.clone());
+        self.check(origin, about, DeviceRequest::Revoke(revocation, target));
+        Ok(())
+    }
+
+    pub(super) fn claim(
+        &mut self,
+        origin: Origin,
+        about: About,
+        claim: Claim,
+    ) -> Result<(), Denial> {
+        let device = self.state.active(claim.device)?;
+        match device.can_give(origin.device, claim.id, self.now.wall_ms) {
+            true => self.log(origin, about, DeviceRequest::Claim(claim)),
+            false => self.answer(origin, about, DeviceRequest::Claim(claim)),
+        }
+    }
+
+    /// Checks that these are the certificates that their devices enrolled with.
+    pub(super) fn check_enrolled(&self, certificates: &[(DeviceId, Bytes)]) -> Result<(), Denial> {
+        for (id, certificate) in certificates {
+            // The directory is in other shards, so it may be behind.
+            if self.state.device(*id).is_none() {
+                return Err(Reason::Unavailable.because(format!("device {id} is not enrolled yet")));
+            }
+            if self.state.active(*id)?.certificate != certificate {
+                return Err(Reason::BadCredential.because(format!("{id} has another certificate")));
+            }
+        }
+        Ok(())
+    }
+
+    fn check(&mut self, origin: Origin, about: About, request: DeviceRequest) {
+        self.start(Work::Check { origin, about, request, time_ms: self.now.wall_ms });
+    }
+
+    /// A request's signatures have been checked.
+    pub(super) fn checked(&mut self, origin: Origin, about: About, request: DeviceRequest) {
+        if let Err(denial) = self.log(origin, about, request) {
+            self.refuse(origin, about, denial);
+        }
+    }
+
+    fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
+        if let Some(backer) = request.backer() {
+            self.state.active(backer)?;
+        }
+        let (device, action) = match request.clone() {
+            DeviceRequest::Enrol(certificate) => (origin.device, Action::Enrol(certificate)),
+            DeviceRequest::Stock(Stock { batch, one_time, last_resort }, _) => (
+                origin.device,
+                Action::Stock { device: origin.device, batch, one_time, last_resort },
+            ),
+            DeviceRequest::Claim(Claim { id, device }) => {
+                (device, Action::Claim { device, claimer: origin.device, id })
+            }
+            DeviceRequest::Revoke(revocation, _) => (revocation.device, Action::Revoke(revocation)),
+        };
+        let shard = self.state.layout.device_shard(device);
+        self.propose(shard, action);
+        let reign = self.reign(shard)?;
+        reign.unanswered.push_back((reign.proposed, origin, about, request));
+        Ok(())
+    }
+
+    /// Counts an applied entry, and answers the request that it came from, if one is waiting.
+    pub(super) fn answer_applied(&mut self, shard: ShardId) {
+        let Some(reign) = &mut self.reigns[usize::from(shard)] else { return };
+        reign.applied += 1;
+        let applied = reign.applied;
+        if let Some((_, origin, about, request)) = reign.unanswered.pop_front_if(|u| u.0 == applied)
+            && let Err(denial) = self.answer(origin, about, request)
+        {
+            self.refuse(origin, about, denial);
+        }
+    }
+
+    fn answer(&mut self, to: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
+        match request {
+            DeviceRequest::Enrol(certificate) => {
+                if let Some(answer) = self.greet(self.now, to.device, &certificate) {
+                    self.notify(to, answer?);
+                }
+            }
+            DeviceRequest::Stock(..) => {
+                self.notify(to, self.state.active(to.device)?.shelf(self.now.wall_ms));
+            }
+            DeviceRequest::Revoke(Revocation { device, .. }, _) => {
+                self.notify(to, Revoked { device })
+            }
+            DeviceRequest::Claim(Claim { id, device }) => {
+                let Some(number) = self.state.active(device)?.claimed(to.device, id) else {
+                    self.give_key_package(to, about, device, None);
+                    return Ok(());
+                };
+                self.out.push_back(Output::Read {
+                    ticket: Ticket(Purpose::KeyPackage { to, about, device, number }),
+                    shard: self.state.layout.device_shard(device),
+                    stream: Stream::KeyPackages(device),
+                    from: number,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers a claim with its one-time package, or else with the last resort.
+    pub(super) fn give_key_package(
+        &mut self,
+        to: Origin,
+        about: About,
+        device: DeviceId,
+        one_time: Option<Bytes>,
+    ) {
+        let last_resort = |device: &Device| device.last_resort.clone();
+        let package = one_time.or_else(|| self.state.device(device).map(last_resort));
+        match package.filter(|package| !package.is_empty()) {
+            Some(key_package) => self.notify(to, Claimed { id: about.number, key_package }),
+            None => self.refuse(to, about, Reason::NoKeyPackage.because("it has published none")),
+        }
+    }
+}

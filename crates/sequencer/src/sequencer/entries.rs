@@ -1,0 +1,60 @@
+//! Letting a device into an epoch: its Welcome, and the tree as it was then. Any node can.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::wire::{Enter, Reason};
+use hawser_protocol::{About, Denial};
+
+use super::Sequencer;
+use super::loading::Errand;
+use crate::history::Stream;
+use crate::job::Work;
+use crate::origin::Origin;
+use crate::output::{Output, Purpose, Ticket};
+use crate::state::stranger;
+use crate::trees::Tree;
+
+impl Sequencer {
+    pub(super) fn enter(&mut self, to: Origin, about: About, enter: Enter) -> Result<(), Denial> {
+        let group = self.state.group(enter.group).ok_or_else(stranger)?;
+        let (epoch, welcomed) = if enter.rejoin {
+            group.seat(to.device)?;
+            (group.epoch(), false)
+        } else {
+            let mut seats = group.seats_of(to.device).map(|(seat, _)| seat);
+            let seat = seats.find(|seat| seat.epoch == enter.epoch).ok_or_else(stranger)?;
+            (seat.epoch, seat.record > 0)
+        };
+        self.with_tree(enter.group, epoch, Errand::Enter { to, about, welcomed });
+        Ok(())
+    }
+
+    pub(super) fn admit(&mut self, to: Origin, about: About, welcomed: bool, tree: Arc<Tree>) {
+        if !welcomed {
+            return self.start(Work::Entry { to, about, tree, welcomes: None });
+        }
+        self.out.push_back(Output::Read {
+            shard: self.state.layout.group_shard(about.group),
+            stream: Stream::Welcomes(about.group),
+            from: tree.epoch(),
+            ticket: Ticket(Purpose::Welcome { to, about, tree }),
+        });
+    }
+
+    pub(super) fn welcome_read(
+        &mut self,
+        to: Origin,
+        about: About,
+        tree: Arc<Tree>,
+        welcomes: Option<Bytes>,
+    ) {
+        match welcomes {
+            Some(_) => self.start(Work::Entry { to, about, tree, welcomes }),
+            None if tree.has_expired(self.now.wall_ms) => {
+                self.refuse(to, about, Reason::Expired.because("the Welcome has expired; rejoin"));
+            }
+            None => self.refuse(to, about, Reason::Unavailable.because("history is out of reach")),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Getting a group's public tree as of some epoch: a checkpoint, then the commits since.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{About, Denial, GroupId};
+
+use super::Sequencer;
+use crate::history::Stream;
+use crate::job::{Base, Offer, Work};
+use crate::origin::Origin;
+use crate::output::{Output, Purpose, Ticket};
+use crate::trees::Tree;
+
+/// How soon a leader tries again for a tree that it could not load.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What a tree is wanted for.
+pub(super) enum Errand {
+    Schedule,
+    Judge(Box<Offer>),
+    Enter { to: Origin, about: About, welcomed: bool },
+    Checkpoint,
+}
+
+/// A tree on its way. Everything that wants it shares the one load.
+pub(super) struct Load {
+    errands: Vec<Errand>,
+    /// The checkpoint's number, and what to replay onto once it is read.
+    checkpoint: u64,
+    base: Option<Base>,
+    commits: Vec<Bytes>,
+    /// The epoch that the base and the commits reach.
+    reached: u64,
+}
+
+impl Sequencer {
+    /// Runs an errand on the tree of an applied epoch, now or when it has been loaded.
+    pub(super) fn with_tree(&mut self, group: GroupId, epoch: u64, errand: Errand) {
+        let cached = self.trees.nearest(group, epoch, self.now.instant);
+        if let Some(tree) = cached.clone().filter(|tree| tree.epoch() == epoch) {
+            return self.run_errand(group, errand, Ok(tree));
+        }
+        if let Some(load) = self.loads.get_mut(&(group, epoch)) {
+            let is_schedule = |errand: &Errand| matches!(errand, Errand::Schedule);
+            if !(is_schedule(&errand) && load.errands.iter().any(is_schedule)) {
+                load.errands.push(errand);
+            }
+            return;
+        }
+        let Some(mark) = self.state.group(group).and_then(|state| state.checkpoints.base(epoch))
+        else {
+            let denial = Reason::Expired.because("that epoch has expired; rejoin");
+            return self.run_errand(group, errand, Err(denial));
+        };
+        let cached = cached.filter(|tree| tree.epoch() >= mark.epoch);
+        let load = Load {
+            errands: vec![errand],
+            checkpoint: mark.number,
+            reached: cached.as_ref().map_or(mark.epoch, |tree| tree.epoch()),
+            base: cached.map(Base::Tree),
+            commits: Vec::new(),
+        };
+        self.loads.insert((group, epoch), load);
+        self.load_on(group, epoch);
+    }
+
+    /// Reads what the load still lacks, or replays it.
+    fn load_on(&mut self, group: GroupId, epoch: u64) {
+        let Some(load) = self.loads.get_mut(&(group, epoch)) else { return };
+        let (stream, from) = match load.base.take_if(|_| load.reached == epoch) {
+            Some(base) => {
+                let commits = std::mem::take(&mut load.commits);
+                return self.start(Work::Replay { group, epoch, base, commits });
+            }
+            None if load.base.is_none() => (Stream::Checkpoints(group), load.checkpoint),
+            None => (Stream::Epochs(group), load.reached + 1),
+        };
+        let shard = self.state.layout.group_shard(group);
+        let ticket = Ticket(Purpose::Tree { group, epoch });
+        self.out.push_back(Output::Read { ticket, shard, stream, from });
+    }
+
+    pub(super) fn load_read(&mut self, group: GroupId, epoch: u64, items: Vec<(u64, Bytes)>) {
+        let Some(load) = self.loads.get_mut(&(group, epoch)) else { return };
+        let before = (load.base.is_some(), load.reached);
+        if load.base.is_none() {
+            let checkpoint = items.into_iter().find(|(number, _)| *number == load.checkpoint);
+            load.base = checkpoint.map(|(_, checkpoint)| Base::Checkpoint(checkpoint));
+        } else {
+            for (number, commit) in items {
+                if number == load.reached + 1 && number <= epoch {
+                    load.commits.push(commit);
+                    load.reached = number;
+                }
+            }
+        }
+        if before == (load.base.is_some(), load.reached) {
+            self.loaded(group, epoch, Err(Reason::Unavailable.because("history is out of reach")));
+        } else {
+            self.load_on(group, epoch);
+        }
+    }
+
+    pub(super) fn loaded(&mut self, group: GroupId, epoch: u64, tree: Result<Arc<Tree>, Denial>) {
+        if let Ok(tree) = &tree {
+            self.trees.keep(group, tree.clone(), self.now.instant);
+        }
+        for errand in self.loads.remove(&(group, epoch)).into_iter().flat_map(|load| load.errands) {
+            self.run_errand(group, errand, tree.clone());
+        }
+    }
+
+    fn run_errand(&mut self, group: GroupId, errand: Errand, tree: Result<Arc<Tree>, Denial>) {
+        match (errand, tree) {
+            // An error here means only that this node has stopped leading.
+            (Errand::Schedule, Ok(tree)) => self.make_move(group, &tree).unwrap_or_default(),
+            (Errand::Schedule, Err(_)) => self.set_alarm(group, Some(self.now.instant + RETRY)),
+            (Errand::Judge(offer), Ok(tree)) => self.start(Work::Judge(offer, tree)),
+            (Errand::Judge(offer), Err(denial)) => self.judged(offer, Err(denial)),
+            (Errand::Enter { to, about, welcomed }, Ok(tree)) => {
+                self.admit(to, about, welcomed, tree)
+            }
+            (Errand::Enter { to, about, .. }, Err(denial)) => self.refuse(to, about, denial),
+            (Errand::Checkpoint, Ok(tree)) => self.start(Work::Export(group, tree)),
+            // The next sweep will find it still stale.
+            (Errand::Checkpoint, Err(_)) => {}
+        }
+    }
+}

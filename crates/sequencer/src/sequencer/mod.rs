@@ -1,0 +1,261 @@
+//! The sequencer itself: its inputs, and which part handles each.
+
+mod commits;
+mod devices;
+mod entries;
+mod loading;
+mod posts;
+mod reign;
+mod schedule;
+mod upkeep;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Instant;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hawser_protocol::wire::{Notice, Reason, Request, request::Kind};
+use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
+
+use self::loading::Load;
+use self::reign::Reign;
+use crate::desk::Desk;
+use crate::entry::{Action, LogEntry};
+use crate::format::{self, Unreadable};
+use crate::job::{Done, Job, Outcome, Work};
+use crate::layout::{Layout, Route, ShardId};
+use crate::origin::{Now, Origin};
+use crate::output::{Output, Purpose, Ticket};
+use crate::state::{Applied, Snapshot, Span, State, stranger};
+use crate::trees::Trees;
+
+/// How many devices each node should name in answer to an [`Output::Canvass`].
+pub const CANVASS_SAMPLE: usize = 64;
+
+/// Why a committed entry had no effect.
+#[derive(Debug, thiserror::Error)]
+pub enum ApplyError {
+    /// Other nodes may be able to read it, so this one must stop.
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
+    /// Its leader should not have proposed it. Every node passes over it alike, and can go on.
+    #[error("a committed entry breaks its group's rules: {0}")]
+    Skipped(Denial),
+}
+
+/// One node's sequencer.
+///
+/// The node must:
+/// - [`apply`](Self::apply) every shard's committed entries, in order;
+/// - call [`lead`](Self::lead) only once a shard's whole log is applied, and
+///   [`resign`](Self::resign) as soon as a proposal might be dropped. In between, the log must be
+///   just what was proposed, in order;
+/// - bring each authenticated request to the node that [`Layout::route`] names;
+/// - after any input, [`poll`](Self::poll) until there is nothing left, and call
+///   [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline).
+pub struct Sequencer {
+    trust: Trust,
+    state: State,
+    trees: Trees,
+    loads: HashMap<(GroupId, u64), Load>,
+    /// For each shard, if this node leads it.
+    reigns: Vec<Option<Reign>>,
+    reigns_begun: u64,
+    alarms: BTreeSet<(Instant, GroupId)>,
+    upkeep_at: Instant,
+    now: Now,
+    out: VecDeque<Output>,
+}
+
+impl Sequencer {
+    /// A sequencer with every shard empty.
+    pub fn new(now: Now, layout: Layout, trust: Trust) -> Self {
+        Self {
+            trust,
+            state: State::new(layout),
+            trees: Trees::default(),
+            loads: HashMap::default(),
+            reigns: (0..layout.shards()).map(|_| None).collect(),
+            reigns_begun: 0,
+            alarms: BTreeSet::new(),
+            upkeep_at: now.instant,
+            now,
+            out: VecDeque::new(),
+        }
+    }
+
+    /// The next thing for the node to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.out.pop_front()
+    }
+
+    /// Handles a request from a device that has proved who it is. A Hello enrols its sender.
+    pub fn handle_request(&mut self, now: Now, origin: Origin, request: Request) {
+        self.now = now;
+        let about = request.about();
+        if let Err(denial) = self.dispatch(origin, about, request) {
+            self.refuse(origin, about, denial);
+        }
+    }
+
+    fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {
+        if let Route::Leader(shard) = self.state.layout.route(&request, origin.device) {
+            self.reign(shard)?;
+        }
+        match request.kind {
+            Some(Kind::Post(post)) => self.post(origin, post),
+            Some(Kind::Ask(ask)) => self.ask(origin, ask),
+            Some(Kind::Propose(propose)) => self.take_proposals(origin, propose),
+            Some(Kind::Commit(commit)) => self.offer(origin, about, commit),
+            Some(Kind::Create(create)) => self.create(origin, about, create),
+            Some(Kind::Enter(enter)) => self.enter(origin, about, enter),
+            Some(Kind::Hello(hello)) => self.enrol(origin, about, hello.certificate),
+            Some(Kind::Stock(stock)) => self.stock(origin, about, stock),
+            Some(Kind::Claim(claim)) => self.claim(origin, about, claim),
+            Some(Kind::Revoke(revocation)) => self.revoke(origin, about, revocation),
+            Some(Kind::Lookup(lookup)) => {
+                self.notify(origin, self.state.look_up(&lookup));
+                Ok(())
+            }
+            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_)) | None => {
+                Err(Reason::Malformed.because("not a request that the sequencer handles"))
+            }
+        }
+    }
+
+    /// Applies a shard's next committed entry.
+    pub fn apply(&mut self, now: Now, shard: ShardId, entry: &[u8]) -> Result<(), ApplyError> {
+        self.now = now;
+        let applied = self.state.apply(shard, format::decode(entry)?, &mut self.out);
+        self.answer_applied(shard);
+        match applied.map_err(ApplyError::Skipped)? {
+            Applied::Routine => {}
+            Applied::Epoch(group, added) => self.epoch_began(group, &added),
+            Applied::Checkpoint => self.note_refreshed(shard),
+            Applied::Revoked(device) => self.expel(device),
+            Applied::Swept => self.note_swept(shard),
+        }
+        Ok(())
+    }
+
+    /// A shard's state as of the last entry applied.
+    pub fn snapshot(&self, shard: ShardId) -> Snapshot {
+        self.state.snapshot(shard)
+    }
+
+    /// Replaces a shard's state with an encoded [`Snapshot`].
+    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: &[u8]) -> Result<(), Unreadable> {
+        self.now = now;
+        self.resign(shard);
+        self.state.restore(shard, snapshot)?;
+        self.expel_all_revoked();
+        Ok(())
+    }
+
+    /// Takes the items that an [`Output::Read`] found, each with its number: as many as is
+    /// convenient, but none only if they have expired or cannot be had.
+    pub fn handle_read(&mut self, now: Now, ticket: Ticket, items: Vec<(u64, Bytes)>) {
+        self.now = now;
+        let item = |wanted| items.iter().find(|(n, _)| *n == wanted).map(|(_, item)| item.clone());
+        match ticket.0 {
+            Purpose::Welcome { to, about, tree } => {
+                let welcomes = item(tree.epoch());
+                self.welcome_read(to, about, tree, welcomes);
+            }
+            Purpose::KeyPackage { to, about, device, number } => {
+                self.give_key_package(to, about, device, item(number));
+            }
+            Purpose::Tree { group, epoch } => self.load_read(group, epoch, items),
+        }
+    }
+
+    /// Takes the result of an [`Output::Job`].
+    pub fn handle_done(&mut self, now: Now, done: Done) {
+        self.now = now;
+        match done.0 {
+            Outcome::Notice(to, notice) => self.notify(to, *notice),
+            Outcome::Checked { origin, about, request } => self.checked(origin, about, request),
+            Outcome::Founded(origin, about, founded) => self.founded(origin, about, *founded),
+            Outcome::Judged(offer, verdict) => self.judged(offer, verdict.map(|boxed| *boxed)),
+            Outcome::Replayed { group, epoch, tree } => self.loaded(group, epoch, tree),
+            Outcome::Exported { group, epoch, checkpoint } => {
+                let shard = self.state.layout.group_shard(group);
+                self.propose(shard, Action::Checkpoint { group, epoch, checkpoint });
+            }
+        }
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn deadline(&self) -> Instant {
+        self.alarms.first().map_or(self.upkeep_at, |(at, _)| self.upkeep_at.min(*at))
+    }
+
+    /// Does whatever has fallen due.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.now = now;
+        while let Some((_, group)) =
+            self.alarms.first().copied().filter(|(at, _)| *at <= now.instant)
+        {
+            self.alarms.pop_first();
+            self.schedule(group);
+        }
+        if self.upkeep_at <= now.instant {
+            self.upkeep();
+        }
+    }
+
+    /// What a device may read, as far as this node has applied: in order of group, then record.
+    pub fn seats(&self, device: DeviceId) -> Vec<Span> {
+        self.state.spans(device)
+    }
+
+    /// The number of a group's next record, if this node knows of the group.
+    pub fn head(&self, group: GroupId) -> Option<u64> {
+        self.state.group(group).map(|group| group.next_record)
+    }
+
+    fn reign(&mut self, shard: ShardId) -> Result<&mut Reign, Denial> {
+        let reign = self.reigns[usize::from(shard)].as_mut();
+        reign.ok_or_else(|| Reason::Unavailable.because("this node does not lead that shard"))
+    }
+
+    /// A group's desk, opened on first use.
+    fn desk(&mut self, group: GroupId) -> Result<&mut Desk, Denial> {
+        let shard = self.state.layout.group_shard(group);
+        if !self.reign(shard)?.desks.contains_key(&group) {
+            let applied = self.state.group(group).ok_or_else(stranger)?;
+            let desk = Desk::new(applied.as_ref().clone(), self.now.instant);
+            self.reign(shard)?.desks.insert(group, desk);
+        }
+        self.reign(shard)?.desks.get_mut(&group).ok_or_else(stranger)
+    }
+
+    /// The time that the shard's next entry will carry.
+    fn log_time_ms(&self, shard: ShardId) -> u64 {
+        let proposed_ms = self.reigns[usize::from(shard)].as_ref().map_or(0, |reign| reign.time_ms);
+        proposed_ms.max(self.now.wall_ms)
+    }
+
+    /// Appends to a shard's log, if this node still leads it.
+    fn propose(&mut self, shard: ShardId, action: Action) {
+        let time_ms = self.log_time_ms(shard);
+        if let Ok(reign) = self.reign(shard) {
+            reign.time_ms = time_ms;
+            reign.proposed += 1;
+            let entry = format::encode(&LogEntry { time_ms, action });
+            self.out.push_back(Output::Propose { shard, entry });
+        }
+    }
+
+    fn start(&mut self, work: Work) {
+        self.out.push_back(Output::Job(Job::new(self.trust.clone(), work)));
+    }
+
+    fn notify(&mut self, to: Origin, notice: impl Into<Notice>) {
+        self.out.push_back(Output::Notify { to, notice: Box::new(notice.into()) });
+    }
+
+    fn refuse(&mut self, to: Origin, about: About, denial: Denial) {
+        self.notify(to, about.refusal(denial));
+    }
+}

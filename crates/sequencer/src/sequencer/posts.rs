@@ -1,0 +1,55 @@
+//! A message's way into the log.
+
+use hawser_protocol::limits::MESSAGE_BYTES;
+use hawser_protocol::wire::{Message, MessageBody, Post, Reason, Record, Who, record::Body};
+use hawser_protocol::{Denial, GroupId};
+
+use super::Sequencer;
+use crate::entry::{Action, Transition};
+use crate::origin::Origin;
+
+impl Sequencer {
+    pub(super) fn post(&mut self, origin: Origin, post: Post) -> Result<(), Denial> {
+        if post.ciphertext.len() > MESSAGE_BYTES {
+            return Err(Reason::TooLarge.because(format!("the limit is {MESSAGE_BYTES} bytes")));
+        }
+        let malformed =
+            || Reason::Malformed.because("not a numbered private message for this group");
+        let header = post.header().ok_or_else(malformed)?;
+        let (group, sender, now) = (post.group, origin.device, self.now.instant);
+        let desk = self.desk(group)?;
+        if header.sequence < desk.tip.seat(sender)?.sequence {
+            // A repeat. Its answer is the record that the first one made.
+            return Ok(());
+        }
+        desk.repair.note_activity(now);
+        if !desk.tip.departure.devices.is_empty() {
+            desk.turns.volunteer(origin);
+            self.schedule(group);
+        } else if desk.tip.policy.post() == Who::Admins {
+            let person = self.state.active(sender)?.parsed().grant.person;
+            if !self.desk(group)?.tip.policy.may_post(&person) {
+                return Err(Reason::Forbidden.because("only admins may post in this group"));
+            }
+        }
+        let (sequence, epoch) = (header.sequence, header.epoch);
+        let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
+        self.append(group, Body::Message(message), None)
+    }
+
+    /// Runs a record through the gate at the tip of its group's log, and proposes it if it passes.
+    pub(super) fn append(
+        &mut self,
+        group: GroupId,
+        body: Body,
+        transition: Option<Box<Transition>>,
+    ) -> Result<(), Denial> {
+        let shard = self.state.layout.group_shard(group);
+        let time_ms = self.log_time_ms(shard);
+        let tip = &mut self.desk(group)?.tip;
+        let record = Record { group, number: tip.next_record, time_ms, body: Some(body) };
+        tip.apply(&record, transition.as_deref())?;
+        self.propose(shard, Action::Record(record.encode_to_vec().into(), transition));
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! One unbroken spell as a shard's leader.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use hawser_protocol::{About, GroupId};
+
+use super::Sequencer;
+use crate::desk::Desk;
+use crate::job::DeviceRequest;
+use crate::layout::ShardId;
+use crate::origin::{Now, Origin};
+
+#[derive(Default)]
+pub(super) struct Reign {
+    /// Tells it from this node's other reigns, whose jobs may still come back.
+    pub(super) number: u64,
+    /// The time of the latest entry, proposed or applied.
+    pub(super) time_ms: u64,
+    pub(super) desks: HashMap<GroupId, Desk>,
+    /// How many entries have been proposed and applied since it began.
+    pub(super) proposed: u64,
+    pub(super) applied: u64,
+    /// Requests to answer once so many entries are applied.
+    pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
+    /// The time of the latest sweep, proposed or applied.
+    pub(super) swept_ms: u64,
+    /// Groups whose trees must be checkpointed again.
+    pub(super) stale: Vec<GroupId>,
+    /// Whether any has been since the last sweep, so that another would free more.
+    pub(super) refreshed: bool,
+}
+
+impl Sequencer {
+    /// This node now leads the shard, and has applied its whole log.
+    pub fn lead(&mut self, now: Now, shard: ShardId) {
+        self.now = now;
+        self.reigns_begun += 1;
+        let state = self.state.shard(shard);
+        let halted = state.groups_where(|group| !group.departure.devices.is_empty());
+        self.reigns[usize::from(shard)] = Some(Reign {
+            number: self.reigns_begun,
+            time_ms: state.time_ms,
+            swept_ms: state.swept_ms,
+            ..Reign::default()
+        });
+        halted.into_iter().for_each(|group| self.schedule(group));
+        self.expel_all_revoked();
+    }
+
+    /// This node no longer leads the shard. What it proposed may or may not be committed.
+    pub fn resign(&mut self, shard: ShardId) {
+        self.reigns[usize::from(shard)] = None;
+    }
+}

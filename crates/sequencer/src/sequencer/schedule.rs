@@ -1,0 +1,167 @@
+//! Hearing what devices want changed, and telling them when to commit.
+
+use std::time::Instant;
+
+use hawser_protocol::limits::{ASK_REMOVALS, DEVICE_PROPOSALS, KEY_PACKAGE_BYTES};
+use hawser_protocol::wire::{Ask, Collect, Need, Propose, Reason, Removal, Warrants, record::Body};
+use hawser_protocol::{Denial, DeviceId, GroupId};
+
+use super::Sequencer;
+use super::loading::Errand;
+use crate::desk::{Move, check_removal};
+use crate::origin::{Now, Origin};
+use crate::output::Output;
+use crate::trees::Tree;
+
+impl Sequencer {
+    /// Takes one node's answer to an [`Output::Canvass`].
+    pub fn handle_present(&mut self, now: Now, group: GroupId, present: &[Origin]) {
+        self.now = now;
+        if let Ok(desk) = self.desk(group) {
+            desk.note_present(present);
+            self.schedule(group);
+        }
+    }
+
+    pub(super) fn ask(&mut self, origin: Origin, ask: Ask) -> Result<(), Denial> {
+        if ask.removals.len() > ASK_REMOVALS {
+            return Err(Reason::TooLarge.because(format!("the limit is {ASK_REMOVALS} removals")));
+        }
+        let (group, need, now) = (ask.group, ask.need(), self.now.instant);
+        let desk = self.desk(group)?;
+        desk.tip.seat(origin.device)?;
+        desk.turns.ask(origin, need, now);
+        match (ask.removals.is_empty(), need) {
+            (true, Need::Nothing) => desk.turns.pass(origin.device),
+            (true, _) | (false, Need::Rejoin) => {}
+            (false, _) => desk.turns.volunteer(origin),
+        }
+        // One bad removal must not hold up the rest.
+        let mut outcome = Ok(());
+        for removal in ask.removals {
+            outcome = outcome.and(self.take_removal(group, origin.device, removal));
+        }
+        self.schedule(group);
+        outcome
+    }
+
+    fn take_removal(
+        &mut self,
+        id: GroupId,
+        asker: DeviceId,
+        removal: Removal,
+    ) -> Result<(), Denial> {
+        let reign = self.reigns[usize::from(self.state.layout.group_shard(id))].as_mut();
+        let Some(desk) = reign.and_then(|reign| reign.desks.get_mut(&id)) else { return Ok(()) };
+        // A device that is on its way out removes nobody: of two that name each other, one stays.
+        if desk.removals.covers(&removal, &desk.tip)
+            || desk.removals.targets(&desk.tip).contains(&asker)
+        {
+            return Ok(());
+        }
+        if removal.asker != asker || !removal.is_signed_by(id, &self.state.active(asker)?.parsed())
+        {
+            return Err(Reason::Invalid.because("the removal is not signed by this device"));
+        }
+        check_removal(&removal, &desk.tip, &self.state)?;
+        desk.removals.add(removal, self.now.instant);
+        Ok(())
+    }
+
+    /// Proposals are passed on unread: the device that folds them in must judge them anyway.
+    pub(super) fn take_proposals(
+        &mut self,
+        origin: Origin,
+        propose: Propose,
+    ) -> Result<(), Denial> {
+        let Propose { group, epoch, proposals } = propose;
+        let oversized = proposals.iter().any(|proposal| proposal.len() > 2 * KEY_PACKAGE_BYTES);
+        if oversized || proposals.len() > DEVICE_PROPOSALS {
+            return Err(Reason::TooLarge.because("too many proposals, or too large a one"));
+        }
+        let now = self.now.instant;
+        let desk = self.desk(group)?;
+        desk.tip.seat(origin.device)?;
+        if epoch == desk.tip.epoch() {
+            desk.turns.propose(origin, proposals, now);
+        } else if !proposals.is_empty() {
+            desk.turns.ask(origin, Need::Proposal, now);
+        }
+        self.schedule(group);
+        Ok(())
+    }
+
+    /// Halts each of a revoked device's groups that this node leads, until it is removed.
+    pub(super) fn expel(&mut self, device: DeviceId) {
+        let Some(revocation) = self.state.revocation(device).cloned() else { return };
+        for group in self.state.groups_of(device).to_vec() {
+            let Ok(desk) = self.desk(group) else { continue };
+            if desk.tip.seat(device).is_ok() && !desk.tip.is_departing(device) {
+                let warrants = Warrants { removals: vec![], revocations: vec![revocation.clone()] };
+                self.depart(group, warrants);
+                self.schedule(group);
+            }
+        }
+    }
+
+    pub(super) fn expel_all_revoked(&mut self) {
+        let revoked: Vec<DeviceId> = self.state.revoked().collect();
+        revoked.into_iter().for_each(|device| self.expel(device));
+    }
+
+    fn depart(&mut self, group: GroupId, warrants: Warrants) {
+        let logged = self.append(group, Body::Departure(warrants), None);
+        debug_assert!(logged.is_ok(), "the gate takes any departure");
+    }
+
+    /// Moves a group on, if this node leads it and it is not waiting for something.
+    pub(super) fn schedule(&mut self, group: GroupId) {
+        let now = self.now.instant;
+        let Ok(desk) = self.desk(group) else { return };
+        let epoch = desk.tip.epoch();
+        match desk.turns.under_way(now) {
+            Some(Move::Wait(until)) => self.set_alarm(group, until),
+            _ => self.with_tree(group, epoch, Errand::Schedule),
+        }
+    }
+
+    /// The rest of [`Self::schedule`], once the tree is at hand.
+    pub(super) fn make_move(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
+        let now = self.now.instant;
+        let desk = self.desk(group)?;
+        let epoch = desk.tip.epoch();
+        if epoch != tree.epoch() || desk.turns.under_way(now).is_some() {
+            return Ok(());
+        }
+        if desk.removals.are_overdue(now) {
+            let warrants = desk.removals.take();
+            self.depart(group, warrants);
+        }
+        let desk = self.desk(group)?;
+        match desk.next(tree, now) {
+            Move::Wait(until) => self.set_alarm(group, until),
+            Move::Collect { crowd, until } => {
+                crowd.into_iter().for_each(|to| self.notify(to, Collect { group, epoch }));
+                self.set_alarm(group, Some(until));
+            }
+            Move::Canvass { until } => {
+                self.out.push_back(Output::Canvass(group));
+                self.set_alarm(group, Some(until));
+            }
+            Move::Invite(holder, task) => {
+                let turn = desk.invite(group, holder.device, task, tree, now);
+                self.notify(holder, turn);
+                self.schedule(group);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_alarm(&mut self, group: GroupId, at: Option<Instant>) {
+        let Ok(desk) = self.desk(group) else { return };
+        if let Some(old) = std::mem::replace(&mut desk.alarm, at) {
+            self.alarms.remove(&(old, group));
+        }
+        self.alarms.extend(at.map(|at| (at, group)));
+    }
+}

@@ -1,0 +1,87 @@
+//! One enrolled device: its certificate and its key packages.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use hawser_protocol::DeviceId;
+use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::wire::{Certificate, Shelf};
+use serde::{Deserialize, Serialize};
+
+/// How many claims are remembered. Repeating an older one only wastes a package.
+const CLAIMS: usize = 16;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Device {
+    /// An encoded `Certificate`, checked when it was enrolled.
+    pub(crate) certificate: Bytes,
+    pub(crate) last_resort: Bytes,
+    batch: u64,
+    /// The unclaimed part of the device's stream of key packages.
+    one_time: Range<u64>,
+    stocked_ms: u64,
+    claims: VecDeque<Claim>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Claim {
+    claimer: DeviceId,
+    id: u64,
+    package: u64,
+}
+
+impl Device {
+    pub(crate) fn new(certificate: Bytes) -> Self {
+        let (last_resort, claims) = Default::default();
+        Self { certificate, last_resort, batch: 0, one_time: 0..0, stocked_ms: 0, claims }
+    }
+
+    pub(crate) fn parsed(&self) -> Certificate {
+        Certificate::parse(self.certificate.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn shelf(&self, time_ms: u64) -> Shelf {
+        let kept = time_ms.saturating_sub(self.stocked_ms) < RETENTION_MS;
+        let one_time = if kept { (self.one_time.end - self.one_time.start) as u32 } else { 0 };
+        Shelf { batch: self.batch, one_time, last_resort: !self.last_resort.is_empty() }
+    }
+
+    /// Replaces the shelf, and returns the new packages' numbers. A repeat returns none, as
+    /// stocking a package twice would let it be claimed twice.
+    pub(crate) fn stock(
+        &mut self,
+        batch: u64,
+        one_time: usize,
+        last_resort: Bytes,
+        time_ms: u64,
+    ) -> Range<u64> {
+        if batch <= self.batch {
+            return 0..0;
+        }
+        (self.batch, self.stocked_ms) = (batch, time_ms);
+        self.one_time = self.one_time.end..self.one_time.end + one_time as u64;
+        if !last_resort.is_empty() {
+            self.last_resort = last_resort;
+        }
+        self.one_time.clone()
+    }
+
+    /// The package that this claim has been given.
+    pub(crate) fn claimed(&self, claimer: DeviceId, id: u64) -> Option<u64> {
+        let claim = self.claims.iter().find(|claim| (claim.claimer, claim.id) == (claimer, id));
+        claim.map(|claim| claim.package)
+    }
+
+    pub(crate) fn can_give(&self, claimer: DeviceId, id: u64, time_ms: u64) -> bool {
+        self.claimed(claimer, id).is_none() && self.shelf(time_ms).one_time > 0
+    }
+
+    pub(crate) fn claim(&mut self, claimer: DeviceId, id: u64, time_ms: u64) {
+        if self.can_give(claimer, id, time_ms) {
+            self.claims.truncate(CLAIMS - 1);
+            self.claims.push_front(Claim { claimer, id, package: self.one_time.start });
+            self.one_time.start += 1;
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! One group, as its log leaves it, and the gate that guards that log.
+//!
+//! The leader applies each record to its own copy before proposing it, so that a stale message
+//! never reaches a disk. Every replica applies it again once committed, with the same checks.
+
+use foldhash::HashMap;
+use hawser_protocol::wire::{
+    CommitBody, MessageBody, Policy, Reason, Record, Removal, Warrants, record::Body,
+};
+use hawser_protocol::{Denial, DeviceId, Window};
+use serde::{Deserialize, Serialize};
+
+use super::checkpoints::Checkpoints;
+use crate::entry::Transition;
+
+/// A device's membership of a group.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    /// The record that gave it, and the epoch that this began.
+    pub(crate) record: u64,
+    pub(crate) epoch: u64,
+    /// The number of its next message.
+    pub(crate) sequence: u64,
+}
+
+/// A seat that has ended, kept so that its device can still read up to its removal.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Former {
+    seat: Seat,
+    last_record: u64,
+    ended_ms: u64,
+}
+
+/// Removals that are in the log, but that no member has committed yet.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Departure {
+    pub(crate) warrants: Warrants,
+    pub(crate) devices: Vec<DeviceId>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub(crate) next_record: u64,
+    pub(crate) policy: Policy,
+    pub(crate) departure: Departure,
+    pub(crate) checkpoints: Checkpoints,
+    window: Window,
+    seats: HashMap<DeviceId, Seat>,
+    former: HashMap<DeviceId, Vec<Former>>,
+}
+
+impl Group {
+    /// The group that record 0 founds.
+    pub(crate) fn found(record: &Record, transition: &Transition) -> Result<Self, Denial> {
+        let (Some(Body::Creation(creation)), Some(policy), Some(checkpoint), 0) =
+            (&record.body, &transition.policy, &transition.checkpoint, record.number)
+        else {
+            return Err(Reason::Invalid.because("a group's first record must create it"));
+        };
+        let seat = Seat { record: 0, epoch: creation.epoch, sequence: 1 };
+        let mut checkpoints = Checkpoints::default();
+        checkpoints.add(creation.epoch, checkpoint.len(), record.time_ms);
+        Ok(Self {
+            next_record: 1,
+            policy: policy.clone(),
+            departure: Departure::default(),
+            checkpoints,
+            window: Window::new(creation.epoch),
+            seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
+            former: HashMap::default(),
+        })
+    }
+
+    /// Takes the next record, or refuses it and changes nothing.
+    pub(crate) fn apply(
+        &mut self,
+        record: &Record,
+        transition: Option<&Transition>,
+    ) -> Result<(), Denial> {
+        if record.number != self.next_record {
+            return Err(Reason::Invalid.because(format!("the next record is {}", self.next_record)));
+        }
+        match (&record.body, transition) {
+            (Some(Body::Message(message)), None) => self.take_message(message, record.time_ms)?,
+            (Some(Body::Commit(commit)), Some(transition)) => {
+                self.take_commit(record, commit, transition)?;
+            }
+            (Some(Body::Departure(warrants)), None) => self.take_departure(warrants),
+            _ => return Err(Reason::Invalid.because("not a record that can continue a log")),
+        }
+        self.next_record += 1;
+        Ok(())
+    }
+
+    /// The gate.
+    fn take_message(&mut self, message: &MessageBody, time_ms: u64) -> Result<(), Denial> {
+        let seat = self.seats.get_mut(&message.sender).ok_or_else(stranger)?;
+        if !self.departure.devices.is_empty() {
+            return Err(Reason::Halted.because("a departure must be committed first"));
+        }
+        if message.epoch < seat.epoch || !self.window.admits(message.epoch, time_ms) {
+            return Err(wrong_epoch(self.window.epoch()));
+        }
+        if message.sequence != seat.sequence {
+            return Err(Reason::OutOfOrder.because(format!("message {} is next", seat.sequence)));
+        }
+        seat.sequence += 1;
+        Ok(())
+    }
+
+    fn take_commit(
+        &mut self,
+        record: &Record,
+        commit: &CommitBody,
+        transition: &Transition,
+    ) -> Result<(), Denial> {
+        self.check_epoch(commit.epoch.wrapping_sub(1))?;
+        self.seat(commit.committer)?;
+        self.window.advance(record.time_ms, transition.closes_window);
+        for device in &commit.removed {
+            if let Some(seat) = self.seats.remove(device) {
+                let former = Former { seat, last_record: record.number, ended_ms: record.time_ms };
+                self.former.entry(*device).or_default().push(former);
+            }
+        }
+        self.departure.devices.retain(|device| self.seats.contains_key(device));
+        if self.departure.devices.is_empty() {
+            self.departure = Departure::default();
+        }
+        let seat = Seat { record: record.number, epoch: commit.epoch, sequence: 1 };
+        self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
+        if let Some(policy) = &transition.policy {
+            self.policy = policy.clone();
+        }
+        if let Some(checkpoint) = &transition.checkpoint {
+            self.checkpoints.add(commit.epoch, checkpoint.len(), record.time_ms);
+        } else {
+            let cited: usize = commit.proposals.iter().map(|proposal| proposal.len()).sum();
+            self.checkpoints.pass(commit.commit.len() + cited, record.time_ms);
+        }
+        Ok(())
+    }
+
+    fn take_departure(&mut self, warrants: &Warrants) {
+        let mut departure = std::mem::take(&mut self.departure);
+        let asked = warrants.removals.iter().flat_map(|removal| self.targets(removal));
+        let revoked = warrants.revocations.iter().map(|revocation| revocation.device);
+        departure.devices.extend(asked.chain(revoked.filter(|id| self.seats.contains_key(id))));
+        departure.devices.sort_unstable();
+        departure.devices.dedup();
+        departure.warrants.removals.extend_from_slice(&warrants.removals);
+        departure.warrants.revocations.extend_from_slice(&warrants.revocations);
+        self.departure = departure;
+    }
+
+    pub(crate) fn epoch(&self) -> u64 {
+        self.window.epoch()
+    }
+
+    pub(crate) fn check_epoch(&self, epoch: u64) -> Result<(), Denial> {
+        if epoch == self.epoch() { Ok(()) } else { Err(wrong_epoch(self.epoch())) }
+    }
+
+    pub(crate) fn seat(&self, device: DeviceId) -> Result<Seat, Denial> {
+        self.seats.get(&device).copied().ok_or_else(stranger)
+    }
+
+    pub(crate) fn is_departing(&self, device: DeviceId) -> bool {
+        self.departure.devices.binary_search(&device).is_ok()
+    }
+
+    /// Those of a removal's targets that still hold the seat that its asker meant.
+    pub(crate) fn targets<'a>(&'a self, removal: &'a Removal) -> impl Iterator<Item = DeviceId> {
+        let meant = |device: &DeviceId| {
+            self.seats.get(device).is_some_and(|seat| seat.epoch <= removal.epoch)
+        };
+        removal.targets.iter().copied().filter(meant)
+    }
+
+    /// A device's seats, the earliest first, each with its last record if it has ended.
+    pub(crate) fn seats_of(&self, device: DeviceId) -> impl Iterator<Item = (Seat, Option<u64>)> {
+        let former = self.former.get(&device).into_iter().flatten();
+        let ended = former.map(|former| (former.seat, Some(former.last_record)));
+        ended.chain(self.seats.get(&device).map(|seat| (*seat, None)))
+    }
+
+    /// Every device with a seat, past or present, in no order and perhaps twice.
+    pub(crate) fn readers(&self) -> impl Iterator<Item = DeviceId> {
+        self.seats.keys().chain(self.former.keys()).copied()
+    }
+
+    pub(crate) fn has_expired_parts(&self, before_ms: u64) -> bool {
+        self.checkpoints.expired(before_ms) > 0
+            || self.former.values().flatten().any(|former| former.ended_ms < before_ms)
+    }
+
+    /// Forgets what ended before this time, and returns the devices left with nothing to read.
+    pub(crate) fn expire(&mut self, before_ms: u64) -> Vec<DeviceId> {
+        self.checkpoints.expire(before_ms);
+        let mut gone = Vec::new();
+        self.former.retain(|device, seats| {
+            seats.retain(|former| former.ended_ms >= before_ms);
+            if seats.is_empty() && !self.seats.contains_key(device) {
+                gone.push(*device);
+            }
+            !seats.is_empty()
+        });
+        gone
+    }
+}
+
+pub(crate) fn stranger() -> Denial {
+    Reason::NotAMember.because("this device has no seat in that group")
+}
+
+fn wrong_epoch(current: u64) -> Denial {
+    Reason::WrongEpoch.because(format!("the group is at epoch {current}"))
+}

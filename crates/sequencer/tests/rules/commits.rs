@@ -1,0 +1,98 @@
+//! Which commits enter the log.
+
+use hawser_mls::{Group, GroupInfo, Proposal, PublicGroup};
+use hawser_protocol::rules::unix_time;
+use hawser_protocol::wire::{Commit, Entry, Policy, Reason, Who};
+
+use crate::dock::Dock;
+use crate::phone::{Phone, upload};
+
+#[test]
+fn an_epoch_gets_one_commit() {
+    let mut dock = Dock::open(3);
+    let [first, second] = [1, 2].map(|phone| dock.build(phone, vec![]));
+    dock.node.stalled = true;
+    assert_eq!(dock.refusal(1, first.clone()), None);
+    assert_eq!(dock.refusal(2, second.clone()), Some(Reason::WrongEpoch));
+    dock.node.resume();
+    dock.node.fail_over();
+    assert_eq!(dock.refusal(1, first), Some(Reason::WrongEpoch));
+    assert_eq!(dock.refusal(2, second), Some(Reason::WrongEpoch));
+    dock.follow();
+    assert_eq!((dock.members(), dock.phones[0].mls().epoch().0), (vec![0, 1, 2], 2));
+}
+
+#[test]
+fn a_commit_comes_with_all_that_is_needed_to_use_it() {
+    let mut dock = Dock::open(2);
+    let newcomer = dock.enrol();
+    let add = dock.add(newcomer);
+    let (good, other) = (dock.build(0, vec![add]), dock.build(0, vec![]));
+    let mut flipped = good.commit.to_vec();
+    flipped[200] ^= 1;
+    let records = dock.node.records.len();
+    for (sender, bad) in [
+        (0, Commit { commit: flipped.into(), ..good.clone() }),
+        (0, Commit { welcome: Default::default(), ..good.clone() }),
+        (0, Commit { group_info: other.group_info, ..good.clone() }),
+        (1, good.clone()),
+    ] {
+        assert!(dock.refusal(sender, bad).is_some_and(Reason::is_final));
+    }
+    assert_eq!(dock.node.records.len(), records);
+    assert_eq!(dock.refusal(0, good), None);
+}
+
+#[test]
+fn the_policy_says_who_changes_the_roster_and_the_policy() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let newcomer = dock.enrol();
+    let changes = [
+        dock.add(newcomer),
+        dock.phones[1].remove(dock.id(2)),
+        Proposal::GroupContextExtensions(Policy::default().to_extensions()),
+    ];
+    for change in changes {
+        let commit = dock.build(1, vec![change.clone()]);
+        assert_eq!(dock.refusal(1, commit), Some(Reason::Forbidden));
+        dock.commit(0, vec![change]);
+    }
+    assert_eq!(dock.post(1, 1), None, "the new policy lets anyone post");
+}
+
+#[test]
+fn only_an_enrolled_certificate_can_be_added() {
+    let mut dock = Dock::open(1);
+    let invitation = dock.invite();
+    let [first, second] = [(); 2].map(|()| dock.unbox(&invitation));
+    dock.send(first, dock.hello(first));
+    let add = dock.add(second);
+    let commit = dock.build(0, vec![add]);
+    assert_eq!(dock.refusal(0, commit), Some(Reason::BadCredential));
+}
+
+#[test]
+fn a_member_can_rejoin_and_a_removed_device_cannot() {
+    let mut dock = Dock::open(3);
+    dock.post(1, 1);
+    let removal = dock.phones[0].remove(dock.id(2));
+    dock.commit(0, vec![removal]);
+    let entry = dock.entry(1, 0, true);
+
+    let commit = external_commit(&mut dock, 2, &entry);
+    assert_eq!(dock.refusal(2, commit), Some(Reason::NotAMember));
+    let commit = external_commit(&mut dock, 1, &entry);
+    assert_eq!(dock.refusal(1, commit), None);
+    dock.phones[0].follow(&dock.node.records);
+    assert_eq!(dock.phones[0].mls().public().member_count(), 2);
+    assert_eq!(dock.node.sequencer.seats(dock.id(1)).len(), 1, "the seat carries on");
+}
+
+fn external_commit(dock: &mut Dock, phone: usize, entry: &Entry) -> Commit {
+    let now = unix_time(dock.node.now.wall_ms);
+    let Phone { identity, trust, rng, .. } = &mut dock.phones[phone];
+    let info = GroupInfo::from_bytes(&entry.group_info).unwrap();
+    let public = PublicGroup::new(&info, Some(&entry.tree), trust).unwrap();
+    let built = Group::external_commit(&public, &info, &identity.mls(), b"", now, trust, rng);
+    upload(&built.unwrap(), entry.epoch, vec![])
+}

@@ -1,0 +1,80 @@
+//! Enrolment and key packages.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_protocol::wire::{
+    Certificate, Claim, Hello, Lookup, Message, Reason, Stock, notice::Kind,
+};
+
+use crate::dock::Dock;
+
+#[test]
+fn an_invitation_is_used_once_and_in_time() {
+    let mut dock = Dock::open(1);
+    let (used, kept) = (dock.invite(), dock.invite());
+    let (first, second, late) = (dock.unbox(&used), dock.unbox(&used), dock.unbox(&kept));
+    assert_eq!(dock.refusal(first, dock.hello(first)), None);
+    assert_eq!(dock.refusal(second, dock.hello(second)), Some(Reason::InvitationUsed));
+    dock.node.wait(Duration::from_secs(2));
+    assert_eq!(dock.refusal(late, dock.hello(late)), Some(Reason::Expired));
+    assert_eq!(dock.refusal(first, dock.hello(first)), None);
+}
+
+#[test]
+fn a_forged_certificate_does_not_enrol() {
+    let mut dock = Dock::open(1);
+    let invitation = dock.invite();
+    let phone = dock.unbox(&invitation);
+    let forgeries: [fn(&mut Certificate); 3] = [
+        |certificate| certificate.grant.person = "docker 0".into(),
+        |certificate| certificate.grant.enrol_by_ms += 1,
+        |certificate| certificate.device_key = certificate.grant.invitation_key.clone(),
+    ];
+    for forge in forgeries {
+        let mut certificate = dock.phones[phone].identity.certificate().clone();
+        forge(&mut certificate);
+        let hello = Hello { certificate: certificate.encode_to_vec().into(), ..Hello::default() };
+        assert_eq!(dock.refusal(phone, hello), Some(Reason::BadCredential));
+    }
+}
+
+#[test]
+fn a_device_sponsors_its_owners_next_until_it_is_revoked() {
+    let mut dock = Dock::open(2);
+    let federation = dock.invite().federation;
+    let [second, third] = [(); 2].map(|()| {
+        let sponsor = &mut dock.phones[1];
+        let invitation = sponsor.identity.sponsor(federation.clone(), u64::MAX, &mut sponsor.rng);
+        dock.unbox(&invitation.unwrap())
+    });
+    assert_eq!(dock.refusal(second, dock.hello(second)), None);
+    let lookup = Lookup { id: 1, person: "docker 1".into(), prefix: false };
+    let [Kind::Found(found)] = &dock.send(0, lookup)[..] else { panic!() };
+    assert_eq!(found.certificates.len(), 2);
+
+    assert_eq!(dock.refusal(second, dock.phones[second].identity.revoke(dock.id(1))), None);
+    assert_eq!(dock.refusal(third, dock.hello(third)), Some(Reason::Revoked));
+}
+
+#[test]
+fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
+    let mut dock = Dock::open(2);
+    let claim = |dock: &mut Dock, id| match &dock.send(0, Claim { id, device: dock.id(1) })[..] {
+        [Kind::Claimed(claimed)] => Ok(claimed.key_package.clone()),
+        [Kind::Refusal(refusal)] => Err(refusal.reason()),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(claim(&mut dock, 1), Err(Reason::NoKeyPackage));
+
+    let time_ms = dock.node.now.wall_ms;
+    let [a, b, last]: [Bytes; 3] =
+        [(); 3].map(|()| dock.phones[1].key_package(time_ms).key_package().to_bytes().into());
+    let stock = Stock { batch: 1, one_time: vec![a.clone(), b.clone()], last_resort: last.clone() };
+    assert_eq!(dock.refusal(0, stock.clone()), Some(Reason::BadCredential));
+    dock.send(1, stock.clone());
+    assert_eq!(claim(&mut dock, 1), Ok(a.clone()));
+    dock.node.fail_over();
+    dock.send(1, stock);
+    assert_eq!([1, 2, 3].map(|id| claim(&mut dock, id)), [Ok(a), Ok(b), Ok(last)]);
+}

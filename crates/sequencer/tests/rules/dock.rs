@@ -1,0 +1,200 @@
+//! A federation with one group in it. Phone 0 founded it, and is its admin.
+
+use hawser_mls::rand_core::SeedableRng;
+use hawser_mls::{Group, Proposal, SigningKey};
+use hawser_protocol::wire::{
+    Ask, Commit, Create, Enter, Entry, Federation, Hello, Invitation, Need, Policy, Reason,
+    Request, Turn, Who, notice::Kind, record::Body,
+};
+use hawser_protocol::{Authority, DeviceId, Terms};
+use rand_chacha::ChaCha20Rng;
+
+use crate::node::Node;
+use crate::phone::{GROUP, Phone};
+
+pub(crate) struct Dock {
+    pub(crate) node: Node,
+    pub(crate) phones: Vec<Phone>,
+    pub(crate) authority: Authority,
+    rng: ChaCha20Rng,
+}
+
+impl Dock {
+    /// A group in which anyone may do anything.
+    pub(crate) fn open(members: usize) -> Self {
+        Self::new(members, Who::Anyone)
+    }
+
+    pub(crate) fn new(members: usize, who: Who) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(u64::MAX);
+        let authority = Authority::new(SigningKey::generate(&mut rng));
+        let mut dock = Self { node: Node::new(authority.trust()), phones: vec![], authority, rng };
+        (0..members).for_each(|_| _ = dock.enrol());
+
+        let (who, admins) = (who.into(), vec!["docker 0".into()]);
+        let extensions = Policy { add: who, remove: who, post: who, admins }.to_extensions();
+        let Phone { identity, trust, rng, .. } = &mut dock.phones[0];
+        let group =
+            Group::create(&GROUP.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
+        let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
+        dock.phones[0].group = Some(group);
+        dock.send(0, Create { group: GROUP, group_info: group_info.into(), tree: tree.into() });
+
+        let adds = (1..members).map(|phone| dock.add(phone)).collect();
+        dock.commit(0, adds);
+        (1..members).for_each(|phone| dock.join(phone));
+        dock
+    }
+
+    pub(crate) fn invite(&mut self) -> Invitation {
+        let federation =
+            Federation { authority_key: self.authority.public_key(), ..Default::default() };
+        let terms = Terms {
+            person: format!("docker {}", self.phones.len()),
+            enrol_by_ms: self.node.now.wall_ms + 1000,
+            valid_until_ms: u64::MAX,
+        };
+        self.authority.invite(federation, terms, &mut self.rng).unwrap()
+    }
+
+    /// A new phone that has used this invitation, but not yet said Hello.
+    pub(crate) fn unbox(&mut self, invitation: &Invitation) -> usize {
+        self.phones.push(Phone::new(invitation, self.phones.len() as u64));
+        self.phones.len() - 1
+    }
+
+    pub(crate) fn hello(&self, phone: usize) -> Hello {
+        Hello { certificate: self.phones[phone].identity.encoded().clone(), ..Hello::default() }
+    }
+
+    pub(crate) fn enrol(&mut self) -> usize {
+        let invitation = self.invite();
+        let phone = self.unbox(&invitation);
+        assert!(matches!(self.send(phone, self.hello(phone))[..], [Kind::Ready(_)]));
+        phone
+    }
+
+    pub(crate) fn id(&self, phone: usize) -> DeviceId {
+        self.phones[phone].id()
+    }
+
+    /// Makes a request, and returns all that the phone has been told.
+    pub(crate) fn send(&mut self, phone: usize, request: impl Into<Request>) -> Vec<Kind> {
+        self.node.request(self.id(phone), request);
+        self.node.notices(self.id(phone))
+    }
+
+    /// Makes a request, and returns why it was refused, if it was.
+    pub(crate) fn refusal(&mut self, phone: usize, request: impl Into<Request>) -> Option<Reason> {
+        self.send(phone, request).iter().find_map(|notice| match notice {
+            Kind::Refusal(refusal) => Some(refusal.reason()),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn post(&mut self, phone: usize, sequence: u64) -> Option<Reason> {
+        let post = self.phones[phone].post(sequence);
+        self.refusal(phone, post)
+    }
+
+    pub(crate) fn ask(&mut self, phone: usize, need: Need) {
+        self.node
+            .request(self.id(phone), Ask { group: GROUP, need: need.into(), removals: vec![] });
+    }
+
+    pub(crate) fn removal(&self, asker: usize, target: usize) -> Ask {
+        let removals = vec![self.phones[asker].removal(self.id(target))];
+        Ask { group: GROUP, need: Need::Nothing.into(), removals }
+    }
+
+    pub(crate) fn ask_to_remove(&mut self, asker: usize, target: usize) {
+        self.node.request(self.id(asker), self.removal(asker, target));
+    }
+
+    /// Every turn given since the last look. Other notices are dropped.
+    pub(crate) fn turns(&mut self) -> Vec<(usize, Turn)> {
+        let mut turns = Vec::new();
+        for phone in 0..self.phones.len() {
+            for notice in self.node.notices(self.id(phone)) {
+                if let Kind::Turn(turn) = notice {
+                    turns.push((phone, turn));
+                }
+            }
+        }
+        turns
+    }
+
+    pub(crate) fn only_turn(&mut self) -> (usize, Turn) {
+        let [turn] = self.turns().try_into().expect("exactly one turn");
+        turn
+    }
+
+    pub(crate) fn add(&mut self, phone: usize) -> Proposal {
+        Proposal::Add(self.phones[phone].key_package(self.node.now.wall_ms).key_package().clone())
+    }
+
+    pub(crate) fn build(&mut self, phone: usize, proposals: Vec<Proposal>) -> Commit {
+        self.phones[phone].commit(proposals, &Turn::default(), self.node.now.wall_ms)
+    }
+
+    /// Commits without a turn, which must succeed, and lets everyone follow.
+    pub(crate) fn commit(&mut self, phone: usize, proposals: Vec<Proposal>) {
+        let commit = self.build(phone, proposals);
+        self.land(phone, commit);
+    }
+
+    pub(crate) fn take(&mut self, (phone, turn): (usize, Turn)) {
+        let commit = self.phones[phone].commit(vec![], &turn, self.node.now.wall_ms);
+        self.land(phone, commit);
+    }
+
+    fn land(&mut self, phone: usize, commit: Commit) {
+        let epoch = commit.epoch;
+        self.node.request(self.id(phone), commit);
+        self.follow();
+        assert_eq!(
+            self.phones[phone].mls().epoch().0,
+            epoch + 1,
+            "{:?}",
+            self.node.notices(self.id(phone))
+        );
+    }
+
+    pub(crate) fn follow(&mut self) {
+        self.phones.iter_mut().for_each(|phone| phone.follow(&self.node.records));
+    }
+
+    pub(crate) fn entry(&mut self, phone: usize, epoch: u64, rejoin: bool) -> Entry {
+        match &self.send(phone, Enter { group: GROUP, epoch, rejoin })[..] {
+            [Kind::Entry(entry)] => entry.clone(),
+            other => panic!("no entry: {other:?}"),
+        }
+    }
+
+    /// Takes up the phone's latest seat.
+    pub(crate) fn join(&mut self, phone: usize) {
+        let seat = self.node.sequencer.seats(self.id(phone)).pop().unwrap();
+        let entry = self.entry(phone, seat.epoch, false);
+        self.phones[phone].join(&entry);
+        self.follow();
+    }
+
+    /// The sequence number of each message in the log.
+    pub(crate) fn messages(&self) -> Vec<u64> {
+        let sequences = self.node.records.iter().filter_map(|record| match &record.body {
+            Some(Body::Message(message)) => Some(message.sequence),
+            _ => None,
+        });
+        sequences.collect()
+    }
+
+    /// The phones that are members, having checked that they agree.
+    pub(crate) fn members(&self) -> Vec<usize> {
+        let groups = self.phones.iter().enumerate();
+        let hashes: Vec<_> = groups
+            .filter_map(|(at, phone)| Some((at, phone.group.as_ref()?.agreement_hash())))
+            .collect();
+        assert!(hashes.iter().all(|(_, hash)| *hash == hashes[0].1), "members disagree");
+        hashes.into_iter().map(|(phone, _)| phone).collect()
+    }
+}

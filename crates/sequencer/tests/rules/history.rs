@@ -1,0 +1,47 @@
+//! Trees and Welcomes, long after.
+
+use hawser_protocol::wire::{Enter, Reason};
+use hawser_sequencer::Stream;
+
+use crate::dock::Dock;
+use crate::phone::GROUP;
+
+/// Adds a phone that stays offline, between commits that span several checkpoints.
+fn add_an_absentee(dock: &mut Dock) -> usize {
+    let absent = dock.enrol();
+    (0..10).for_each(|_| dock.commit(0, vec![]));
+    dock.node.skip_days(0.4);
+    let add = dock.add(absent);
+    dock.commit(0, vec![add]);
+    (0..200).for_each(|_| dock.commit(1, vec![]));
+    assert!(dock.node.history[&Stream::Checkpoints(GROUP)].len() > 1);
+    absent
+}
+
+#[test]
+fn a_device_added_while_offline_joins_29_days_later_through_any_node() {
+    let mut dock = Dock::open(2);
+    let absent = add_an_absentee(&mut dock);
+    dock.node.skip_days(29.9);
+    dock.node.fail_over();
+    dock.join(absent);
+    assert_eq!(dock.members(), [0, 1, absent]);
+}
+
+#[test]
+fn history_is_freed_after_30_days_but_a_silent_group_still_works() {
+    let mut dock = Dock::open(2);
+    let absent = add_an_absentee(&mut dock);
+    dock.node.fail_over();
+    dock.node.skip_days(90.0);
+    let kept = dock.node.history.iter().filter(|(_, items)| !items.is_empty());
+    let kept: Vec<_> = kept.map(|(stream, items)| (*stream, items.len())).collect();
+    assert_eq!(kept, [(Stream::Checkpoints(GROUP), 1)]);
+
+    dock.node.fail_over();
+    let epoch = dock.node.sequencer.seats(dock.id(absent))[0].epoch;
+    let enter = Enter { group: GROUP, epoch, rejoin: false };
+    assert_eq!(dock.refusal(absent, enter), Some(Reason::Expired));
+    dock.commit(0, vec![]);
+    assert_eq!(dock.post(1, 1), None);
+}

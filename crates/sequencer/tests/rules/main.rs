@@ -1,0 +1,11 @@
+//! The sequencer's rules, each tried by real MLS members against one node on a virtual clock.
+
+mod commits;
+mod directory;
+mod dock;
+mod gate;
+mod history;
+mod node;
+mod phone;
+mod removals;
+mod turns;

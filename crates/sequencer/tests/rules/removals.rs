@@ -1,0 +1,128 @@
+//! Removing, leaving and being revoked.
+
+use std::time::Duration;
+
+use hawser_protocol::wire::{Need, Reason, Turn, Warrants, Who, notice::Kind};
+
+use crate::dock::Dock;
+
+const MOMENT: Duration = Duration::from_millis(350);
+
+#[test]
+fn removals_ride_on_the_next_turn_whoever_holds_it() {
+    let mut dock = Dock::new(5, Who::Admins);
+    dock.ask(1, Need::Turn);
+    dock.ask(2, Need::Turn);
+    dock.ask_to_remove(0, 3);
+    dock.ask_to_remove(0, 4);
+    let turn = dock.only_turn();
+    dock.take(turn);
+    let turn = dock.only_turn();
+    assert_eq!(turn.0, 2, "not an admin, but it carries an admin's warrants");
+    dock.take(turn);
+    assert_eq!(dock.members(), [0, 1, 2]);
+}
+
+#[test]
+fn a_holder_cannot_drop_the_removals_of_its_turn() {
+    let mut dock = Dock::open(3);
+    dock.ask_to_remove(0, 2);
+    dock.only_turn();
+    let commit = dock.build(0, vec![]);
+    assert_eq!(dock.refusal(0, commit), Some(Reason::Invalid));
+}
+
+#[test]
+fn a_removal_needs_the_askers_signature_and_the_policys_leave() {
+    let mut dock = Dock::new(3, Who::Admins);
+    assert_eq!(dock.refusal(1, dock.removal(1, 2)), Some(Reason::Forbidden));
+    assert_eq!(dock.refusal(1, dock.removal(0, 2)), Some(Reason::Invalid));
+    let mut altered = dock.removal(0, 2);
+    altered.removals[0].targets[0] = dock.id(1);
+    assert_eq!(dock.refusal(0, altered), Some(Reason::Invalid));
+}
+
+#[test]
+fn of_two_that_name_each_other_the_first_stays() {
+    let mut dock = Dock::open(2);
+    dock.ask_to_remove(1, 0);
+    dock.ask_to_remove(0, 1);
+    let turn = dock.only_turn();
+    dock.take(turn);
+    assert_eq!(dock.members(), [1]);
+}
+
+#[test]
+fn a_leave_is_committed_by_whoever_is_online() {
+    let mut dock = Dock::new(3, Who::Admins);
+    dock.node.online = vec![dock.id(1), dock.id(2)];
+    dock.ask_to_remove(1, 1);
+    let turn = dock.only_turn();
+    dock.take(turn);
+    assert_eq!(dock.members(), [0, 2]);
+    let [seat] = dock.node.sequencer.seats(dock.id(1)).try_into().unwrap();
+    assert_eq!(seat.last_record, Some(dock.node.records.len() as u64 - 1));
+}
+
+#[test]
+fn a_leave_in_an_empty_room_halts_the_group_until_the_next_sender_commits_it() {
+    let mut dock = Dock::open(3);
+    dock.ask_to_remove(1, 1);
+    dock.node.wait(MOMENT);
+    dock.node.fail_over();
+    let commit = dock.build(0, vec![]);
+    assert_eq!(dock.refusal(0, commit), Some(Reason::Halted));
+
+    let post = dock.phones[2].post(1);
+    let [Kind::Turn(turn), Kind::Refusal(refusal)] = &dock.send(2, post)[..] else { panic!() };
+    assert_eq!(refusal.reason(), Reason::Halted);
+    dock.take((2, turn.clone()));
+    assert_eq!((dock.post(2, 1), dock.members()), (None, vec![0, 2]));
+}
+
+#[test]
+fn an_old_warrant_does_not_end_a_new_seat() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let old = dock.removal(2, 2);
+    let removal = dock.phones[0].remove(dock.id(2));
+    dock.commit(0, vec![removal]);
+    let add = dock.add(2);
+    dock.commit(0, vec![add]);
+
+    dock.node.online = vec![dock.id(0)];
+    dock.node.request(dock.id(2), old.clone());
+    dock.node.wait(MOMENT);
+    assert_eq!(dock.turns(), []);
+    let warrants = Warrants { removals: old.removals, revocations: vec![] };
+    let turn = Turn { remove: vec![dock.id(2)], warrants, ..Turn::default() };
+    let commit = dock.phones[1].commit(vec![], &turn, dock.node.now.wall_ms);
+    assert_eq!(dock.refusal(1, commit), Some(Reason::Forbidden));
+}
+
+#[test]
+fn removals_are_spaced_so_that_senders_get_a_word_in() {
+    let mut dock = Dock::open(4);
+    dock.ask_to_remove(0, 3);
+    let turn = dock.only_turn();
+    dock.take(turn);
+    dock.ask_to_remove(0, 2);
+    assert_eq!(dock.turns(), []);
+    dock.node.wait(MOMENT);
+    assert_eq!(dock.only_turn().0, 0);
+}
+
+#[test]
+fn a_revoked_device_halts_its_groups_until_it_is_removed() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let by_another_person = dock.phones[1].identity.revoke(dock.id(2));
+    assert_eq!(dock.refusal(1, by_another_person), Some(Reason::BadCredential));
+    assert_eq!(dock.refusal(1, dock.authority.revoke(dock.id(2))), None);
+    assert_eq!(dock.refusal(2, dock.hello(2)), Some(Reason::Revoked));
+
+    dock.node.online = vec![dock.id(1)];
+    dock.node.wait(MOMENT);
+    let turn = dock.only_turn();
+    assert_eq!(dock.post(0, 1), Some(Reason::Halted));
+    dock.take(turn);
+    assert_eq!((dock.post(0, 1), dock.members()), (None, vec![0, 1]));
+}
