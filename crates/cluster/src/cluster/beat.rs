@@ -1,0 +1,130 @@
+//! What a node does on each heartbeat: judges its peers, its disk and itself, lets each shard act,
+//! and sends every peer a beacon. An idle node sends nothing else.
+
+use std::time::Duration;
+
+use super::Cluster;
+use crate::event::Event;
+use crate::lane::Lane;
+use crate::peer::Peer;
+use crate::roster::{Node, Standing};
+use crate::storage::DiskError;
+use crate::wire::{Beacon, Item};
+
+/// A write that takes this long has failed.
+const DISK_TIMEOUT: Duration = Duration::from_secs(60);
+/// How many election timeouts a serving node's shard may go without news, as in a slow election.
+const GRACE_TIMEOUTS: u32 = 5;
+
+impl Cluster {
+    pub(super) fn beat(&mut self) {
+        self.choose_links();
+        let context = &mut self.context;
+        let timing = context.config.timing;
+        for (&node, peer) in &mut context.peers {
+            if peer.review(context.now, &timing) {
+                context.events.push_back(Event::PeerChanged { node, live: peer.live });
+            }
+        }
+        let writing_for = self.writing_since.map_or(Duration::ZERO, |since| context.awake - since);
+        if writing_for > DISK_TIMEOUT {
+            return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
+        }
+        context.disk_is_slow = writing_for > timing.election_timeout;
+
+        self.forward_requests();
+        for shard in &mut self.shards {
+            if self.context.failure.is_none() {
+                shard.beat(&mut self.context);
+            }
+        }
+        self.advance();
+        self.judge_self();
+        self.send_beacons();
+    }
+
+    /// Links go to members, to nodes that still have a vote, and to any that only the
+    /// configuration knows.
+    pub(super) fn choose_links(&mut self) {
+        let context = &mut self.context;
+        let (roster, config) = (&context.roster, &context.config);
+        let listed = roster.nodes.values().filter(|(node, standing)| match standing {
+            Standing::Active | Standing::Draining => true,
+            Standing::Removed => self.shards.iter().any(|shard| shard.has_voter_on(node.id)),
+            Standing::Dead => false,
+        });
+        let unlisted = config.nodes.iter().filter(|node| roster.standing(node.id).is_none());
+        let wanted = listed.map(|(node, _)| node).chain(unlisted).filter(|it| it.id != config.id);
+        let with_address = |node: &Node| {
+            let local = config.nodes.iter().find(|it| it.id == node.id && it.name == node.name);
+            Node { address: local.unwrap_or(node).address.clone(), ..node.clone() }
+        };
+        self.links = wanted.map(with_address).collect();
+
+        context.peers.retain(|&node, peer| {
+            let kept = self.links.iter().any(|link| link.id == node);
+            if !kept && peer.live {
+                context.events.push_back(Event::PeerChanged { node, live: false });
+            }
+            kept
+        });
+        for link in &self.links {
+            context.peers.entry(link.id).or_insert_with(|| Peer::new(context.rng.u64(..)));
+        }
+    }
+
+    fn forward_requests(&mut self) {
+        let (context, first) = (&mut self.context, &mut self.shards[0]);
+        let version = context.roster.version;
+        for change in context.requests.clone() {
+            match first.leader().and_then(|leader| context.outbox(leader, Lane::Log)) {
+                Some(outbox) => outbox.push(&Item::Request(version, change)),
+                None => first.change_roster(version, &change, context),
+            }
+        }
+    }
+
+    fn judge_self(&mut self) {
+        let context = &mut self.context;
+        let timing = &context.config.timing;
+        let grace = match self.current {
+            true => GRACE_TIMEOUTS * timing.election_timeout,
+            false => timing.touch_timeout(),
+        };
+        let since = context.now.checked_sub(grace);
+        self.current = self.shards[0].has_live_quorum(context)
+            && self.shards.iter().all(|shard| shard.is_current(since));
+
+        let active = context.roster.standing(context.config.id) == Some(Standing::Active);
+        let serving = self.current && active && !context.leaving && context.failure.is_none();
+        if std::mem::replace(&mut context.serving, serving) != serving {
+            tracing::info!(serving, "this node's health has changed");
+        }
+    }
+
+    fn send_beacons(&mut self) {
+        let context = &mut self.context;
+        let (read_at, wall_clock) = self.wall_clock;
+        let known = !wall_clock.is_zero();
+        let mut beacon = Beacon {
+            stamp: context.stamp(),
+            echo: 0,
+            wall_clock: if known { wall_clock + (context.now - read_at) } else { Duration::ZERO },
+            current: self.current && !context.leaving,
+            fit: context.serving && !context.disk_is_slow,
+            roster_version: context.roster.version,
+        };
+        for peer in context.peers.values_mut() {
+            let theirs = peer.beacon();
+            beacon.echo = theirs.map_or(0, |it| it.stamp);
+            let behind =
+                peer.live && theirs.is_some_and(|it| it.roster_version < beacon.roster_version);
+            let outbox = peer.outbox(Lane::Log);
+            outbox.push_express(&Item::Beacon(beacon));
+            if behind {
+                outbox.push_express(&Item::Roster(context.roster.clone()));
+            }
+            outbox.want();
+        }
+    }
+}

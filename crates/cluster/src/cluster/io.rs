@@ -1,0 +1,169 @@
+//! The driver's side of a [`Cluster`]: frames, links, the disk and the clock.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use super::{Cluster, Frame};
+use crate::codec::Malformed;
+use crate::event::Event;
+use crate::ids::{NodeId, ShardId};
+use crate::lane::{Lane, LinkState};
+use crate::roster::Node;
+use crate::shard::Shard;
+use crate::storage::{DiskError, Done, Job, Write};
+use crate::wire::{Item, Route};
+
+impl Cluster {
+    /// The nodes to keep both lanes open to, with the addresses to use.
+    pub fn links(&self) -> &[Node] {
+        &self.links
+    }
+
+    /// Reports the state of a connection. Every link begins down, and no frame is made for one that
+    /// is not ready. Ignored for a node that is not among [`links`](Self::links).
+    pub fn handle_link(&mut self, now: Instant, node: NodeId, lane: Lane, state: LinkState) {
+        self.context.set_time(now);
+        let Some(peer) = self.context.peers.get_mut(&node) else { return };
+        let was_down = peer.outbox(lane).state() == LinkState::Down;
+        peer.outbox(lane).set_state(state);
+        if lane == Lane::Log && state == LinkState::Down && !was_down {
+            peer.lose();
+            self.shards.iter_mut().for_each(|shard| shard.lose_link(node, &mut self.context));
+        }
+    }
+
+    /// Takes a frame from an authenticated peer. On an error, close the connection.
+    pub fn handle_frame(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        lane: Lane,
+        frame: Bytes,
+    ) -> Result<(), Malformed> {
+        let route = Route { from, to: self.id() };
+        let context = &mut self.context;
+        context.set_time(now);
+        let Some(peer) = context.peers.get_mut(&from) else { return Ok(()) };
+        for item in peer.inbox(lane).open(frame, route)? {
+            match item {
+                _ if context.failure.is_some() => break,
+                Item::Beacon(beacon) => context.hear_beacon(from, beacon),
+                Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
+                Item::Roster(roster) => context.learn(&roster),
+                Item::Request(version, change) => {
+                    self.shards[0].change_roster(version, &change, context);
+                }
+                Item::Shard(shard, item) => {
+                    let shard = self.shards.get_mut(usize::from(shard.0));
+                    shard.ok_or(Malformed("shard"))?.handle(from, item, context);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the disk's answer to a job.
+    pub fn handle_done(&mut self, now: Instant, done: Done) {
+        let context = &mut self.context;
+        context.set_time(now);
+        match done {
+            _ if context.failure.is_some() => {}
+            Done::Written => {
+                self.writing_since = None;
+                self.shards.iter_mut().for_each(|shard| shard.written(context));
+            }
+            Done::SnapshotSaved { shard, index } => {
+                self.shards[usize::from(shard.0)].snapshot_saved(index, context);
+            }
+            Done::SnapshotLoaded { shard, index, data } => {
+                self.shards[usize::from(shard.0)].snapshot_loaded(index, data, context);
+            }
+            Done::Failed(error) => self.halt(error),
+        }
+    }
+
+    /// Runs whatever timers are due. It does no harm to call this early.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.context.set_time(now);
+        if let Some(error) = self.context.failure.clone() {
+            return self.halt(error);
+        }
+        self.shards.iter_mut().for_each(Shard::resume);
+        if now >= self.next_beat {
+            self.next_beat = now + self.context.config.timing.heartbeat;
+            self.beat();
+        }
+    }
+
+    /// When next to call [`handle_timeout`](Self::handle_timeout), and then to poll for output.
+    pub fn poll_timeout(&self) -> Instant {
+        let (now, timing) = (self.context.now, &self.context.config.timing);
+        if self.context.failure.is_some() {
+            return now + timing.heartbeat;
+        }
+        if !self.context.events.is_empty() || self.shards.iter().any(Shard::has_backlog) {
+            return now;
+        }
+        let writable = self.writing_since.is_none() && self.shards.iter().any(Shard::wants_write);
+        let peers = self.context.peers.values();
+        let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| peer.due(lane, now, timing)));
+        frames.chain([writable.then_some(self.next_write)]).flatten().fold(self.next_beat, Ord::min)
+    }
+
+    /// The next job for the disk. One write carries all that every shard has gathered.
+    pub fn poll_job(&mut self, now: Instant) -> Option<Job> {
+        self.context.set_time(now);
+        self.advance();
+        if self.context.failure.is_some() {
+            return None;
+        }
+        if self.writing_since.is_none() && now >= self.next_write {
+            let shards = self.shards.iter_mut().zip((0..).map(ShardId));
+            let parts: Vec<_> =
+                shards.filter_map(|(it, id)| Some((id, it.take_write()?))).collect();
+            if !parts.is_empty() {
+                self.writing_since = Some(self.context.awake);
+                self.next_write = now + self.context.config.timing.sync_gap;
+                return Some(Job::Write(Write(parts)));
+            }
+        }
+        self.context.jobs.pop_front()
+    }
+
+    /// The next frame to send. If the link cannot then take another, say so before polling again.
+    pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
+        self.context.set_time(now);
+        self.advance();
+        let timing = self.context.config.timing;
+        loop {
+            if self.due.is_empty() {
+                for (node, peer) in &self.context.peers {
+                    let is_due =
+                        |lane: &Lane| peer.due(*lane, now, &timing).is_some_and(|t| t <= now);
+                    self.due.extend(Lane::ALL.into_iter().filter(is_due).map(|lane| (*node, lane)));
+                }
+            }
+            let (to, lane) = self.due.pop_front()?;
+            let bytes = self.frame(to, lane, now);
+            if self.context.failure.is_some() {
+                return None;
+            }
+            if let Some(bytes) = bytes {
+                return Some(Frame { to, lane, bytes });
+            }
+        }
+    }
+
+    fn frame(&mut self, to: NodeId, lane: Lane, now: Instant) -> Option<Bytes> {
+        let outbox = self.context.outbox(to, lane).filter(|it| it.state() == LinkState::Ready)?;
+        if outbox.take_want() {
+            self.shards.iter_mut().for_each(|shard| shard.fill(to, &mut self.context));
+        }
+        self.context.outbox(to, lane)?.frame(now)
+    }
+
+    pub(super) fn halt(&mut self, error: DiskError) {
+        self.shards.iter_mut().for_each(|shard| shard.halt(error.clone(), &mut self.context));
+    }
+}

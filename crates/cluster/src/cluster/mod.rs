@@ -1,0 +1,259 @@
+//! One node's part in the cluster, without I/O.
+//!
+//! This file is the application's side of it. `io` is the driver's side, and `beat` is what the
+//! node does by itself on each heartbeat.
+
+mod beat;
+mod io;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use crate::config::{Config, ConfigError};
+use crate::context::Context;
+use crate::event::Event;
+use crate::ids::{NodeId, ShardId};
+use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError};
+use crate::roster::{Change, ChangeError, Node, Standing};
+use crate::shard::{ProposeError, Shard};
+use crate::status::{NodeStatus, Status};
+use crate::storage::{DiskError, Recovered};
+use crate::wire::Item;
+
+/// One node's replicas of every shard, and its links to its peers.
+///
+/// Input goes in through `handle_*`, [`propose`](Self::propose), [`send`](Self::send) and
+/// [`save_snapshot`](Self::save_snapshot). After any of them, drain
+/// [`poll_event`](Self::poll_event), [`poll_job`](Self::poll_job) and
+/// [`poll_frame`](Self::poll_frame), and wake at [`poll_timeout`](Self::poll_timeout).
+/// [`Driver`](crate::Driver) does all of that but the events and the wall clock.
+///
+/// Given the same seed and inputs, the outputs are the same. Methods that take a [`ShardId`] panic
+/// if there is no such shard.
+pub struct Cluster {
+    context: Context,
+    shards: Vec<Shard>,
+    /// Whether this node would be serving, if it were meant to.
+    current: bool,
+    next_beat: Instant,
+    next_write: Instant,
+    /// When the one write in flight began, on the context's waking clock.
+    writing_since: Option<Duration>,
+    /// Links found to have a frame due, and not yet served.
+    due: VecDeque<(NodeId, Lane)>,
+    /// The nodes to keep links with.
+    links: Vec<Node>,
+    wall_clock: (Instant, Duration),
+}
+
+/// Bytes to send to a peer, whole or not at all.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// The peer to send it to.
+    pub to: NodeId,
+    /// The connection to send it on.
+    pub lane: Lane,
+    /// What to give to that peer's [`Cluster::handle_frame`].
+    pub bytes: Bytes,
+}
+
+/// Why a node cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The configuration makes no sense.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The log cannot be read.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+impl Cluster {
+    /// Starts a node from what its disk holds. `seed` must differ on every start.
+    pub fn new(
+        config: Config,
+        mut recovered: Recovered,
+        seed: u64,
+        now: Instant,
+    ) -> Result<Self, StartError> {
+        config.validate()?;
+        let ids = (0..config.homes.len() as u16).map(ShardId);
+        let mut context = Context::new(config, seed, now);
+        let shards = ids.map(|id| {
+            let stored = recovered.shards.remove(&id).unwrap_or_default();
+            Shard::recover(id, stored, recovered.reader.clone(), &mut context)
+        });
+        let mut cluster = Self {
+            shards: shards.collect::<Result<_, _>>()?,
+            context,
+            current: false,
+            next_beat: now,
+            next_write: now,
+            writing_since: None,
+            due: VecDeque::new(),
+            links: Vec::new(),
+            wall_clock: (now, Duration::ZERO),
+        };
+        cluster.choose_links();
+        Ok(cluster)
+    }
+
+    /// The next thing that the application must act on.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        if self.context.events.is_empty() {
+            self.advance();
+        }
+        let event = self.context.events.pop_front()?;
+        if let Event::Leading(shard) = event {
+            self.shards[usize::from(shard.0)].leading_was_polled();
+        }
+        Some(event)
+    }
+
+    /// Appends an entry to a shard that this node leads, and returns its index.
+    ///
+    /// Leadership can end before its [`Event::NotLeading`] has been polled. This then fails, and
+    /// goes on failing until the next [`Event::Leading`] has been polled.
+    pub fn propose(&mut self, shard: ShardId, data: Bytes) -> Result<u64, ProposeError> {
+        self.shards[usize::from(shard.0)].propose(data)
+    }
+
+    /// The size of this node's proposals that have not been applied yet, for backpressure.
+    pub fn uncommitted_bytes(&self, shard: ShardId) -> usize {
+        self.shards[usize::from(shard.0)].uncommitted_bytes()
+    }
+
+    /// Saves the application's state as of `index`, which it has applied. Once that is durable,
+    /// and [`Timing::trim_delay`](crate::Timing::trim_delay) later, the log up to there is dropped.
+    ///
+    /// Each node saves its own snapshots. One no newer than the last is ignored.
+    pub fn save_snapshot(&mut self, shard: ShardId, index: u64, snapshot: Bytes) {
+        self.shards[usize::from(shard.0)].save_snapshot(index, snapshot, &mut self.context);
+    }
+
+    /// Sends a datagram to a node, which may be this one. Datagrams on one lane arrive in order and
+    /// at most once, but any may be lost when a link breaks.
+    pub fn send(&mut self, to: NodeId, lane: Lane, bytes: Bytes) -> Result<(), SendError> {
+        if bytes.len() > MAX_DATAGRAM_BYTES {
+            return Err(SendError::TooLarge);
+        }
+        if to == self.id() {
+            self.context.events.push_back(Event::Received { from: to, bytes });
+            return Ok(());
+        }
+        let peer = self.context.peers.get_mut(&to).ok_or(SendError::Unreachable)?;
+        peer.outbox(lane).offer(&Item::Datagram(bytes))
+    }
+
+    /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.
+    pub fn queued_bytes(&self, to: NodeId, lane: Lane) -> usize {
+        self.context.peers.get(&to).map_or(0, |peer| peer.queued_bytes(lane))
+    }
+
+    /// Tells the cluster this machine's time since the Unix epoch. Call it on every wake-up.
+    pub fn handle_wall_clock(&mut self, now: Instant, since_epoch: Duration) {
+        self.wall_clock = (now, since_epoch);
+    }
+
+    /// The agreed time since the Unix epoch: the median of this node's clock and its peers', or
+    /// the lower of the middle two. It may step back a little.
+    ///
+    /// A node that neither serves nor leads may know no clock but its own.
+    pub fn wall_time(&self, now: Instant) -> Duration {
+        let fresh = 2 * self.context.config.timing.touch_timeout();
+        let peers = self.context.peers.values().filter_map(|peer| peer.wall_clock());
+        // Peers' clocks age by this node's last input, so that a stall does not leave it alone.
+        let peers = peers.filter(|(at, _)| self.context.now < *at + fresh);
+        let mut clocks: Vec<_> = (peers.chain([self.wall_clock]))
+            .map(|(at, time)| time + now.saturating_duration_since(at))
+            .collect();
+        let middle = (clocks.len() - 1) / 2;
+        *clocks.select_nth_unstable(middle).1
+    }
+
+    /// Whether this node votes in every shard, is caught up, and is in touch with a majority.
+    ///
+    /// It turns false about a second after the node is cut off, in either direction, but stays
+    /// true through an ordinary election.
+    pub fn serving(&self) -> bool {
+        self.context.serving
+    }
+
+    /// This node's id.
+    pub fn id(&self) -> NodeId {
+        self.context.config.id
+    }
+
+    /// The node that leads a shard, if one is known.
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.shards[usize::from(shard.0)].leader()
+    }
+
+    /// Whether a node is this one, or is in touch with it both ways.
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.context.is_live(node)
+    }
+
+    /// The cluster's members, in order of id: the nodes that are active or draining.
+    pub fn members(&self) -> impl Iterator<Item = &Node> {
+        self.context.roster.members()
+    }
+
+    /// What the operator has made of a node, if the cluster has ever had it.
+    pub fn standing(&self, node: NodeId) -> Option<Standing> {
+        self.context.roster.standing(node)
+    }
+
+    /// Asks for a change to the list of nodes. Any node may ask, and it goes on asking for as long
+    /// as it runs; [`status`](Self::status) shows when the change has been made.
+    pub fn change_nodes(&mut self, change: Change) -> Result<(), ChangeError> {
+        self.context.request(change)
+    }
+
+    /// Stops serving, and hands every shard that this node leads to another. For shutting down.
+    pub fn hand_over(&mut self) {
+        self.context.leaving = true;
+        self.context.serving = false;
+        self.next_beat = self.context.now;
+    }
+
+    /// Whether no shard is led from here. It may never be, if no other node can lead.
+    pub fn has_handed_over(&self) -> bool {
+        self.shards.iter().all(|shard| shard.leader() != Some(self.id()))
+    }
+
+    /// Why this node has taken itself out, if it has. It then sends and applies nothing more.
+    pub fn failure(&self) -> Option<&DiskError> {
+        self.context.failure.as_ref()
+    }
+
+    /// How the cluster looks from here.
+    pub fn status(&self) -> Status {
+        let context = &self.context;
+        let nodes = context.roster.nodes.values().map(|(node, standing)| NodeStatus {
+            node: node.clone(),
+            standing: *standing,
+            live: context.is_live(node.id),
+            serving: context.is_serving(node.id),
+            votes: self.shards.iter().filter(|shard| shard.has_voter_on(node.id)).count(),
+        });
+        Status {
+            serving: context.serving,
+            nodes: nodes.collect(),
+            shards: self.shards.iter().map(Shard::status).collect(),
+            spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),
+            cold_start: self.shards.iter().find_map(|shard| shard.cold_start_status(context)),
+        }
+    }
+
+    /// Turns whatever input the shards have had into events, writes and messages.
+    fn advance(&mut self) {
+        for shard in &mut self.shards {
+            if self.context.failure.is_none() {
+                shard.advance(&mut self.context);
+            }
+        }
+    }
+}

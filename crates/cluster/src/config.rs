@@ -1,0 +1,101 @@
+//! What a node is told before it starts.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::ids::NodeId;
+use crate::roster::Node;
+
+/// One node's view of the cluster at start-up.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node, which must be among `nodes`.
+    pub id: NodeId,
+    /// The nodes that found the cluster, or by which to find it. Once founded, the cluster keeps
+    /// its own list; but an address given here overrides the replicated one.
+    pub nodes: Vec<Node>,
+    /// The home region of each shard. The same on every node, and fixed for the cluster's life.
+    pub homes: Vec<String>,
+    /// Whether to found a cluster on finding that every one of `nodes` has an empty disk.
+    pub may_found: bool,
+    /// Timers.
+    pub timing: Timing,
+}
+
+/// Timers. None of them bears on safety. The defaults suit round trips of up to 200 ms.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The least time between frames to one peer. An idle link sends at once.
+    pub tick: Duration,
+    /// The least time between the starts of two synced writes. An idle disk writes at once.
+    pub sync_gap: Duration,
+    /// How often peers and followers are told that this node is alive.
+    pub heartbeat: Duration,
+    /// How long a leader may be silent before its followers give it up.
+    pub election_timeout: Duration,
+    /// How long a node must have been healthy before leadership returns to it. Doubles each time
+    /// that the node relapses.
+    pub settle: Duration,
+    /// How long entries are kept after a snapshot has covered them, for slow followers.
+    pub trim_delay: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(4),
+            sync_gap: Duration::from_millis(2),
+            heartbeat: Duration::from_millis(100),
+            election_timeout: Duration::from_millis(600),
+            settle: Duration::from_secs(2),
+            trim_delay: Duration::from_secs(15),
+        }
+    }
+}
+
+impl Timing {
+    /// How long a peer may go without echoing our clock before it counts as out of touch.
+    pub(crate) fn touch_timeout(&self) -> Duration {
+        2 * self.election_timeout
+    }
+}
+
+/// Why a [`Config`] cannot be used.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfigError {
+    /// This node's id is not in the list of nodes.
+    #[error("node {0} is not in its own list of nodes")]
+    NotListed(NodeId),
+    /// Two nodes share an id or a name.
+    #[error("node {0} has the id or the name of another")]
+    Duplicate(NodeId),
+    /// There are no shards, or too many.
+    #[error("there must be from 1 to 4096 shards, not {0}")]
+    ShardCount(usize),
+    /// The heartbeat is zero, or too slow for the election timeout.
+    #[error("the heartbeat must be above zero, and at most a third of the election timeout")]
+    Heartbeat,
+}
+
+impl Config {
+    /// Checks that the configuration makes sense on its own.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for node in &self.nodes {
+            if !ids.insert(node.id) || !names.insert(&node.name) {
+                return Err(ConfigError::Duplicate(node.id));
+            }
+        }
+        if !ids.contains(&self.id) {
+            return Err(ConfigError::NotListed(self.id));
+        }
+        if !(1..=4096).contains(&self.homes.len()) {
+            return Err(ConfigError::ShardCount(self.homes.len()));
+        }
+        let Timing { heartbeat, election_timeout, .. } = self.timing;
+        if heartbeat.is_zero() || 3 * heartbeat > election_timeout {
+            return Err(ConfigError::Heartbeat);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! What all of a node's shards share: clocks, peers, the list of nodes, and the queues of output.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use crate::config::Config;
+use crate::event::Event;
+use crate::ids::NodeId;
+use crate::lane::{Lane, Outbox};
+use crate::peer::Peer;
+use crate::placement::Placement;
+use crate::roster::{Change, ChangeError, Roster, Standing};
+use crate::storage::{DiskError, Job};
+use crate::wire::Beacon;
+
+pub(crate) struct Context {
+    pub(crate) config: Config,
+    pub(crate) rng: fastrand::Rng,
+    /// Random, so that an echo of an earlier run's stamp is not taken for one of ours.
+    first_stamp: u64,
+    started: Instant,
+    pub(crate) now: Instant,
+    /// How long the node has run, leaving out its own stalls. Elections go by this clock, so that
+    /// a node that was itself frozen does not blame the others.
+    pub(crate) awake: Duration,
+
+    /// The newest list known to be committed.
+    pub(crate) roster: Roster,
+    pub(crate) placement: Placement,
+    /// Changes that the operator asked this node for, and that `roster` does not yet show.
+    pub(crate) requests: Vec<Change>,
+    pub(crate) peers: BTreeMap<NodeId, Peer>,
+
+    pub(crate) serving: bool,
+    pub(crate) leaving: bool,
+    pub(crate) disk_is_slow: bool,
+    pub(crate) failure: Option<DiskError>,
+
+    pub(crate) events: VecDeque<Event>,
+    /// Snapshot jobs. Writes are gathered from the shards when the disk is free.
+    pub(crate) jobs: VecDeque<Job>,
+}
+
+impl Context {
+    pub(crate) fn new(config: Config, seed: u64, now: Instant) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let roster = Roster::configured(&config.nodes);
+        Self {
+            first_stamp: rng.u64(1..1 << 55),
+            rng,
+            started: now,
+            now,
+            awake: Duration::ZERO,
+            placement: Placement::new(&roster, &config.homes),
+            roster,
+            config,
+            requests: Vec::new(),
+            peers: BTreeMap::new(),
+            serving: false,
+            leaving: false,
+            disk_is_slow: false,
+            failure: None,
+            events: VecDeque::new(),
+            jobs: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: Instant) {
+        let passed = now.saturating_duration_since(self.now);
+        self.awake += passed.min(self.config.timing.heartbeat * 3 / 2);
+        self.now += passed;
+    }
+
+    /// This moment, for a peer to echo.
+    pub(crate) fn stamp(&self) -> u64 {
+        self.first_stamp + (self.now - self.started).as_millis() as u64
+    }
+
+    /// The moment of a stamp, if it is one of this run's.
+    fn stamped(&self, stamp: u64) -> Option<Instant> {
+        let ours = (self.first_stamp..=self.stamp()).contains(&stamp);
+        ours.then(|| self.started + Duration::from_millis(stamp - self.first_stamp))
+    }
+
+    /// A random wait of up to `most`.
+    pub(crate) fn jitter(&mut self, most: Duration) -> Duration {
+        most * self.rng.u32(0..=1000) / 1000
+    }
+
+    pub(crate) fn outbox(&mut self, node: NodeId, lane: Lane) -> Option<&mut Outbox> {
+        self.peers.get_mut(&node).map(|peer| peer.outbox(lane))
+    }
+
+    pub(crate) fn is_live(&self, node: NodeId) -> bool {
+        node == self.config.id || self.peers.get(&node).is_some_and(|peer| peer.live)
+    }
+
+    /// A quicker and less sure sign of life than `is_live`.
+    pub(crate) fn was_heard_lately(&self, node: NodeId) -> bool {
+        let since = self.now.checked_sub(self.config.timing.election_timeout * 2 / 3);
+        self.peers.get(&node).is_some_and(|peer| peer.was_heard_after(since))
+    }
+
+    pub(crate) fn hear_beacon(&mut self, from: NodeId, beacon: Beacon) {
+        let echoed = self.stamped(beacon.echo);
+        if let Some(peer) = self.peers.get_mut(&from) {
+            peer.hear(beacon, echoed, self.now);
+        }
+    }
+
+    pub(crate) fn is_serving(&self, node: NodeId) -> bool {
+        self.peers.get(&node).map_or(node == self.config.id && self.serving, Peer::is_fit)
+    }
+
+    /// Whether this node would rather that another led.
+    pub(crate) fn is_reluctant(&self) -> bool {
+        let active = self.roster.standing(self.config.id) == Some(Standing::Active);
+        !active || self.leaving || self.disk_is_slow
+    }
+
+    /// Takes up a committed list of nodes, if it is newer than ours.
+    pub(crate) fn learn(&mut self, roster: &Roster) {
+        if roster.version > self.roster.version {
+            self.roster = roster.clone();
+            self.placement = Placement::new(roster, &self.config.homes);
+            self.requests.retain(|change| matches!(roster.after(change), Ok(Some(_))));
+            self.events.push_back(Event::NodesChanged);
+        }
+    }
+
+    pub(crate) fn request(&mut self, change: Change) -> Result<(), ChangeError> {
+        let needed = match (self.roster.after(&change), &change) {
+            // A cold start also waits for nodes that only the configuration lists.
+            (Err(ChangeError::Unknown(_)), Change::DeclareDead(id))
+                if self.config.nodes.iter().any(|node| node.id == *id) =>
+            {
+                true
+            }
+            (next, _) => next?.is_some(),
+        };
+        // The operator's latest word on a node stands.
+        self.requests.retain(|earlier| earlier.subject() != change.subject());
+        if needed {
+            self.requests.push(change);
+        }
+        Ok(())
+    }
+
+    /// The nodes that this one has been told are dead, though the list does not show it yet.
+    pub(crate) fn declared_dead(&self) -> Vec<NodeId> {
+        let deaths = self.requests.iter().filter(|change| matches!(change, Change::DeclareDead(_)));
+        deaths.map(Change::subject).collect()
+    }
+
+    /// Takes the node out, for good.
+    pub(crate) fn fail(&mut self, error: DiskError) {
+        if self.failure.is_none() {
+            tracing::error!(%error, "leaving the cluster");
+            self.failure = Some(error);
+        }
+        self.serving = false;
+    }
+}

@@ -1,0 +1,115 @@
+//! Length-prefixed frames over TLS over a non-blocking socket.
+
+use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+
+use bytes::{Buf, Bytes, BytesMut};
+use mio::net::TcpStream;
+
+use crate::lane::MAX_FRAME_BYTES;
+
+/// How much one connection may read before the others get their turn.
+const READ_BUDGET_BYTES: usize = 1 << 20;
+
+pub(super) struct Connection {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    /// Decrypted, and not yet a whole frame.
+    received: BytesMut,
+}
+
+impl Connection {
+    pub(super) fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        // No frame is sent until the last has left, which bounds the buffer.
+        tls.set_buffer_limit(None);
+        Ok(Self { socket, tls, received: BytesMut::new() })
+    }
+
+    pub(super) fn tls(&self) -> &rustls::Connection {
+        &self.tls
+    }
+
+    pub(super) fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+        let length = (frame.len() as u32).to_le_bytes();
+        let parts = [IoSlice::new(&length), IoSlice::new(frame)];
+        let taken = self.tls.writer().write_vectored(&parts)?;
+        assert_eq!(taken, length.len() + frame.len(), "the buffer has no limit");
+        self.flush()
+    }
+
+    /// Writes what the socket will take.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket) {
+                Err(error) if must_wait(&error) => break,
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.tls.wants_write()
+    }
+
+    /// Reads from the socket by way of `buffer`, and says whether there may be more.
+    pub(super) fn read(&mut self, buffer: &mut [u8]) -> io::Result<bool> {
+        let mut total = 0;
+        while total < READ_BUDGET_BYTES {
+            let count = match io::Read::read(&mut self.socket, buffer) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(count) => count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                Err(error) if must_wait(&error) => return Ok(false),
+                Err(error) => return Err(error),
+            };
+            self.decrypt(&buffer[..count])?;
+            // A short read has emptied the socket, and new data will raise a new event.
+            if count < buffer.len() {
+                return Ok(false);
+            }
+            total += count;
+        }
+        Ok(true)
+    }
+
+    fn decrypt(&mut self, mut input: &[u8]) -> io::Result<()> {
+        while !input.is_empty() {
+            if self.tls.read_tls(&mut input)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            if let Err(error) = self.tls.process_new_packets() {
+                // Try to tell the peer why.
+                let _ = self.flush();
+                return Err(io::Error::new(ErrorKind::InvalidData, error));
+            }
+            let mut reader = self.tls.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let count = plain.len();
+                self.received.extend_from_slice(plain);
+                reader.consume(count);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn next_frame(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(length) = self.received.first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the frame is too large"));
+        }
+        if self.received.len() < 4 + length {
+            return Ok(None);
+        }
+        // A copy, so that an entry kept in a cache holds on to no more than its own frame.
+        let frame = Bytes::copy_from_slice(&self.received[4..4 + length]);
+        self.received.advance(4 + length);
+        Ok(Some(frame))
+    }
+}
+
+fn must_wait(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected)
+}

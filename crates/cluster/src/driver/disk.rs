@@ -1,0 +1,196 @@
+//! The data directory, and the two threads that work on it.
+//!
+//! ```text
+//! log/entries/     raft-engine's files
+//! log/mark         how far they had got
+//! log/snapshots/
+//! damaged/         the last log that was set aside, for the operator to examine and delete
+//! ```
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use super::engine::{Engine, EngineWriter, failed};
+use super::snapshots::{SnapshotFiles, sync_dir};
+use crate::cluster::{Cluster, StartError};
+use crate::config::Config;
+use crate::ids::ShardId;
+use crate::storage::{DiskError, Done, Job, Recovered, StoredShard, Write};
+
+/// The version of everything under `log/`. Any other is refused.
+const FORMAT: u8 = 1;
+const MARK_INTERVAL: Duration = Duration::from_millis(200);
+/// The engine rewrites live entries that survive ten purges, so these must not come too often.
+const PURGE_INTERVAL: Duration = Duration::from_secs(15);
+
+pub(super) struct Store {
+    writer: EngineWriter,
+    snapshots: SnapshotFiles,
+}
+
+/// Starts a node from its data directory, setting the log aside if it is damaged.
+pub(super) fn recover(
+    dir: &Path,
+    config: &Config,
+    seed: u64,
+) -> Result<(Store, Cluster), DiskError> {
+    let (log, damaged) = (dir.join("log"), dir.join("damaged"));
+    let attempt = || {
+        let (store, recovered) = open(&log, config)?;
+        [log.as_path(), dir].into_iter().try_for_each(sync_dir).map_err(failed)?;
+        // A node that has had a log knows that there has been a cluster.
+        let config = Config { may_found: config.may_found && !damaged.exists(), ..config.clone() };
+        match Cluster::new(config, recovered, seed, Instant::now()) {
+            Ok(cluster) => Ok((store, cluster)),
+            Err(StartError::Disk(error)) => Err(error),
+            Err(StartError::Config(error)) => Err(DiskError::Unsuitable(error.to_string())),
+        }
+    };
+    match attempt() {
+        Err(error @ DiskError::Damaged(_)) => {
+            tracing::error!(%error, moved_to = %damaged.display(), "rejoining with an empty log");
+            if damaged.exists() {
+                fs::remove_dir_all(&damaged).map_err(failed)?;
+            }
+            fs::rename(&log, &damaged).map_err(failed)?;
+            attempt()
+        }
+        outcome => outcome,
+    }
+}
+
+fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
+    let (mut writer, snapshots) = (Engine::open(dir)?, SnapshotFiles::open(dir)?);
+    let engine = writer.engine().clone();
+    let (id, count) = (config.id, config.homes.len());
+    let identity = format!("format {FORMAT}, node {id}, {count} shards");
+    if let Some(found) = engine.identity().filter(|found| found != identity.as_bytes()) {
+        let found = String::from_utf8_lossy(&found);
+        return Err(DiskError::Unsuitable(format!("it is for {found}, not {identity}")));
+    }
+    // Written on every start for the sake of its sync: a killed process may have left entries that
+    // can be read but are not durable, and this node is about to acknowledge them.
+    writer.set_identity(identity.into())?;
+    let mut shards = BTreeMap::new();
+    for shard in (0..count as u16).map(ShardId) {
+        let snapshot = match engine.snapshot(shard)? {
+            Some(meta) => Some((meta.clone(), snapshots.load(shard, meta.index)?)),
+            None => None,
+        };
+        let (state, last_index) =
+            (engine.state(shard)?.unwrap_or_default(), engine.last_index(shard));
+        shards.insert(shard, StoredShard { state, snapshot, last_index });
+    }
+    Ok((Store { writer, snapshots }, Recovered { shards, reader: engine }))
+}
+
+pub(super) struct Disk {
+    /// Dropping these ends the threads.
+    queues: Option<(Sender<Write>, Sender<Job>)>,
+    done: Receiver<Done>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Disk {
+    /// `wake` is called whenever there is something to [`poll`](Self::poll).
+    pub(super) fn start(
+        store: Store,
+        wake: impl Fn() + Clone + Send + 'static,
+    ) -> io::Result<Self> {
+        let Store { writer, snapshots } = store;
+        let engine = writer.engine().clone();
+        let ((writes, write_queue), (jobs, job_queue)) = (mpsc::channel(), mpsc::channel());
+        let (sender, done) = mpsc::channel();
+        let answer = move |done| {
+            // The receiver outlives both threads.
+            let _ = sender.send(done);
+            wake();
+        };
+        let also_answer = answer.clone();
+        let log = move || {
+            if let Err(error) = write_log(writer, &write_queue, &answer) {
+                answer(Done::Failed(error));
+            }
+        };
+        let tend = move || {
+            if let Err(error) = tend(&snapshots, &engine, &job_queue, &also_answer) {
+                also_answer(Done::Failed(error));
+            }
+        };
+        let threads = vec![
+            thread::Builder::new().name("cluster-log".into()).spawn(log)?,
+            thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
+        ];
+        Ok(Self { queues: Some((writes, jobs)), done, threads })
+    }
+
+    /// A thread that has ended has already reported why.
+    pub(super) fn submit(&self, job: Job) {
+        let Some((writes, jobs)) = &self.queues else { return };
+        match job {
+            Job::Write(write) => drop(writes.send(write)),
+            job => drop(jobs.send(job)),
+        }
+    }
+
+    pub(super) fn poll(&self) -> Option<Done> {
+        self.done.try_recv().ok()
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.queues = None;
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+fn write_log(
+    mut writer: EngineWriter,
+    queue: &Receiver<Write>,
+    answer: &impl Fn(Done),
+) -> Result<(), DiskError> {
+    let mut marked = Instant::now();
+    for write in queue {
+        writer.write(write)?;
+        answer(Done::Written);
+        if marked.elapsed() > MARK_INTERVAL {
+            marked = Instant::now();
+            writer.mark()?;
+        }
+    }
+    writer.mark()
+}
+
+fn tend(
+    snapshots: &SnapshotFiles,
+    engine: &Arc<Engine>,
+    queue: &Receiver<Job>,
+    answer: &impl Fn(Done),
+) -> Result<(), DiskError> {
+    let mut purged = Instant::now();
+    loop {
+        match queue.recv_timeout(PURGE_INTERVAL.saturating_sub(purged.elapsed())) {
+            Ok(Job::SaveSnapshot { shard, index, data }) => {
+                snapshots.save(shard, index, &data)?;
+                answer(Done::SnapshotSaved { shard, index });
+            }
+            Ok(Job::LoadSnapshot { shard, index }) => {
+                answer(Done::SnapshotLoaded { shard, index, data: snapshots.load(shard, index)? });
+            }
+            Ok(Job::DropSnapshots { shard, below }) => snapshots.drop_below(shard, below)?,
+            Ok(Job::Write(_)) => unreachable!("writes have a queue of their own"),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+        if purged.elapsed() >= PURGE_INTERVAL {
+            engine.purge()?;
+            purged = Instant::now();
+        }
+    }
+}

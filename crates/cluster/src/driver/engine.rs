@@ -1,0 +1,216 @@
+//! The logs of all shards, in one `raft-engine`.
+//!
+//! `raft-engine` cuts its last file at the first bad checksum, whether that is a torn write or rot
+//! in the middle. To tell them apart every write carries a serial number, and a *mark* beside the
+//! log says how far those had got. The mark only ever trails the log, so a log that ends short of
+//! it has lost something that was synced.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+
+use raft::eraftpb::Entry;
+use raft_engine::{Command, LogBatch, MessageExt, ReadableSize, RecoveryMode};
+
+use crate::codec::{Malformed, Reader, Writer};
+use crate::ids::ShardId;
+use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta, Write};
+
+const STATE_KEY: &[u8] = b"state";
+const SNAPSHOT_KEY: &[u8] = b"snapshot";
+/// The engine's group for what belongs to no shard, and its keys.
+const NODE_GROUP: u64 = 1 << 32;
+const IDENTITY_KEY: &[u8] = b"identity";
+const SERIAL_KEY: &[u8] = b"serial";
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub(super) struct Engine(raft_engine::Engine);
+
+/// The one handle by which the engine is written.
+pub(super) struct EngineWriter {
+    engine: Arc<Engine>,
+    batch: LogBatch,
+    serial: u64,
+    mark: File,
+    sync: bool,
+}
+
+impl Engine {
+    /// Opens the log in `dir`, cutting off a torn tail.
+    pub(super) fn open(dir: &Path) -> Result<EngineWriter, DiskError> {
+        let config = raft_engine::Config {
+            dir: dir.join("entries").to_string_lossy().into_owned(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            // Entries are ciphertext.
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize::mb(32),
+            purge_threshold: ReadableSize::mb(64),
+            enable_log_recycle: false,
+            ..raft_engine::Config::default()
+        };
+        fs::create_dir_all(&config.dir).map_err(failed)?;
+        let opened = catch_unwind(|| raft_engine::Engine::open(config));
+        let opened =
+            opened.map_err(|_| DiskError::Damaged("its records do not fit together".into()));
+        let engine = Arc::new(Self(opened?.map_err(unreadable)?));
+
+        let serial = engine.value(NODE_GROUP, SERIAL_KEY, Reader::varint)?.unwrap_or(0);
+        let mark = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(dir.join("mark"));
+        let mark = mark.map_err(failed)?;
+        if let Some(marked) = read_mark(&mark).filter(|marked| *marked > serial) {
+            return Err(DiskError::Damaged(format!("it ends at write {serial} of {marked}")));
+        }
+        Ok(EngineWriter { engine, batch: LogBatch::default(), serial, mark, sync: !skips_sync() })
+    }
+
+    pub(super) fn identity(&self) -> Option<Vec<u8>> {
+        self.0.get(NODE_GROUP, IDENTITY_KEY)
+    }
+
+    pub(super) fn state(&self, shard: ShardId) -> Result<Option<ShardState>, DiskError> {
+        self.value(group(shard), STATE_KEY, ShardState::decode)
+    }
+
+    pub(super) fn snapshot(&self, shard: ShardId) -> Result<Option<SnapshotMeta>, DiskError> {
+        self.value(group(shard), SNAPSHOT_KEY, SnapshotMeta::decode)
+    }
+
+    pub(super) fn last_index(&self, shard: ShardId) -> u64 {
+        self.0.last_index(group(shard)).unwrap_or(0)
+    }
+
+    /// Deletes the files that trimming has emptied.
+    pub(super) fn purge(&self) -> Result<(), DiskError> {
+        guarded(|| self.0.purge_expired_files()).map(drop)
+    }
+
+    fn value<T>(
+        &self,
+        group: u64,
+        key: &[u8],
+        decode: impl FnOnce(&mut Reader) -> Result<T, Malformed>,
+    ) -> Result<Option<T>, DiskError> {
+        Ok(self.0.get(group, key).map(|value| decode(&mut Reader(value.into()))).transpose()?)
+    }
+}
+
+impl LogReader for Engine {
+    fn entries(
+        &self,
+        shard: ShardId,
+        range: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, DiskError> {
+        let (mut entries, Range { start, end }) = (Vec::new(), range);
+        // The engine lists the whole range before it looks at the size.
+        let end = end.min(start + 16_384);
+        self.0
+            .fetch_entries_to::<Entries>(group(shard), start, end, Some(max_bytes), &mut entries)
+            .map_err(unreadable)?;
+        Ok(entries)
+    }
+}
+
+impl EngineWriter {
+    pub(super) fn engine(&self) -> &Arc<Engine> {
+        &self.engine
+    }
+
+    pub(super) fn set_identity(&mut self, identity: Vec<u8>) -> Result<(), DiskError> {
+        self.batch.put(NODE_GROUP, IDENTITY_KEY.into(), identity).map_err(failed)?;
+        self.write(Write(Vec::new()))
+    }
+
+    /// Makes the changes in one record, with one sync.
+    pub(super) fn write(&mut self, write: Write) -> Result<(), DiskError> {
+        let Self { engine, batch, serial, sync, .. } = self;
+        *serial += 1;
+        guarded(|| {
+            for (shard, part) in write.0 {
+                let group = group(shard);
+                if part.clear {
+                    batch.add_command(group, Command::Clean);
+                }
+                batch.add_entries::<Entries>(group, &part.entries)?;
+                if let Some(index) = part.trim {
+                    batch.add_command(group, Command::Compact { index: index + 1 });
+                }
+                if let Some(meta) = part.snapshot {
+                    batch.put(group, SNAPSHOT_KEY.into(), encoded(|out| meta.encode(out)))?;
+                }
+                batch.put(group, STATE_KEY.into(), encoded(|out| part.state.encode(out)))?;
+            }
+            batch.put(NODE_GROUP, SERIAL_KEY.into(), encoded(|out| out.varint(*serial)))?;
+            engine.0.write(batch, *sync).map(drop)
+        })
+    }
+
+    /// Notes how far the log has got. The mark needs no sync: an older one is only less use.
+    pub(super) fn mark(&self) -> Result<(), DiskError> {
+        let record = [self.serial.to_le_bytes(), (!self.serial).to_le_bytes()];
+        self.mark.write_all_at(record.as_flattened(), 0).map_err(failed)
+    }
+}
+
+fn read_mark(file: &File) -> Option<u64> {
+    let mut record = [[0; 8]; 2];
+    file.read_exact_at(record.as_flattened_mut(), 0).ok()?;
+    let [serial, check] = record.map(u64::from_le_bytes);
+    (serial == !check).then_some(serial)
+}
+
+#[cfg(feature = "planted-bugs")]
+fn skips_sync() -> bool {
+    std::env::var("HAWSER_PLANT").is_ok_and(|plant| plant == "skipped_sync")
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+fn skips_sync() -> bool {
+    false
+}
+
+fn group(shard: ShardId) -> u64 {
+    u64::from(shard.0) + 1
+}
+
+fn encoded(encode: impl FnOnce(&mut Writer)) -> Vec<u8> {
+    let mut out = Writer::default();
+    encode(&mut out);
+    out.finish().into()
+}
+
+/// The engine panics when a sync fails.
+fn guarded<T>(work: impl FnOnce() -> raft_engine::Result<T>) -> Result<T, DiskError> {
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    outcome.map_err(|_| failed("the log could not be synced"))?.map_err(failed)
+}
+
+pub(super) fn failed(error: impl ToString) -> DiskError {
+    DiskError::Failed(error.to_string())
+}
+
+fn unreadable(error: raft_engine::Error) -> DiskError {
+    use raft_engine::Error::{Io, Other, TryAgain};
+    match error {
+        // `Other` is how the engine says that another process has the directory.
+        Io(_) | Other(_) | TryAgain(_) => failed(error),
+        _ => DiskError::Damaged(error.to_string()),
+    }
+}

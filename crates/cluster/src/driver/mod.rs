@@ -1,0 +1,132 @@
+//! Real sockets and a real disk for a [`Cluster`].
+//!
+//! Peers' sockets are polled on the caller's thread. One more thread writes and syncs the log, and
+//! another looks after snapshots and frees disk space, so neither can delay the other.
+
+mod connection;
+mod dialer;
+mod disk;
+mod engine;
+mod hello;
+mod network;
+mod snapshots;
+mod tls;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use self::disk::Disk;
+use self::network::Network;
+pub use self::tls::Tls;
+use crate::cluster::Cluster;
+use crate::config::{Config, ConfigError};
+use crate::storage::DiskError;
+
+/// Where a node runs.
+#[derive(Debug)]
+pub struct Site {
+    /// A directory for the cluster's files alone. It is made if missing.
+    pub data_dir: PathBuf,
+    /// Where to listen for peers.
+    pub listen: SocketAddr,
+    /// How to prove who this node is, and to check its peers.
+    pub tls: Tls,
+}
+
+/// Runs a [`Cluster`]'s I/O. Dropping it closes the links and waits for the disk's threads.
+pub struct Driver {
+    network: Network,
+    disk: Disk,
+    waker: Waker,
+}
+
+/// Makes [`Driver::turn`] return, from any thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    /// Ends the current turn's wait, or the next one's.
+    pub fn wake(&self) {
+        // If this fails the turn still ends, at the next heartbeat.
+        let _ = self.0.wake();
+    }
+}
+
+/// Why a node cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum DriverError {
+    /// The configuration makes no sense.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The disk is full, failing, or not this node's. The process should exit.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    /// The certificates or the key cannot be used.
+    #[error("cannot use this node's certificate: {0}")]
+    Tls(#[from] rustls::Error),
+    /// The peer port cannot be opened.
+    #[error("cannot listen for peers on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// The operating system refused to poll or to start a thread.
+    #[error("cannot run the node: {0}")]
+    System(#[from] io::Error),
+}
+
+impl Driver {
+    /// Recovers the log, listens for peers, and starts a node. A damaged log is set aside, and the
+    /// node rejoins empty.
+    pub fn open(config: Config, site: Site) -> Result<(Self, Cluster), DriverError> {
+        config.validate()?;
+        let poll = mio::Poll::new()?;
+        let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), network::WAKER)?));
+        let tls = tls::Authenticator::new(site.tls)?;
+        let seed = tls.random_seed()?;
+        let listener = mio::net::TcpListener::bind(site.listen)
+            .map_err(|error| DriverError::Listen(site.listen, error))?;
+        let network = Network::new(poll, listener, tls, &config)?;
+        let (store, cluster) = disk::recover(&site.data_dir, &config, seed)?;
+        let wake = waker.clone();
+        let disk = Disk::start(store, move || wake.wake())?;
+        Ok((Self { network, disk, waker }, cluster))
+    }
+
+    /// Sends and writes what `cluster` has ready, waits for input, and gives that to `cluster`.
+    ///
+    /// Returns after any input, a wake-up or one of the cluster's timers, and by `deadline` at the
+    /// latest. Drain [`Cluster::poll_event`] between turns.
+    pub fn turn(
+        &mut self,
+        cluster: &mut Cluster,
+        deadline: Option<Instant>,
+    ) -> Result<(), DriverError> {
+        let now = Instant::now();
+        while let Some(job) = cluster.poll_job(now) {
+            self.disk.submit(job);
+        }
+        self.network.send(cluster, now);
+
+        let timeout = cluster.poll_timeout();
+        self.network.receive(cluster, deadline.map_or(timeout, |at| at.min(timeout)))?;
+        // Timers come last: after a stall, what has piled up may show that nobody else is at fault.
+        let now = Instant::now();
+        while let Some(done) = self.disk.poll() {
+            cluster.handle_done(now, done);
+        }
+        cluster.handle_timeout(now);
+        cluster.failure().map_or(Ok(()), |failure| Err(failure.clone().into()))
+    }
+
+    /// A handle by which other threads can end a turn.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Uses a renewed certificate for new connections. Those already open carry on.
+    pub fn renew_tls(&mut self, tls: Tls) -> Result<(), DriverError> {
+        self.network.renew(tls::Authenticator::new(tls)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,296 @@
+//! The connections to a node's peers: two to each, one for each lane.
+//!
+//! The node with the lower id dials. A connection carries frames once both sides have sent a
+//! [`Hello`] that their certificates bear out. One that falls silent is closed and dialled again.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token};
+
+use super::connection::Connection;
+use super::dialer::Dialer;
+use super::hello::{Hello, Refusal};
+use super::tls::Authenticator;
+use crate::cluster::Cluster;
+use crate::config::Config;
+use crate::ids::NodeId;
+use crate::lane::{Lane, LinkState};
+use crate::roster::Node;
+
+pub(super) const WAKER: Token = Token(0);
+const LISTENER: Token = Token(1);
+const TEND_INTERVAL: Duration = Duration::from_millis(25);
+/// Beyond this many callers that have not yet proved who they are, the oldest is dropped.
+const MAX_STRANGERS: usize = 256;
+
+pub(super) struct Network {
+    poll: Poll,
+    events: Events,
+    listener: TcpListener,
+    tls: Authenticator,
+    id: NodeId,
+    shards: u16,
+    /// How long a handshake may take, and a log lane be silent.
+    patience: Duration,
+    /// Tokens are never reused, so the lowest is the oldest.
+    links: BTreeMap<Token, Link>,
+    last_token: Token,
+    /// The links that are up, or that we are dialling.
+    routes: BTreeMap<(NodeId, Lane), Token>,
+    /// Links that have more to read than one turn allows.
+    unread: Vec<Token>,
+    dialer: Dialer,
+    next_tend: Instant,
+    last_complaint: Option<Instant>,
+    buffer: Box<[u8]>,
+}
+
+struct Link {
+    connection: Connection,
+    /// Unknown for a caller, until its hello.
+    route: Option<(NodeId, Lane)>,
+    up: bool,
+    /// When it was opened or, once up, last heard from.
+    heard: Instant,
+}
+
+impl Network {
+    pub(super) fn new(
+        poll: Poll,
+        mut listener: TcpListener,
+        tls: Authenticator,
+        config: &Config,
+    ) -> io::Result<Self> {
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Self {
+            poll,
+            events: Events::with_capacity(1024),
+            listener,
+            tls,
+            id: config.id,
+            shards: config.homes.len() as u16,
+            patience: 4 * config.timing.election_timeout,
+            links: BTreeMap::new(),
+            last_token: LISTENER,
+            routes: BTreeMap::new(),
+            unread: Vec::new(),
+            dialer: Dialer::default(),
+            next_tend: Instant::now(),
+            last_complaint: None,
+            buffer: vec![0; 128 << 10].into(),
+        })
+    }
+
+    pub(super) fn renew(&mut self, tls: Authenticator) {
+        self.tls = tls;
+    }
+
+    /// Sends every frame that is due.
+    pub(super) fn send(&mut self, cluster: &mut Cluster, now: Instant) {
+        while let Some(frame) = cluster.poll_frame(now) {
+            let Some(&token) = self.routes.get(&(frame.to, frame.lane)) else { continue };
+            let Some(link) = self.links.get_mut(&token) else { continue };
+            match link.connection.send(&frame.bytes) {
+                Ok(()) => link.report(cluster, now),
+                Err(error) => self.close(token, &error, cluster, now),
+            }
+        }
+    }
+
+    /// Waits for input until `deadline`, and gives what comes to `cluster`.
+    pub(super) fn receive(&mut self, cluster: &mut Cluster, deadline: Instant) -> io::Result<()> {
+        let mut wait = deadline.saturating_duration_since(Instant::now());
+        if !self.unread.is_empty() {
+            wait = Duration::ZERO;
+        }
+        match self.poll.poll(&mut self.events, Some(wait)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        let now = Instant::now();
+        let mut ready: Vec<_> = self.unread.drain(..).map(|token| (token, false)).collect();
+        ready.extend(self.events.iter().map(|event| (event.token(), event.is_read_closed())));
+        for (token, closing) in ready {
+            if token == LISTENER {
+                self.accept(now);
+            } else if let Err(error) = self.serve(token, closing, cluster, now) {
+                self.close(token, &error, cluster, now);
+            }
+        }
+        if now >= self.next_tend {
+            self.next_tend = now + TEND_INTERVAL;
+            self.accept(now);
+            self.prune(cluster, now);
+            self.dial(cluster, now);
+        }
+        Ok(())
+    }
+
+    fn serve(
+        &mut self,
+        token: Token,
+        closing: bool,
+        cluster: &mut Cluster,
+        now: Instant,
+    ) -> io::Result<()> {
+        let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
+        let read = link.connection.read(&mut self.buffer);
+        if !link.up
+            && let Some(hello) = link.connection.next_frame()?
+        {
+            let greeted = self.greet(token, hello, cluster, now);
+            greeted.map_err(|refusal| io::Error::new(ErrorKind::InvalidData, refusal))?;
+        }
+        let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
+        if let Some((from, lane)) = link.route.filter(|_| link.up) {
+            link.report(cluster, now);
+            while let Some(frame) = link.connection.next_frame()? {
+                link.heard = now;
+                let handled = cluster.handle_frame(now, from, lane, frame);
+                handled.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+            }
+        }
+        // The end of the stream raises no event of its own if it came with the last data.
+        if (read? || closing) && !self.unread.contains(&token) {
+            self.unread.push(token);
+        }
+        link.connection.flush()?;
+        link.report(cluster, now);
+        Ok(())
+    }
+
+    /// Checks a peer's hello, and brings its link up.
+    fn greet(
+        &mut self,
+        token: Token,
+        frame: Bytes,
+        cluster: &mut Cluster,
+        now: Instant,
+    ) -> Result<(), Refusal> {
+        let Hello { from, to, lane, shards } = Hello::decode(frame)?;
+        let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
+        let node = cluster.links().iter().find(|node| node.id == from);
+        let verified =
+            self.tls.verify(link.connection.tls(), &node.ok_or(Refusal::Stranger(from))?.name);
+        verified.map_err(|error| Refusal::Impostor(from, error))?;
+        if to != self.id || link.route.is_some_and(|route| route != (from, lane)) {
+            return Err(Refusal::Misdialled(from, to));
+        }
+        if shards != self.shards {
+            return Err(Refusal::Shards { theirs: shards, ours: self.shards });
+        }
+        if link.route.is_none() {
+            // A failure to write shows again when the link is next flushed.
+            let _ = link.connection.send(&Hello { from: to, to: from, lane, shards }.encode());
+        }
+        (link.route, link.up, link.heard) = (Some((from, lane)), true, now);
+        if let Some(&old) = self.routes.get(&(from, lane)).filter(|old| **old != token) {
+            self.close(old, &io::Error::other("the peer has dialled again"), cluster, now);
+        }
+        tracing::debug!(peer = from.0, ?lane, "connected");
+        self.routes.insert((from, lane), token);
+        self.dialer.succeeded(from, lane);
+        Ok(())
+    }
+
+    fn close(&mut self, token: Token, why: &io::Error, cluster: &mut Cluster, now: Instant) {
+        let Some(link) = self.links.remove(&token) else { return };
+        let peer = link.route.map(|(node, _)| node.0);
+        let quiet = self.last_complaint.is_none_or(|at| now > at + Duration::from_secs(5));
+        if why.kind() == ErrorKind::InvalidData && quiet {
+            self.last_complaint = Some(now);
+            tracing::warn!(peer, %why, "refused a peer");
+        } else {
+            tracing::debug!(peer, %why, "disconnected");
+        }
+        let Some((node, lane)) = link.route else { return };
+        self.routes.remove(&(node, lane));
+        cluster.handle_link(now, node, lane, LinkState::Down);
+        // The bulk lane has no beacons by which to notice that it is dead, so it goes with the log's.
+        if let Some(&bulk) = self.routes.get(&(node, Lane::Bulk)).filter(|_| link.up) {
+            self.close(bulk, &io::Error::other("the log lane has closed"), cluster, now);
+        }
+    }
+
+    /// Closes links that are silent, stuck in their handshake, or no longer wanted.
+    fn prune(&mut self, cluster: &mut Cluster, now: Instant) {
+        let is_stale = |link: &Link| {
+            let wanted =
+                link.route.is_none_or(|(id, _)| cluster.links().iter().any(|it| it.id == id));
+            let may_be_quiet = link.up && link.route.is_some_and(|(_, lane)| lane == Lane::Bulk);
+            !wanted || !may_be_quiet && now > link.heard + self.patience
+        };
+        let stale: Vec<_> =
+            self.links.iter().filter(|(_, it)| is_stale(it)).map(|(t, _)| *t).collect();
+        for token in stale {
+            self.close(token, &ErrorKind::TimedOut.into(), cluster, now);
+        }
+    }
+
+    fn dial(&mut self, cluster: &Cluster, now: Instant) {
+        let own = self.id;
+        for node in cluster.links().iter().filter(|node| node.id > own) {
+            for lane in Lane::ALL {
+                if !self.routes.contains_key(&(node.id, lane))
+                    && let Some(address) = self.dialer.poll(node, lane, now)
+                    && let Err(error) = self.connect(node, lane, address, now)
+                {
+                    tracing::debug!(peer = node.id.0, %error, "cannot dial");
+                }
+            }
+        }
+    }
+
+    fn connect(&mut self, node: &Node, lane: Lane, to: SocketAddr, now: Instant) -> io::Result<()> {
+        let tls = self.tls.dial(&node.name).map_err(io::Error::other)?;
+        let (token, mut connection) = self.register(TcpStream::connect(to)?, tls)?;
+        connection
+            .send(&Hello { from: self.id, to: node.id, lane, shards: self.shards }.encode())?;
+        self.routes.insert((node.id, lane), token);
+        self.links.insert(
+            token,
+            Link { connection, route: Some((node.id, lane)), up: false, heard: now },
+        );
+        Ok(())
+    }
+
+    /// After an error, such as running out of descriptors, the next tending tries again.
+    fn accept(&mut self, now: Instant) {
+        while let Ok((socket, _)) = self.listener.accept() {
+            if self.links.len() >= self.routes.len() + MAX_STRANGERS {
+                let oldest = self.links.iter().find(|(_, link)| link.route.is_none());
+                oldest.map(|(token, _)| *token).and_then(|token| self.links.remove(&token));
+            }
+            let tls = self.tls.accept().map_err(io::Error::other);
+            if let Ok((token, connection)) = tls.and_then(|tls| self.register(socket, tls)) {
+                self.links.insert(token, Link { connection, route: None, up: false, heard: now });
+            }
+        }
+    }
+
+    fn register(
+        &mut self,
+        mut socket: TcpStream,
+        tls: rustls::Connection,
+    ) -> io::Result<(Token, Connection)> {
+        self.last_token.0 += 1;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(&mut socket, self.last_token, interest)?;
+        Ok((self.last_token, Connection::new(socket, tls)?))
+    }
+}
+
+impl Link {
+    /// Tells the cluster whether this link can take a frame.
+    fn report(&self, cluster: &mut Cluster, now: Instant) {
+        if let Some((node, lane)) = self.route.filter(|_| self.up) {
+            let state = if self.connection.is_busy() { LinkState::Busy } else { LinkState::Ready };
+            cluster.handle_link(now, node, lane, state);
+        }
+    }
+}

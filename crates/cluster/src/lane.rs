@@ -1,0 +1,245 @@
+//! Gathering items into frames, and taking them out again.
+//!
+//! A frame is `flags, session, number, express items, a piece of a batch`. A *batch* is a run of
+//! whole items; one too big for a frame is cut into pieces. *Express* items (beacons, heartbeats)
+//! jump the queue and ride between the pieces, so a 16 MB entry cannot make its sender look dead.
+//! They never cause a frame by themselves.
+//!
+//! The receiver drops frames that come late or twice, and batches that have lost a piece.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use crate::codec::{Malformed, Reader, Writer, put_varint};
+use crate::wire::{Item, Route};
+
+/// The largest datagram that can be sent.
+pub const MAX_DATAGRAM_BYTES: usize = 64 << 20;
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
+const MAX_EXPRESS_BYTES: usize = 256 << 10;
+/// No frame is larger: a piece, the express items, and room for the one that overshot.
+pub(crate) const MAX_FRAME_BYTES: usize = 2 << 20;
+const MAX_BATCH_BYTES: usize = 1 << 30;
+/// Datagrams are refused while this much is waiting.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+
+const FIRST_PIECE: u8 = 1;
+const LAST_PIECE: u8 = 2;
+
+/// One of the two connections between a pair of nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// The logs, and datagrams that are small and urgent.
+    Log,
+    /// Snapshots, and datagrams that are large and must not delay the logs.
+    Bulk,
+}
+
+impl Lane {
+    /// Both lanes.
+    pub const ALL: [Self; 2] = [Self::Log, Self::Bulk];
+}
+
+/// The state of one connection, as the driver sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LinkState {
+    /// Not connected. Whatever was queued is dropped.
+    #[default]
+    Down,
+    /// Able to take a frame.
+    Ready,
+    /// Connected, but still sending an earlier frame.
+    Busy,
+}
+
+/// Why a datagram was not sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    /// There is no connection to that node just now.
+    #[error("the node is unreachable")]
+    Unreachable,
+    /// Too much is already waiting for that node.
+    #[error("too much is already queued for the node")]
+    Full,
+    /// It is over [`MAX_DATAGRAM_BYTES`].
+    #[error("the datagram is too large")]
+    TooLarge,
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    state: LinkState,
+    express: Writer,
+    batches: VecDeque<Writer>,
+    queued_bytes: usize,
+    /// Whether part of the first batch has gone.
+    cut: bool,
+    /// Whether there is a reason to send, apart from the batches.
+    wanted: bool,
+    /// Whether the last frame was full and left more behind, which need not wait for the tick.
+    overflowed: bool,
+    sent: Option<Instant>,
+    /// Tells this run of frame numbers from earlier ones.
+    session: u64,
+    number: u64,
+}
+
+impl Outbox {
+    pub(crate) fn new(session: u64) -> Self {
+        Self { session, ..Self::default() }
+    }
+
+    pub(crate) fn state(&self) -> LinkState {
+        self.state
+    }
+
+    pub(crate) fn set_state(&mut self, state: LinkState) {
+        if state == LinkState::Down {
+            *self = Self { number: self.number, ..Self::new(self.session) };
+        }
+        self.state = state;
+    }
+
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// Queues an item, unless the link is down or the queue is full.
+    pub(crate) fn offer(&mut self, item: &Item) -> Result<(), SendError> {
+        if self.state == LinkState::Down {
+            return Err(SendError::Unreachable);
+        }
+        if self.queued_bytes >= MAX_QUEUED_BYTES {
+            return Err(SendError::Full);
+        }
+        let sealed = usize::from(self.cut);
+        if self.batches.len() == sealed || self.batches.back().is_some_and(is_full) {
+            self.batches.push_back(Writer::default());
+        }
+        let batch = self.batches.back_mut().expect("one was just made");
+        let before = batch.len();
+        item.encode(batch);
+        self.queued_bytes += batch.len() - before;
+        Ok(())
+    }
+
+    /// Queues an item whose loss its sender will make good.
+    pub(crate) fn push(&mut self, item: &Item) {
+        let _ = self.offer(item);
+    }
+
+    pub(crate) fn push_express(&mut self, item: &Item) {
+        if self.state != LinkState::Down && self.express.len() < MAX_EXPRESS_BYTES {
+            item.encode(&mut self.express);
+        }
+    }
+
+    /// Asks for a frame, even though nothing may be queued yet.
+    pub(crate) fn want(&mut self) {
+        self.wanted = true;
+    }
+
+    /// When the next frame should go, if there is one and the link can take it.
+    pub(crate) fn due(&self, now: Instant, tick: Duration) -> Option<Instant> {
+        let pending = self.state == LinkState::Ready && (self.wanted || self.queued_bytes > 0);
+        pending.then(|| self.sent.filter(|_| !self.overflowed).map_or(now, |sent| sent + tick))
+    }
+
+    /// Whether the frame now due begins a tick, and has room for entries to be gathered into it.
+    pub(crate) fn take_want(&mut self) -> bool {
+        !self.overflowed && std::mem::take(&mut self.wanted)
+    }
+
+    pub(crate) fn frame(&mut self, now: Instant) -> Option<Bytes> {
+        let waiting = self.batches.front().map_or(0, Writer::len);
+        let (express, piece) = (self.express.len(), waiting.min(PIECE_BYTES));
+        if express + piece == 0 {
+            return None;
+        }
+        self.number += 1;
+        let mut frame = BytesMut::with_capacity(32 + express + piece);
+        let first = if self.cut { 0 } else { FIRST_PIECE };
+        self.cut = piece < waiting;
+        frame.put_u8(first | if self.cut { 0 } else { LAST_PIECE });
+        frame.put_u64_le(self.session);
+        put_varint(&mut frame, self.number);
+        put_varint(&mut frame, express as u64);
+        self.express.drain_into(&mut frame, express);
+        if let Some(batch) = self.batches.front_mut() {
+            batch.drain_into(&mut frame, piece);
+            if !self.cut {
+                self.batches.pop_front();
+            }
+        }
+        self.queued_bytes -= piece;
+        self.overflowed = self.queued_bytes > 0;
+        self.sent = Some(now);
+        Some(frame.freeze())
+    }
+}
+
+fn is_full(batch: &Writer) -> bool {
+    batch.len() >= PIECE_BYTES
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    /// The last frame number from each of the sender's recent runs.
+    sessions: VecDeque<(u64, u64)>,
+    /// An unfinished batch, and the session that it is from.
+    partial: Option<(u64, BytesMut)>,
+}
+
+impl Inbox {
+    const REMEMBERED_SESSIONS: usize = 8;
+
+    /// The items that a frame completes, the express ones first.
+    pub(crate) fn open(&mut self, frame: Bytes, route: Route) -> Result<Vec<Item>, Malformed> {
+        let mut input = Reader(frame);
+        let flags = input.byte()?;
+        let session = input.0.try_get_u64_le().map_err(|_| Malformed("frame"))?;
+        let (number, express) = (input.varint()?, input.bytes()?);
+        let last = self.last_number(session);
+        if number <= *last {
+            return Ok(Vec::new());
+        }
+        let follows = std::mem::replace(last, number) + 1 == number;
+
+        let partial = self.partial.take().filter(|(of, _)| *of == session && follows);
+        let mut batch = Bytes::new();
+        if flags == FIRST_PIECE | LAST_PIECE {
+            batch = input.0;
+        } else if let Some(mut pieces) = match flags & FIRST_PIECE {
+            0 => partial.map(|(_, pieces)| pieces),
+            _ => Some(BytesMut::new()),
+        } {
+            pieces.put_slice(&input.0);
+            if pieces.len() > MAX_BATCH_BYTES {
+                return Err(Malformed("batch"));
+            }
+            match flags & LAST_PIECE {
+                0 => self.partial = Some((session, pieces)),
+                _ => batch = pieces.freeze(),
+            }
+        }
+
+        let mut items = Vec::new();
+        for mut input in [Reader(express), Reader(batch)] {
+            while !input.is_empty() {
+                items.push(Item::decode(&mut input, route)?);
+            }
+        }
+        Ok(items)
+    }
+
+    fn last_number(&mut self, session: u64) -> &mut u64 {
+        let position = self.sessions.iter().position(|(known, _)| *known == session);
+        if position.is_none() {
+            self.sessions.truncate(Self::REMEMBERED_SESSIONS - 1);
+            self.sessions.push_front((session, 0));
+        }
+        &mut self.sessions[position.unwrap_or(0)].1
+    }
+}

@@ -1,0 +1,244 @@
+//! One shard's log, as Raft reads it.
+//!
+//! Terms and memberships are all in memory, and so are the latest entries. Older entries are read
+//! back from disk. A failed read is noted for the shard to act on, since Raft would panic.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use raft::eraftpb::{Entry, EntryType, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use crate::ids::ShardId;
+use crate::membership::Membership;
+use crate::storage::{DiskError, LogReader, SnapshotMeta};
+
+pub(crate) struct Log {
+    shard: ShardId,
+    reader: Arc<dyn LogReader>,
+    /// The last index that has been trimmed away.
+    base: u64,
+    last: u64,
+    /// Where each term begins. The first covers `base`.
+    terms: Vec<(u64, u64)>,
+    /// Where each membership begins. The first covers `base`, and is empty in a new log.
+    memberships: Vec<(u64, Arc<Membership>)>,
+    /// The entries up to `last`, from no later than the first that is not yet durable.
+    cache: VecDeque<Entry>,
+    cache_bytes: usize,
+    /// Whether the application has ever had an entry here.
+    used: bool,
+    failure: OnceCell<DiskError>,
+    /// What Raft is to start from.
+    pub(crate) initial: RaftState,
+    /// Raft may take entries to send only while this is set. That lets a frame gather all of a
+    /// tick's entries into one message, and lets a slow link hold them back.
+    pub(crate) sending: bool,
+}
+
+impl Log {
+    const SCAN_BYTES: usize = 4 << 20;
+
+    pub(crate) fn empty(shard: ShardId, reader: Arc<dyn LogReader>) -> Self {
+        Self {
+            shard,
+            reader,
+            base: 0,
+            last: 0,
+            terms: vec![(0, 0)],
+            memberships: vec![(0, Arc::default())],
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            used: false,
+            failure: OnceCell::new(),
+            initial: RaftState::default(),
+            sending: false,
+        }
+    }
+
+    /// Moves the log out, leaving an empty one.
+    pub(crate) fn take(&mut self) -> Self {
+        let empty = Self::empty(self.shard, self.reader.clone());
+        std::mem::replace(self, empty)
+    }
+
+    /// Reads through what is on disk, up to `last`, which also checks it.
+    pub(crate) fn scan(&mut self, last: u64) -> Result<(), DiskError> {
+        while self.last < last {
+            for entry in self.read(self.last + 1, last + 1, Self::SCAN_BYTES)? {
+                self.note(&entry)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the whole log with a snapshot.
+    pub(crate) fn install(&mut self, meta: &SnapshotMeta) {
+        (self.base, self.last) = (meta.index, meta.index);
+        self.terms = vec![(meta.index, meta.term)];
+        self.memberships = vec![(meta.index, meta.membership.clone())];
+        (self.cache, self.cache_bytes) = (VecDeque::new(), 0);
+        self.used = true;
+    }
+
+    /// Replaces the log from the first of `entries` on.
+    pub(crate) fn append(&mut self, entries: &[Entry]) {
+        let Some(first) = entries.first().map(|entry| entry.index) else { return };
+        if first <= self.last {
+            self.terms.retain(|(index, _)| *index < first);
+            self.memberships.retain(|(index, _)| *index < first);
+            while let Some(entry) = self.cache.pop_back_if(|entry| entry.index >= first) {
+                self.cache_bytes -= weight(&entry);
+            }
+        }
+        for entry in entries {
+            self.note(entry).expect("memberships are checked as they come off the wire");
+            self.cache_bytes += weight(entry);
+            self.cache.push_back(entry.clone());
+        }
+    }
+
+    fn note(&mut self, entry: &Entry) -> Result<(), DiskError> {
+        self.last = entry.index;
+        self.used |= is_proposal(entry);
+        if self.terms.last().is_none_or(|(_, term)| *term != entry.term) {
+            self.terms.push((entry.index, entry.term));
+        }
+        if let Some(membership) = Membership::from_entry(entry)? {
+            self.memberships.push((entry.index, Arc::new(membership)));
+        }
+        Ok(())
+    }
+
+    /// Shrinks the cache towards `keep_bytes`, by dropping entries up to `durable`.
+    pub(crate) fn evict(&mut self, durable: u64, keep_bytes: usize) {
+        while self.cache_bytes > keep_bytes
+            && let Some(entry) = self.cache.pop_front_if(|entry| entry.index <= durable)
+        {
+            self.cache_bytes -= weight(&entry);
+        }
+    }
+
+    /// Forgets the entries up to and including `index`.
+    pub(crate) fn trim(&mut self, index: u64) {
+        self.base = self.base.max(index);
+        self.evict(index, 0);
+        self.terms.drain(..run_at(&self.terms, self.base));
+        self.memberships.drain(..run_at(&self.memberships, self.base));
+    }
+
+    pub(crate) fn base(&self) -> u64 {
+        self.base
+    }
+
+    pub(crate) fn is_used(&self) -> bool {
+        self.used
+    }
+
+    pub(crate) fn failure(&self) -> Option<&DiskError> {
+        self.failure.get()
+    }
+
+    pub(crate) fn term_at(&self, index: u64) -> u64 {
+        self.terms[run_at(&self.terms, index)].1
+    }
+
+    pub(crate) fn membership_at(&self, index: u64) -> &Arc<Membership> {
+        &self.memberships[run_at(&self.memberships, index)].1
+    }
+
+    /// The membership in force at `index`, and all later ones.
+    pub(crate) fn memberships_from(
+        &self,
+        index: u64,
+    ) -> impl DoubleEndedIterator<Item = &Arc<Membership>> + Clone {
+        let runs = &self.memberships[run_at(&self.memberships, index)..];
+        runs.iter().map(|(_, membership)| membership)
+    }
+
+    fn read(&self, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, DiskError> {
+        let entries = self.reader.entries(self.shard, low..high, max_bytes)?;
+        if entries.is_empty() || entries.iter().zip(low..).any(|(entry, at)| entry.index != at) {
+            return Err(DiskError::Damaged(format!("shard {} has a gap at {low}", self.shard)));
+        }
+        Ok(entries)
+    }
+}
+
+/// Whether an entry is the application's, and neither a membership nor a new leader's empty one.
+pub(crate) fn is_proposal(entry: &Entry) -> bool {
+    entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty()
+}
+
+fn weight(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len()
+}
+
+fn run_at<T>(runs: &[(u64, T)], index: u64) -> usize {
+    runs.partition_point(|(start, _)| *start <= index).saturating_sub(1)
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        // Only a send can be put off.
+        if context.can_async() && !self.sending {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        let max_bytes = max_size.into().map_or(usize::MAX, |size| size as usize);
+        let cached = self.last + 1 - self.cache.len() as u64;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while let next = low + entries.len() as u64
+            && next < high
+            && bytes < max_bytes
+        {
+            let known = entries.len();
+            if next >= cached {
+                entries.push(self.cache[(next - cached) as usize].clone());
+            } else {
+                match self.read(next, high.min(cached), max_bytes - bytes) {
+                    Ok(read) => entries.extend(read),
+                    Err(error) => {
+                        self.failure.get_or_init(|| error);
+                        break;
+                    }
+                }
+            }
+            bytes += entries[known..].iter().map(|entry| entry.data.len() + 8).sum::<usize>();
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index < self.base {
+            Err(StorageError::Compacted.into())
+        } else if index > self.last {
+            Err(StorageError::Unavailable.into())
+        } else {
+            Ok(self.term_at(index))
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last)
+    }
+
+    /// The shard sends snapshots by itself, on the bulk lane.
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

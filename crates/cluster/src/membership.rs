@@ -1,0 +1,111 @@
+//! Who votes in a shard.
+//!
+//! Every membership entry in a log holds the whole membership, not a difference, so a replica can
+//! start from any of them.
+
+use std::collections::BTreeSet;
+
+use raft::eraftpb::{ConfState, Entry, EntryType};
+
+use crate::codec::{Malformed, Reader, Writer};
+use crate::ids::{NodeId, ReplicaId};
+use crate::roster::Roster;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Membership {
+    /// At most one for each node.
+    pub(crate) voters: BTreeSet<ReplicaId>,
+    /// The former voters, whose majority is needed too while the membership is joint.
+    pub(crate) outgoing: BTreeSet<ReplicaId>,
+    /// The list of nodes that the leader went by. A leader never goes by an older one.
+    pub(crate) roster: Roster,
+    /// Drawn when the shard was founded, to tell its logs from another cluster's. Never zero.
+    pub(crate) lineage: u64,
+    /// Whether a cold start made this. It then binds its voters as soon as they hold it.
+    pub(crate) cold: bool,
+}
+
+impl Membership {
+    pub(crate) fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    pub(crate) fn contains(&self, id: ReplicaId) -> bool {
+        self.voters.contains(&id) || self.outgoing.contains(&id)
+    }
+
+    /// Every voter, the incoming ones first. Some may come twice.
+    pub(crate) fn replicas(&self) -> impl Iterator<Item = ReplicaId> {
+        self.voters.iter().chain(&self.outgoing).copied()
+    }
+
+    /// The voters that held everything committed before this membership.
+    pub(crate) fn established(&self) -> &BTreeSet<ReplicaId> {
+        if self.is_joint() { &self.outgoing } else { &self.voters }
+    }
+
+    pub(crate) fn has_voter_on(&self, node: NodeId) -> bool {
+        self.replicas().any(|id| id.node() == node)
+    }
+
+    /// How many voters beyond a quorum are `present`; negative if there is no quorum.
+    pub(crate) fn spare(&self, present: impl Fn(ReplicaId) -> bool) -> i32 {
+        let spare = |set: &BTreeSet<ReplicaId>| {
+            set.iter().filter(|id| present(**id)).count() as i32 - majority(set.len()) as i32
+        };
+        let incoming = spare(&self.voters);
+        if self.is_joint() { incoming.min(spare(&self.outgoing)) } else { incoming }
+    }
+
+    pub(crate) fn has_quorum(&self, present: impl Fn(ReplicaId) -> bool) -> bool {
+        self.spare(present) >= 0
+    }
+
+    pub(crate) fn conf_state(&self) -> ConfState {
+        ConfState {
+            voters: self.voters.iter().map(|id| id.0).collect(),
+            voters_outgoing: self.outgoing.iter().map(|id| id.0).collect(),
+            ..ConfState::default()
+        }
+    }
+
+    /// The entry is typed as a Raft configuration change, so that Raft will not campaign while one
+    /// is committed but not applied. Raft never looks inside it.
+    pub(crate) fn to_entry(&self) -> Entry {
+        let mut out = Writer::default();
+        self.encode(&mut out);
+        Entry { entry_type: EntryType::EntryConfChangeV2, data: out.finish(), ..Entry::default() }
+    }
+
+    pub(crate) fn from_entry(entry: &Entry) -> Result<Option<Self>, Malformed> {
+        let is_membership = entry.entry_type == EntryType::EntryConfChangeV2;
+        is_membership.then(|| Self::decode(&mut Reader(entry.data.clone()))).transpose()
+    }
+
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        for set in [&self.voters, &self.outgoing] {
+            out.varint(set.len() as u64);
+            for id in set {
+                out.node(id.node());
+                out.nonce(*id);
+            }
+        }
+        self.roster.encode(out);
+        out.varint(self.lineage);
+        out.byte(self.cold.into());
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let replica = |input: &mut Reader| input.node().and_then(|node| input.nonce(node));
+        let voters: BTreeSet<_> = input.list(replica)?;
+        if voters.is_empty() {
+            return Err(Malformed("membership"));
+        }
+        let (outgoing, roster) = (input.list(replica)?, Roster::decode(input)?);
+        Ok(Self { voters, outgoing, roster, lineage: input.varint()?, cold: input.flag()? })
+    }
+}
+
+pub(crate) fn majority(count: usize) -> usize {
+    count / 2 + 1
+}

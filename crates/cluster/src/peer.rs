@@ -1,0 +1,109 @@
+//! What this node knows of one other: its links, its health and its clock.
+//!
+//! A peer is *live* while it echoes a recent reading of our own clock. That proves the link in
+//! both directions, and frames that lay in a buffer through a pause cannot fake it.
+
+use std::time::{Duration, Instant};
+
+use crate::config::Timing;
+use crate::lane::{Inbox, Lane, Outbox};
+use crate::wire::Beacon;
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    outboxes: [Outbox; 2],
+    inboxes: [Inbox; 2],
+    /// Its latest beacon, and when that came.
+    beacon: Option<(Instant, Beacon)>,
+    /// When we sent the latest stamp that it has echoed.
+    echoed: Option<Instant>,
+    /// As of the last `review`.
+    pub(crate) live: bool,
+    fit_since: Option<Instant>,
+    relapses: u32,
+}
+
+impl Peer {
+    /// A node that keeps failing waits up to two to this power times as long to lead again.
+    const MAX_DOUBLINGS: u32 = 5;
+
+    pub(crate) fn new(session: u64) -> Self {
+        Self { outboxes: Lane::ALL.map(|_| Outbox::new(session)), ..Self::default() }
+    }
+
+    pub(crate) fn outbox(&mut self, lane: Lane) -> &mut Outbox {
+        &mut self.outboxes[lane as usize]
+    }
+
+    pub(crate) fn inbox(&mut self, lane: Lane) -> &mut Inbox {
+        &mut self.inboxes[lane as usize]
+    }
+
+    pub(crate) fn queued_bytes(&self, lane: Lane) -> usize {
+        self.outboxes[lane as usize].queued_bytes()
+    }
+
+    pub(crate) fn due(&self, lane: Lane, now: Instant, timing: &Timing) -> Option<Instant> {
+        self.outboxes[lane as usize].due(now, timing.tick)
+    }
+
+    pub(crate) fn hear(&mut self, beacon: Beacon, echoed: Option<Instant>, now: Instant) {
+        self.beacon = Some((now, beacon));
+        self.echoed = self.echoed.max(echoed);
+    }
+
+    /// Forgets that the peer was in touch, since its connection has closed.
+    pub(crate) fn lose(&mut self) {
+        self.echoed = None;
+    }
+
+    pub(crate) fn beacon(&self) -> Option<Beacon> {
+        self.beacon.map(|(_, beacon)| beacon)
+    }
+
+    /// The peer's wall clock, and when it was read.
+    pub(crate) fn wall_clock(&self) -> Option<(Instant, Duration)> {
+        let clock = self.beacon.map(|(at, beacon)| (at, beacon.wall_clock));
+        clock.filter(|(_, time)| !time.is_zero())
+    }
+
+    pub(crate) fn in_touch(&self, now: Instant, timing: &Timing) -> bool {
+        self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
+    }
+
+    /// Brings the verdicts up to date, and says whether `live` has changed.
+    pub(crate) fn review(&mut self, now: Instant, timing: &Timing) -> bool {
+        let live = self.in_touch(now, timing);
+        let fit = live && self.beacon().is_some_and(|beacon| beacon.fit);
+        match (fit, self.fit_since) {
+            (true, None) => self.fit_since = Some(now),
+            (true, Some(since)) if now > since + timing.settle * (2 << Self::MAX_DOUBLINGS) => {
+                self.relapses = 0;
+            }
+            (false, Some(_)) => (self.fit_since, self.relapses) = (None, self.relapses + 1),
+            _ => {}
+        }
+        std::mem::replace(&mut self.live, live) != live
+    }
+
+    /// Whether a beacon has come after `since`.
+    pub(crate) fn was_heard_after(&self, since: Option<Instant>) -> bool {
+        self.beacon.map(|(at, _)| at) > since
+    }
+
+    /// Whether it is live, and votes in every shard.
+    pub(crate) fn is_current(&self) -> bool {
+        self.live && self.beacon().is_some_and(|beacon| beacon.current)
+    }
+
+    /// Whether it could lead.
+    pub(crate) fn is_fit(&self) -> bool {
+        self.fit_since.is_some()
+    }
+
+    /// Whether it has been fit for long enough that a healthy leader should give way to it.
+    pub(crate) fn is_settled(&self, now: Instant, timing: &Timing) -> bool {
+        let doublings = self.relapses.saturating_sub(1).min(Self::MAX_DOUBLINGS);
+        self.fit_since.is_some_and(|since| now >= since + timing.settle * (1 << doublings))
+    }
+}

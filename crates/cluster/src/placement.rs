@@ -1,0 +1,47 @@
+//! Each shard's order of preference among nodes, for elections and for returning leadership.
+//!
+//! The order depends on the list of nodes alone, and not on who seems to be up. Leadership only
+//! ever moves up it, so two nodes with different views cannot pass a shard back and forth.
+
+use crate::ids::{NodeId, ShardId};
+use crate::roster::{Roster, Standing};
+
+pub(crate) struct Placement(Vec<Vec<NodeId>>);
+
+impl Placement {
+    /// A region's shards take its active nodes in turn as their first choice. The rest follow in
+    /// a scrambled order, home region first, so that a failed node's shards scatter.
+    pub(crate) fn new(roster: &Roster, homes: &[String]) -> Self {
+        let order = |(shard, home): (usize, &String)| {
+            let active =
+                roster.nodes.values().filter(|(_, standing)| *standing == Standing::Active);
+            let locals: Vec<_> = active.filter(|(node, _)| node.region == *home).collect();
+            let turn = homes[..shard].iter().filter(|other| *other == home).count();
+            let first = locals.iter().cycle().nth(turn).map(|(node, _)| node.id);
+            let mut nodes: Vec<_> = roster.nodes.values().collect();
+            nodes.sort_by_key(|(node, standing)| {
+                let later = (*standing as u8, Some(node.id) != first, node.region != *home);
+                (later, scramble(shard, node.id))
+            });
+            nodes.into_iter().map(|(node, _)| node.id).collect()
+        };
+        Self(homes.iter().enumerate().map(order).collect())
+    }
+
+    /// Every listed node, the most preferred first.
+    pub(crate) fn order(&self, shard: ShardId) -> &[NodeId] {
+        &self.0[usize::from(shard.0)]
+    }
+
+    /// The nodes that are preferred to `node`.
+    pub(crate) fn ahead_of(&self, shard: ShardId, node: NodeId) -> &[NodeId] {
+        let order = self.order(shard);
+        &order[..order.iter().position(|other| *other == node).unwrap_or(order.len())]
+    }
+}
+
+/// Spelled out here because every node, of every version, must get the same answer.
+fn scramble(shard: usize, node: NodeId) -> u64 {
+    let mix = |x: u64| (x ^ x >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    mix(mix(mix((shard as u64) << 16 | u64::from(node.0))))
+}

@@ -1,0 +1,200 @@
+//! The list of nodes, and the changes that an operator can make to it.
+//!
+//! New versions are made only in shard 0's log. Once committed there they spread by gossip, and
+//! each shard's leader brings its own voters into line.
+
+use std::collections::BTreeMap;
+
+use crate::codec::{Malformed, Reader, Writer};
+use crate::ids::NodeId;
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    /// Its number.
+    pub id: NodeId,
+    /// The DNS name in its certificate. It need not resolve.
+    pub name: String,
+    /// The region that it is in.
+    pub region: String,
+    /// Where peers reach it, as `host:port`.
+    pub address: String,
+}
+
+/// What the operator has made of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It votes, leads and serves.
+    Active,
+    /// It votes, but leads only if no other can, and does not serve.
+    Draining,
+    /// It is giving up its votes, or has done so. It may be added again.
+    Removed,
+    /// It will never return, so nothing waits for it. Its id cannot be used again.
+    Dead,
+}
+
+impl Standing {
+    /// Whether a node of this standing is meant to have a vote.
+    pub fn is_member(self) -> bool {
+        matches!(self, Self::Active | Self::Draining)
+    }
+}
+
+/// A change to the list of nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Adds a node, gives one a new address, or ends its draining. It votes once caught up.
+    Add(Node),
+    /// Moves leadership and work off a node, which keeps its votes.
+    Drain(NodeId),
+    /// Takes away a node's votes. A cold start still waits for it until they are gone.
+    Remove(NodeId),
+    /// Removes a node, and promises that it will never run again. Unlike the others this works
+    /// without a leader, to release a cold start. Entries that only the dead hold are lost.
+    DeclareDead(NodeId),
+}
+
+/// Why a [`Change`] is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    /// No such node is a member.
+    #[error("node {0} is not a member of the cluster")]
+    Unknown(NodeId),
+    /// The node was declared dead.
+    #[error("node {0} was declared dead: give its replacement a new id")]
+    Dead(NodeId),
+    /// The id belongs to a member with another name, or the name to one with another id.
+    #[error("node {0} already has that id or that name")]
+    Taken(NodeId),
+    /// No member would be left.
+    #[error("node {0} is the last member of the cluster")]
+    Last(NodeId),
+}
+
+/// One version of the list. Version 0 is a node's own configuration, which nobody has agreed to.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Roster {
+    pub(crate) version: u64,
+    pub(crate) nodes: BTreeMap<NodeId, (Node, Standing)>,
+}
+
+impl Roster {
+    pub(crate) fn configured(nodes: &[Node]) -> Self {
+        let nodes = nodes.iter().map(|node| (node.id, (node.clone(), Standing::Active)));
+        Self { version: 0, nodes: nodes.collect() }
+    }
+
+    pub(crate) fn standing(&self, node: NodeId) -> Option<Standing> {
+        self.nodes.get(&node).map(|(_, standing)| *standing)
+    }
+
+    pub(crate) fn is_member(&self, node: NodeId) -> bool {
+        self.standing(node).is_some_and(Standing::is_member)
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values().filter(|(_, standing)| standing.is_member()).map(|(node, _)| node)
+    }
+
+    /// The next version, or `None` if this one already shows the change.
+    pub(crate) fn after(&self, change: &Change) -> Result<Option<Self>, ChangeError> {
+        let known = |id| self.nodes.get(id).cloned().ok_or(ChangeError::Unknown(*id));
+        let (node, standing) = match change {
+            Change::Add(node) => {
+                let clash = |other: &&Node| (other.id == node.id) != (other.name == node.name);
+                if let Some(other) = self.members().find(clash) {
+                    return Err(ChangeError::Taken(other.id));
+                }
+                if self.standing(node.id) == Some(Standing::Dead) {
+                    return Err(ChangeError::Dead(node.id));
+                }
+                (node.clone(), Standing::Active)
+            }
+            Change::Drain(id) if !self.is_member(*id) => return Err(ChangeError::Unknown(*id)),
+            Change::Drain(id) => (known(id)?.0, Standing::Draining),
+            Change::Remove(id) if known(id)?.1 == Standing::Dead => return Ok(None),
+            Change::Remove(id) => (known(id)?.0, Standing::Removed),
+            Change::DeclareDead(id) => (known(id)?.0, Standing::Dead),
+        };
+        let (id, mut nodes) = (node.id, self.nodes.clone());
+        nodes.insert(id, (node, standing));
+        let next = Self { version: self.version + 1, nodes };
+        if next.members().next().is_none() {
+            return Err(ChangeError::Last(id));
+        }
+        Ok((next.nodes != self.nodes).then_some(next))
+    }
+
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        out.varint(self.version);
+        out.varint(self.nodes.len() as u64);
+        for (node, standing) in self.nodes.values() {
+            node.encode(out);
+            out.byte(*standing as u8);
+        }
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let version = input.varint()?;
+        let nodes = input.list(|input| {
+            let node = Node::decode(input)?;
+            let standing = match input.byte()? {
+                0 => Standing::Active,
+                1 => Standing::Draining,
+                2 => Standing::Removed,
+                3 => Standing::Dead,
+                _ => return Err(Malformed("standing")),
+            };
+            Ok((node.id, (node, standing)))
+        })?;
+        Ok(Self { version, nodes })
+    }
+}
+
+impl Node {
+    fn encode(&self, out: &mut Writer) {
+        out.node(self.id);
+        out.text(&self.name);
+        out.text(&self.region);
+        out.text(&self.address);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let id = input.node()?;
+        Ok(Self { id, name: input.text()?, region: input.text()?, address: input.text()? })
+    }
+}
+
+impl Change {
+    pub(crate) fn subject(&self) -> NodeId {
+        match self {
+            Self::Add(Node { id, .. }) | Self::Drain(id) | Self::Remove(id) => *id,
+            Self::DeclareDead(id) => *id,
+        }
+    }
+
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        let (tag, id) = match self {
+            Self::Add(node) => {
+                out.byte(0);
+                return node.encode(out);
+            }
+            Self::Drain(id) => (1, id),
+            Self::Remove(id) => (2, id),
+            Self::DeclareDead(id) => (3, id),
+        };
+        out.byte(tag);
+        out.node(*id);
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        match input.byte()? {
+            0 => Node::decode(input).map(Self::Add),
+            1 => input.node().map(Self::Drain),
+            2 => input.node().map(Self::Remove),
+            3 => input.node().map(Self::DeclareDead),
+            _ => Err(Malformed("change")),
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Resuming a shard in which too few replica ids survive to elect a leader, or founding one.
+//!
+//! It is an election that must be unanimous, among ids drawn for the purpose:
+//!
+//! 1. Every node that might hold a committed entry, and is not declared dead, reports that it has
+//!    no leader. The one with the best log summons the rest to a term above all of theirs.
+//! 2. Each gives up its id, so that no older membership can ever again find a quorum. It syncs the
+//!    term, and reports its new id, its pledge and where its log now ends.
+//! 3. With a pledge from all, and no log better than its own, the summoner leads. Its first entry
+//!    makes the new ids the voters.
+//!
+//! A committed entry was on a majority of disks, so it is in the best log unless a majority has
+//! been emptied, rolled back or declared dead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::leader::Phase;
+use super::{Shard, tracker};
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId};
+use crate::lane::Lane;
+use crate::membership::{Membership, majority};
+use crate::roster::Standing;
+use crate::status::ColdStart;
+use crate::wire::{Envelope, Item, Report, ShardItem};
+
+/// A shard that looks able to elect a leader, and has not in this many timeouts, starts cold.
+const PATIENCE: u32 = 12;
+/// How many timeouts a ballot is given.
+const BALLOT_TIMEOUTS: u32 = 4;
+
+/// A cold start that this replica has pledged to. It is void once the term has passed.
+pub(super) struct Ballot {
+    term: u64,
+    summoner: ReplicaId,
+    /// No other is to be begun from here until this time.
+    until: Duration,
+    /// Whom the summoner waits for, by the ids that they had.
+    summoned: Vec<ReplicaId>,
+}
+
+impl Shard {
+    pub(super) fn pledge(&self) -> Option<ReplicaId> {
+        self.ballot.as_ref().filter(|it| it.term == self.node.raft.term).map(|it| it.summoner)
+    }
+
+    pub(crate) fn cold_start_status(&self, context: &Context) -> Option<ColdStart> {
+        let stranded = self.leader.is_none() && self.is_stranded(context);
+        stranded.then(|| self.muster(context).err().unwrap_or(ColdStart::Resuming))
+    }
+
+    pub(super) fn start_cold(&mut self, context: &mut Context) {
+        if self.leader.is_some() || !self.is_at_rest() {
+            return;
+        }
+        if self.ballot.as_ref().is_some_and(|ballot| context.awake < ballot.until) {
+            return self.pursue_ballot(context);
+        }
+        let patience = PATIENCE * context.config.timing.election_timeout;
+        if !self.is_stranded(context) && self.election.leaderless_for(context) < patience {
+            return;
+        }
+        let Ok(reports) = self.muster(context) else { return };
+        let rank = |node| context.placement.ahead_of(self.shard, node).len();
+        let best = reports.values().max_by_key(|report| {
+            (report.end, std::cmp::Reverse((rank(report.id.node()), report.id)))
+        });
+        if best.is_some_and(|report| report.id == self.id()) {
+            let term = reports.values().map(|report| report.term).max().unwrap_or(0) + 1;
+            let others = reports.values().map(|report| report.id).filter(|id| *id != self.id());
+            let summoned = others.collect();
+            tracing::info!(shard = self.shard.0, term, "starting cold");
+            self.retire(term, None, summoned, context);
+            self.pursue_ballot(context);
+        }
+    }
+
+    /// Whether the ids still running make no quorum of any membership that could be in force.
+    fn is_stranded(&self, context: &Context) -> bool {
+        let running = |id| self.end_of(id, context).is_some();
+        !self.log().memberships_from(self.state.commit).any(|it| it.has_quorum(running))
+    }
+
+    /// Whether Raft could be restarted from the log without losing anything.
+    fn is_at_rest(&self) -> bool {
+        !self.dirty && self.writes.is_idle()
+    }
+
+    /// The reports of every node that a cold start must wait for, this one included.
+    fn muster(&self, context: &Context) -> Result<BTreeMap<NodeId, Report>, ColdStart> {
+        let (own, roster) = (self.own_report(context), &context.roster);
+        let mut dead: BTreeSet<NodeId> = own.dead.iter().copied().collect();
+        dead.extend(self.election.reports(context).flat_map(|report| &report.dead));
+        dead.extend(roster.nodes.keys().filter(|id| roster.standing(**id) == Some(Standing::Dead)));
+
+        // The configured nodes count too, in case all that this log knows of were rolled back.
+        let configured = context.config.nodes.iter().filter(|it| roster.standing(it.id).is_none());
+        let memberships = self.log().memberships_from(self.state.commit);
+        let voters = memberships.clone().flat_map(|it| it.replicas().map(ReplicaId::node));
+        let listed = roster.members().chain(configured).map(|node| node.id);
+        let awaited: BTreeSet<_> = voters.chain(listed).chain([context.config.id]).collect();
+
+        let (mut reports, mut missing) = (BTreeMap::new(), Vec::new());
+        for &node in awaited.difference(&dead) {
+            let is_own = node == context.config.id;
+            match if is_own { Some(&own) } else { self.election.report(node, context) } {
+                Some(report) => drop(reports.insert(node, report.clone())),
+                None => missing.push(node),
+            }
+        }
+        if !missing.is_empty() {
+            return Err(ColdStart::Missing(missing));
+        }
+
+        let lineages = || reports.values().map(|it| it.lineage).filter(|lineage| *lineage != 0);
+        let lineage = if own.lineage != 0 { Some(own.lineage) } else { lineages().next() };
+        let foreign =
+            reports.iter().filter(|(_, it)| it.lineage != 0 && Some(it.lineage) != lineage);
+        let foreign: Vec<_> = foreign.map(|(node, _)| *node).collect();
+        if !foreign.is_empty() {
+            return Err(ColdStart::Foreign(foreign));
+        }
+        if !context.config.may_found && reports.values().all(|report| report.end.index == 0) {
+            return Err(ColdStart::Unfounded);
+        }
+
+        // A founding that was cut short leaves most disks empty too, but nothing to lose.
+        let holders = memberships.map(|it| it.established()).find(|voters| !voters.is_empty());
+        if let Some(holders) = holders.filter(|_| self.log().is_used()) {
+            let nodes = || holders.iter().map(|id| id.node());
+            let is_empty = |node: &NodeId| reports.get(node).is_some_and(|report| !report.whole);
+            let emptied: Vec<_> = nodes().filter(is_empty).collect();
+            let lost = emptied.len() + nodes().filter(|node| dead.contains(node)).count();
+            if !emptied.is_empty() && lost >= majority(holders.len()) {
+                return Err(ColdStart::Emptied(emptied));
+            }
+        }
+        Ok(reports)
+    }
+
+    pub(super) fn hear_summons(&mut self, summons: Envelope, context: &mut Context) {
+        self.advance(context);
+        let current = summons.to == self.id() && summons.term > self.node.raft.term;
+        if current && self.leader.is_none() && self.is_at_rest() {
+            self.retire(summons.term, Some(summons.from), Vec::new(), context);
+        }
+    }
+
+    /// Gives up this replica's id for a new one, pledged to `summoner` or else to itself.
+    fn retire(
+        &mut self,
+        term: u64,
+        summoner: Option<ReplicaId>,
+        summoned: Vec<ReplicaId>,
+        context: &mut Context,
+    ) {
+        let id = ReplicaId::fresh(context.config.id, &mut context.rng);
+        self.state.term = term;
+        self.writes.next();
+        self.restart(id, self.log().membership_at(self.applied).clone());
+        let timeout = context.config.timing.election_timeout;
+        let until = context.awake + BALLOT_TIMEOUTS * timeout + context.jitter(timeout);
+        self.ballot = Some(Ballot { term, summoner: summoner.unwrap_or(id), until, summoned });
+    }
+
+    fn restart(&mut self, id: ReplicaId, membership: Arc<Membership>) {
+        let log = self.node.mut_store().take();
+        self.node = tracker::start(id, log, self.state, self.applied, &membership);
+        self.membership = membership;
+        self.dirty = true;
+    }
+
+    /// Summons those who have not pledged, or takes over if all have.
+    fn pursue_ballot(&mut self, context: &mut Context) {
+        let Some(ballot) = self.ballot.as_ref().filter(|_| self.pledge() == Some(self.id())) else {
+            return;
+        };
+        let mut pledged = BTreeSet::from([self.id()]);
+        for &to in &ballot.summoned {
+            let report = self.election.report(to.node(), context);
+            match report.filter(|it| it.pledge == Some(self.id()) && it.term == ballot.term) {
+                Some(report) if report.end > self.end() => return,
+                Some(report) => drop(pledged.insert(report.id)),
+                None => {
+                    let summons = Envelope { from: self.id(), to, term: ballot.term };
+                    if let Some(outbox) = context.outbox(to.node(), Lane::Log) {
+                        outbox.push(&Item::Shard(self.shard, ShardItem::Summons(summons)));
+                    }
+                }
+            }
+        }
+        if pledged.len() > ballot.summoned.len() && self.is_at_rest() {
+            self.take_over(pledged, context);
+        }
+    }
+
+    fn take_over(&mut self, mut voters: BTreeSet<ReplicaId>, context: &mut Context) {
+        let last = self.log().membership_at(self.end().index);
+        let (mut roster, mut lineage) = (last.roster.clone(), last.lineage);
+        if lineage == 0 {
+            (roster, lineage) = (context.roster.clone(), context.rng.u64(1..));
+            // Only shard 0 makes versions of the list. The others will take up its first.
+            roster.version = roster.version.max((self.shard.0 == 0).into());
+        }
+        let known = |node| last.has_voter_on(node) || roster.is_member(node);
+        voters.retain(|id| *id == self.id() || known(id.node()));
+        let membership = Membership { voters, roster, lineage, cold: true, ..Default::default() };
+        let entry = membership.to_entry();
+
+        // The pledges were this term's election, so Raft is only walked through the motions.
+        self.ballot = None;
+        self.restart(self.id(), Arc::new(membership));
+        self.node.raft.term -= 1;
+        self.node.raft.become_candidate();
+        self.node.raft.become_leader();
+        self.observe_role(context);
+        let index = self.append(entry);
+        self.node.raft.pending_conf_index = index;
+        self.set_phase(Phase::Opening(index), context);
+    }
+}

@@ -1,0 +1,183 @@
+//! Giving up on a leader, and standing in turn.
+//!
+//! Replicas without a leader tell each other where their logs end. Each can then see whether it
+//! would win, and how many preferred replicas might; it waits half a timeout for each of those.
+//! So one candidate stands, the best placed, and a node that alone is cut off bothers nobody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+
+use super::Shard;
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId};
+use crate::lane::Lane;
+use crate::wire::{Item, Position, Report, ShardItem};
+
+/// A replica waits for no more than this many others.
+const MAX_TURNS: usize = 6;
+
+/// All times are on the context's waking clock.
+#[derive(Default)]
+pub(super) struct Election {
+    heard_leader: Duration,
+    leaderless_since: Duration,
+    /// When the first replica's turn comes.
+    turns_from: Duration,
+    /// Tries since there was last a leader. Each makes the next wait longer, for slow disks.
+    attempts: u32,
+    reports: BTreeMap<NodeId, (Duration, Report)>,
+}
+
+impl Election {
+    pub(super) fn hear_leader(&mut self, context: &Context) {
+        self.heard_leader = context.awake;
+    }
+
+    pub(super) fn lose_leader(&mut self, context: &Context) {
+        (self.leaderless_since, self.turns_from) = (context.awake, context.awake);
+        self.attempts = 0;
+    }
+
+    pub(super) fn leaderless_for(&self, context: &Context) -> Duration {
+        context.awake - self.leaderless_since
+    }
+
+    /// Gives an election that is under way, or has just failed, time to settle.
+    pub(super) fn back_off(&mut self, context: &mut Context) {
+        let timeout = context.config.timing.election_timeout;
+        self.attempts += 1;
+        let wait = timeout * self.attempts.min(5) + context.jitter(timeout / 2);
+        self.turns_from = context.awake + wait;
+    }
+
+    pub(super) fn is_backing_off(&self, context: &Context) -> bool {
+        context.awake < self.turns_from
+    }
+
+    /// A replica that has backed another does not stand against it.
+    pub(super) fn note_sent(&mut self, message: &Message, context: &Context) {
+        use MessageType::{MsgRequestPreVoteResponse, MsgRequestVoteResponse};
+        if matches!(message.msg_type, MsgRequestPreVoteResponse | MsgRequestVoteResponse)
+            && !message.reject
+        {
+            let after = context.awake + context.config.timing.election_timeout;
+            self.turns_from = self.turns_from.max(after);
+        }
+    }
+
+    /// What a node has lately said about having no leader.
+    pub(super) fn report(&self, node: NodeId, context: &Context) -> Option<&Report> {
+        let (at, report) = self.reports.get(&node)?;
+        (context.awake < *at + context.config.timing.election_timeout).then_some(report)
+    }
+
+    pub(super) fn reports<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = &'a Report> {
+        self.reports.keys().filter_map(|node| self.report(*node, context))
+    }
+}
+
+impl Shard {
+    pub(super) fn watch_leader(&mut self, context: &mut Context) {
+        if context.awake >= self.election.heard_leader + context.config.timing.election_timeout {
+            self.give_up_leader(context);
+        }
+    }
+
+    /// The connection to a node has closed, which is how a killed process shows at once.
+    pub(crate) fn lose_link(&mut self, node: NodeId, context: &mut Context) {
+        if self.leader == Some(node) {
+            self.give_up_leader(context);
+        }
+    }
+
+    /// Frees this replica to vote. The leader's next word undoes it.
+    fn give_up_leader(&mut self, context: &mut Context) {
+        if self.leader.is_some() {
+            self.node.raft.leader_id = raft::INVALID_ID;
+            self.observe_role(context);
+        }
+    }
+
+    pub(super) fn hear_report(&mut self, report: Report, context: &mut Context) {
+        let (node, raft) = (report.id.node(), &self.node.raft);
+        let restarted = report.id.0 != raft.leader_id;
+        if self.leader == Some(node) && (restarted || report.term >= raft.term) {
+            self.give_up_leader(context);
+        }
+        self.election.reports.insert(node, (context.awake, report));
+    }
+
+    pub(super) fn own_report(&self, context: &Context) -> Report {
+        Report {
+            id: self.id(),
+            term: self.node.raft.term,
+            end: self.end(),
+            lineage: self.log().membership_at(self.state.commit).lineage,
+            whole: self.state.whole,
+            eager: self.node.raft.promotable() && !context.is_reluctant(),
+            pledge: self.pledge(),
+            dead: context.declared_dead(),
+        }
+    }
+
+    pub(super) fn broadcast_report(&self, context: &mut Context) {
+        if self.leader.is_none() && self.writes.durable_term() == self.node.raft.term {
+            let item = Item::Shard(self.shard, ShardItem::Report(self.own_report(context)));
+            context.peers.values_mut().for_each(|peer| peer.outbox(Lane::Log).push_express(&item));
+        }
+    }
+
+    pub(super) fn stand_in_turn(&mut self, context: &mut Context) {
+        let log = &self.node.raft.raft_log;
+        let ready = !self.dirty && self.writes.is_idle() && log.applied == log.committed;
+        if !ready || !self.node.raft.promotable() {
+            return;
+        }
+        let stagger = context.config.timing.election_timeout / 2;
+        if context.awake >= self.election.turns_from + stagger * self.turn(context) as u32 {
+            self.election.back_off(context);
+            self.node.campaign().expect("a campaign is never refused with an error");
+            self.dirty = true;
+            self.observe_role(context);
+        }
+    }
+
+    /// How many replicas this one should let go first.
+    fn turn(&self, context: &Context) -> usize {
+        // A hopeless candidate still stands in the end: its request may bring a voter the news of
+        // a committed membership, and the refusal may bring it the same.
+        if !self.would_win(self.end(), context) {
+            return MAX_TURNS + 2;
+        }
+        let might_win = |node: &&NodeId| match self.election.report(**node, context) {
+            Some(report) => report.eager && self.would_win(report.end, context),
+            // Its report may be on the way, unless it is the leader whose silence began all this.
+            None => context.is_live(**node) && context.was_heard_lately(**node),
+        };
+        let ahead = match context.is_reluctant() {
+            true => context.placement.order(self.shard),
+            false => context.placement.ahead_of(self.shard, context.config.id),
+        };
+        ahead
+            .iter()
+            .filter(|node| **node != context.config.id)
+            .filter(might_win)
+            .take(MAX_TURNS)
+            .count()
+    }
+
+    /// Whether a quorum is known to be leaderless, with logs no better than `end`.
+    fn would_win(&self, end: Position, context: &Context) -> bool {
+        self.membership.has_quorum(|id| self.end_of(id, context).is_some_and(|other| other <= end))
+    }
+
+    /// Where a replica's log ends, if it is known to be running without a leader.
+    pub(super) fn end_of(&self, id: ReplicaId, context: &Context) -> Option<Position> {
+        if id == self.id() {
+            return Some(self.end());
+        }
+        self.election.report(id.node(), context).filter(|it| it.id == id).map(|it| it.end)
+    }
+}

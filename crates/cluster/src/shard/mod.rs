@@ -1,0 +1,209 @@
+//! This node's replica of one shard: a Raft node, and the rules around it.
+//!
+//! Raft's own timers are never ticked, and its configuration is only ever set to match a
+//! [`Membership`] from the log. The parts:
+//!
+//! - `ready`: what Raft has decided becomes writes, messages and events, in a safe order;
+//! - `election`: giving up on a leader, and standing in turn;
+//! - `cold_start`: resuming when no election can be won;
+//! - `leader`, `replication`, `succession`: leading, feeding followers, and changing who votes and
+//!   who leads;
+//! - `snapshot`: saving, sending and installing snapshots, and trimming;
+//! - `health`: how up to date this replica is.
+
+mod cold_start;
+mod election;
+mod health;
+mod leader;
+mod ready;
+mod replication;
+mod snapshot;
+mod succession;
+mod tracker;
+
+use std::sync::Arc;
+
+use raft::RawNode;
+use raft::eraftpb::{Message, MessageType};
+
+use self::cold_start::Ballot;
+use self::election::Election;
+use self::health::Freshness;
+use self::leader::Leadership;
+pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
+use self::ready::Writes;
+use self::snapshot::Snapshots;
+use crate::context::Context;
+use crate::event::Event;
+use crate::ids::{NodeId, ReplicaId, ShardId};
+use crate::log::Log;
+use crate::membership::Membership;
+use crate::storage::{DiskError, LogReader, ShardState, StoredShard};
+use crate::wire::{Position, ShardItem};
+
+pub(crate) struct Shard {
+    shard: ShardId,
+    node: RawNode<Log>,
+    /// As of the last `Ready`, so never ahead of the entries given to `writes`.
+    state: ShardState,
+    applied: u64,
+    /// The membership that Raft is going by.
+    membership: Arc<Membership>,
+    /// Whether there has been input since the last `advance`.
+    dirty: bool,
+    writes: Writes,
+    snapshots: Snapshots,
+    election: Election,
+    ballot: Option<Ballot>,
+    leadership: Option<Leadership>,
+    /// How many `Leading` events the application has yet to poll.
+    unpolled_leadings: usize,
+    /// The leader that the application was last told of.
+    leader: Option<NodeId>,
+    freshness: Freshness,
+}
+
+impl Shard {
+    /// Starts from what the disk holds, under a new id that has no vote.
+    pub(crate) fn recover(
+        shard: ShardId,
+        stored: StoredShard,
+        reader: Arc<dyn LogReader>,
+        context: &mut Context,
+    ) -> Result<Self, DiskError> {
+        let StoredShard { mut state, snapshot, last_index } = stored;
+        let mut log = Log::empty(shard, reader);
+        let snapshot = snapshot.map(|(meta, snapshot)| {
+            log.install(&meta);
+            context.events.push_back(Event::Restore { shard, index: meta.index, snapshot });
+            meta
+        });
+        log.scan(last_index)?;
+        let applied = log.base();
+        if state.commit > last_index.max(applied) {
+            return Err(DiskError::Damaged(format!("shard {shard} lacks committed entries")));
+        }
+        state.commit = state.commit.max(applied);
+        context.learn(&log.membership_at(state.commit).roster);
+
+        let id = ReplicaId::fresh(context.config.id, &mut context.rng);
+        let membership = log.membership_at(applied).clone();
+        Ok(Self {
+            shard,
+            node: tracker::start(id, log, state, applied, &membership),
+            state,
+            applied,
+            membership,
+            dirty: true,
+            writes: Writes::new(state.term),
+            snapshots: Snapshots::new(snapshot, context),
+            election: Election::default(),
+            ballot: None,
+            leadership: None,
+            unpolled_leadings: 0,
+            leader: None,
+            freshness: Freshness::default(),
+        })
+    }
+
+    pub(crate) fn leader(&self) -> Option<NodeId> {
+        self.leader
+    }
+
+    pub(crate) fn handle(&mut self, from: NodeId, item: ShardItem, context: &mut Context) {
+        match item {
+            ShardItem::Raft(message) => self.step(message, context),
+            ShardItem::Commit(Position { term, index }) => {
+                if self.leader == Some(from) {
+                    self.dirty |= self.node.raft.raft_log.maybe_commit(index, term);
+                }
+            }
+            ShardItem::Report(report) => {
+                self.take_on(&report, context);
+                self.hear_report(report, context);
+            }
+            ShardItem::Summons(summons) => self.hear_summons(summons, context),
+            ShardItem::Snapshot(envelope, meta, data) => {
+                self.receive_snapshot(envelope, meta, data, context);
+            }
+        }
+    }
+
+    /// Does whatever goes by the clock.
+    pub(crate) fn beat(&mut self, context: &mut Context) {
+        self.advance(context);
+        self.trim(context);
+        if self.leadership.is_some() {
+            self.lead(context);
+        } else {
+            self.watch_leader(context);
+        }
+        if self.leader.is_none() {
+            self.stand_in_turn(context);
+            self.start_cold(context);
+            self.broadcast_report(context);
+        }
+    }
+
+    fn step(&mut self, message: Message, context: &mut Context) {
+        // This is what keeps a restarted node from voting or answering for its former self.
+        if message.to != self.id().0 {
+            return;
+        }
+        let log = &self.node.raft.raft_log;
+        let installing = log.applied + 1 < log.first_index();
+        let (kind, from) = (message.msg_type, ReplicaId(message.from));
+        if kind == MessageType::MsgTimeoutNow && installing {
+            return;
+        }
+        let (term, index) = (message.term, message.index);
+        // The only error is an answer from a replica that is no longer a member.
+        let _ = self.node.step(message);
+        self.dirty = true;
+        self.observe_role(context);
+        if term == self.node.raft.term {
+            self.hear_follower(from, context);
+            if self.node.raft.leader_id == from.0 {
+                self.election.hear_leader(context);
+                if kind == MessageType::MsgHeartbeat {
+                    self.freshness.hear_commit(from.node(), index, context);
+                }
+            }
+        }
+    }
+
+    /// Catches up with a change in who leads. Must follow anything that could cause one, so that
+    /// `NotLeading` comes before any other leader's entries.
+    fn observe_role(&mut self, context: &mut Context) {
+        let raft = &self.node.raft;
+        let leads_in = (raft.leader_id == raft.id).then_some(raft.term);
+        if self.leadership.as_ref().map(Leadership::term) != leads_in {
+            self.end_leadership(context);
+            if leads_in.is_some() {
+                self.begin_leadership(context);
+            }
+        }
+        let id = self.node.raft.leader_id;
+        let node = (id != raft::INVALID_ID).then(|| ReplicaId(id).node());
+        if node != self.leader {
+            if node.is_none() {
+                self.election.lose_leader(context);
+            }
+            self.leader = node;
+            context.events.push_back(Event::LeaderChanged { shard: self.shard, node });
+        }
+    }
+
+    fn id(&self) -> ReplicaId {
+        ReplicaId(self.node.raft.id)
+    }
+
+    fn log(&self) -> &Log {
+        self.node.store()
+    }
+
+    fn end(&self) -> Position {
+        let log = &self.node.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+}

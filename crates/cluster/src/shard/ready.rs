@@ -1,0 +1,235 @@
+//! Turning what Raft has decided into writes, messages and events.
+//!
+//! The rule: a vote or an acknowledgement leaves only once every earlier write is durable. A
+//! leader's appends need only its term to be, so they overlap with its own write.
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+
+use super::{Shard, tracker};
+use crate::context::Context;
+use crate::event::Event;
+use crate::ids::ReplicaId;
+use crate::lane::Lane;
+use crate::log::is_proposal;
+use crate::storage::{ShardWrite, SnapshotMeta};
+use crate::wire::{Item, ShardItem};
+
+/// Enough for a leader to feed its slower followers without reading the disk.
+const LEADER_CACHE_BYTES: usize = 8 << 20;
+/// Enough for a follower that has just been elected to bring the others level.
+const FOLLOWER_CACHE_BYTES: usize = 256 << 10;
+
+/// What has been decided and is not yet durable.
+pub(super) struct Writes {
+    /// Waiting for the disk to be free.
+    gathering: Option<(ShardWrite, Waiting)>,
+    syncing: Option<Waiting>,
+    durable_term: u64,
+}
+
+/// What follows from one write being durable.
+#[derive(Default)]
+struct Waiting {
+    /// The last `Ready` that the write covers.
+    ready: u64,
+    messages: Vec<Message>,
+    term: u64,
+    snapshot: Option<u64>,
+}
+
+impl Writes {
+    pub(super) fn new(durable_term: u64) -> Self {
+        Self { gathering: None, syncing: None, durable_term }
+    }
+
+    /// The next write, which will also carry the shard's latest state.
+    pub(super) fn next(&mut self) -> &mut ShardWrite {
+        &mut self.gathering.get_or_insert_default().0
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.gathering.is_none() && self.syncing.is_none()
+    }
+
+    pub(super) fn durable_term(&self) -> u64 {
+        self.durable_term
+    }
+
+    fn latest(&mut self) -> Option<&mut Waiting> {
+        self.gathering.as_mut().map(|(_, waiting)| waiting).or(self.syncing.as_mut())
+    }
+
+    fn append(&mut self, entries: Vec<Entry>) {
+        let Some(first) = entries.first().map(|entry| entry.index) else { return };
+        let gathered = &mut self.next().entries;
+        gathered.truncate(gathered.partition_point(|entry| entry.index < first));
+        gathered.extend(entries);
+    }
+}
+
+impl Shard {
+    pub(crate) fn advance(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.dirty) {
+            self.take_ready(None, context);
+        }
+    }
+
+    /// Whether there is more to do at once. A long replay is done a megabyte at a time, with a
+    /// return to the driver in between.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.dirty || self.node.has_ready()
+    }
+
+    pub(crate) fn resume(&mut self) {
+        self.dirty = self.has_backlog();
+    }
+
+    /// `snapshot` is the one that Raft has just accepted, if any.
+    pub(super) fn take_ready(
+        &mut self,
+        snapshot: Option<(SnapshotMeta, Bytes)>,
+        context: &mut Context,
+    ) {
+        let mut ready = self.node.ready();
+        let (entries, committed) = (ready.take_entries(), ready.take_committed_entries());
+        let messages = [ready.take_messages(), ready.take_persisted_messages()];
+        if let Some(error) = self.log().failure() {
+            return self.halt(error.clone(), context);
+        }
+        let mut reconfigured = snapshot.is_some();
+        if let Some((meta, snapshot)) = snapshot {
+            self.install_snapshot(meta, snapshot, context);
+        }
+        reconfigured |= entries.first().is_some_and(|entry| entry.index <= self.logged())
+            || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
+        self.node.mut_store().append(&entries);
+        self.writes.append(entries);
+        if self.state.term != self.node.raft.term {
+            self.writes.next();
+        }
+        self.state.term = self.node.raft.term;
+        self.state.commit = self.node.raft.raft_log.committed;
+
+        let number = ready.number();
+        self.node.advance_append_async(ready);
+        match self.writes.latest() {
+            Some(waiting) => waiting.ready = number,
+            None => self.node.on_persist_ready(number),
+        }
+        for message in messages.into_iter().flatten() {
+            self.dispatch(message, context);
+        }
+        if reconfigured {
+            self.follow_membership(context);
+        }
+        committed.into_iter().for_each(|entry| self.apply(entry, context));
+
+        let durable = self.applied.min(self.node.raft.raft_log.persisted);
+        self.node.advance_apply_to(durable.max(self.node.raft.raft_log.applied));
+        let leading = self.leadership.is_some();
+        let keep_bytes = if leading { LEADER_CACHE_BYTES } else { FOLLOWER_CACHE_BYTES };
+        self.node.mut_store().evict(durable, keep_bytes);
+        self.freshness.reach(self.applied);
+        self.open_if_applied(context);
+        self.want_frames(context);
+    }
+
+    /// The last index that has come out of a `Ready`.
+    fn logged(&self) -> u64 {
+        raft::Storage::last_index(self.log()).unwrap_or_default()
+    }
+
+    fn apply(&mut self, entry: Entry, context: &mut Context) {
+        self.applied = entry.index;
+        if is_proposal(&entry) {
+            if let Some(leadership) = &mut self.leadership {
+                leadership.note_applied(entry.data.len());
+            }
+            let Entry { index, data, .. } = entry;
+            context.events.push_back(Event::Applied { shard: self.shard, index, data });
+        } else if entry.entry_type != EntryType::EntryNormal {
+            // Saving the commit index keeps a cold start from waiting for nodes that have left.
+            self.writes.next();
+            self.follow_membership(context);
+        }
+    }
+
+    /// Has Raft go by the applied membership, or by a later cold start's that names this replica.
+    fn follow_membership(&mut self, context: &mut Context) {
+        let (id, log) = (self.id(), self.node.store());
+        let applied = log.membership_at(self.applied);
+        context.learn(&applied.roster);
+        let later = log.memberships_from(self.applied);
+        if !self.state.whole && later.clone().any(|membership| membership.contains(id)) {
+            self.state.whole = true;
+            self.writes.next();
+        }
+        let cold = later.rev().find(|membership| membership.cold && membership.contains(id));
+        self.membership = cold.unwrap_or(applied).clone();
+
+        if !self.membership.contains(id) && self.leadership.is_some() {
+            self.step_down(context);
+        }
+        tracker::reconfigure(&mut self.node, &self.membership);
+        self.enlist_voters(context);
+    }
+
+    /// Sends a message now, or holds it until the writes that it speaks for are durable.
+    pub(super) fn dispatch(&mut self, message: Message, context: &mut Context) {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgHeartbeatResponse, MsgTimeoutNow};
+        let promises_nothing = matches!(
+            message.msg_type,
+            MsgAppend | MsgHeartbeat | MsgHeartbeatResponse | MsgTimeoutNow
+        );
+        self.election.note_sent(&message, context);
+        let free = promises_nothing && message.term <= self.writes.durable_term;
+        match self.writes.latest() {
+            Some(waiting) if !free => waiting.messages.push(message),
+            _ => self.transmit(message, context),
+        }
+    }
+
+    fn transmit(&self, mut message: Message, context: &mut Context) {
+        let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
+        let kind = message.msg_type;
+        if kind == MessageType::MsgHeartbeat && self.node.raft.commit_to_current_term() {
+            message.index = self.node.raft.raft_log.committed;
+        }
+        let item = Item::Shard(self.shard, ShardItem::Raft(message));
+        match kind {
+            MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse => {
+                outbox.push_express(&item);
+            }
+            _ => outbox.push(&item),
+        }
+    }
+
+    pub(crate) fn wants_write(&self) -> bool {
+        self.writes.gathering.is_some()
+    }
+
+    /// This shard's part of the write that is about to begin.
+    pub(crate) fn take_write(&mut self) -> Option<ShardWrite> {
+        let (mut write, mut waiting) = self.writes.gathering.take()?;
+        write.state = self.state;
+        waiting.term = self.state.term;
+        waiting.snapshot = write.snapshot.as_ref().map(|meta| meta.index);
+        self.writes.syncing = Some(waiting);
+        Some(write)
+    }
+
+    /// The write in flight is durable.
+    pub(crate) fn written(&mut self, context: &mut Context) {
+        let Some(waiting) = self.writes.syncing.take() else { return };
+        self.writes.durable_term = waiting.term;
+        self.node.on_persist_ready(waiting.ready);
+        self.dirty = true;
+        for message in waiting.messages {
+            self.transmit(message, context);
+        }
+        if let Some(index) = waiting.snapshot {
+            self.snapshot_is_recorded(index, context);
+        }
+    }
+}

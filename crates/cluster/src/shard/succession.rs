@@ -1,0 +1,109 @@
+//! How a leader changes who votes, and passes leadership on.
+//!
+//! One rule covers restarts, new nodes and removals: each member's vote belongs to its replica that
+//! is keeping up. Every change of voters goes through joint consensus.
+
+use std::collections::BTreeSet;
+
+use super::Shard;
+use super::leader::Phase;
+use crate::context::Context;
+use crate::ids::{NodeId, ReplicaId};
+use crate::membership::Membership;
+use crate::roster::Change;
+
+impl Shard {
+    /// Makes a change to the list of nodes, if that is still at `version`. For shard 0 only.
+    pub(crate) fn change_roster(&mut self, version: u64, change: &Change, context: &mut Context) {
+        if self.membership.roster.version == version && context.roster.version == version {
+            self.change_voters(Some(change), context);
+        }
+    }
+
+    /// Proposes the next membership, if one is called for and the last has been applied.
+    pub(super) fn change_voters(&mut self, change: Option<&Change>, context: &mut Context) {
+        if !self.is_steady() {
+            return;
+        }
+        let current = &*self.membership;
+        let mut next = Membership { outgoing: BTreeSet::new(), cold: false, ..current.clone() };
+        if !current.is_joint() {
+            if context.roster.version > next.roster.version {
+                next.roster = context.roster.clone();
+            }
+            if let Some(Ok(Some(roster))) = change.map(|change| next.roster.after(change)) {
+                next.roster = roster;
+            }
+            let voters = self.rightful_voters(context);
+            let keeping_up = |id| id == self.id() || self.is_keeping_up(id);
+            // Voters that could not commit anything would leave the shard stuck while joint.
+            if voters != current.voters
+                && let proposed = (Membership { voters, ..Membership::default() })
+                && proposed.has_quorum(keeping_up)
+            {
+                (next.voters, next.outgoing) = (proposed.voters, current.voters.clone());
+            }
+        }
+        let differs = current.is_joint() || next.is_joint() || next.roster != current.roster;
+        // A leader on its way out leaves the last step to its successor.
+        if differs && next.voters.contains(&self.id()) {
+            self.node.raft.pending_conf_index = self.append(next.to_entry());
+        }
+    }
+
+    /// Goes by a committed list of nodes, since a proposed one may come to nothing.
+    fn rightful_voters(&self, context: &Context) -> BTreeSet<ReplicaId> {
+        let own = &self.membership.roster;
+        let roster = if context.roster.version > own.version { &context.roster } else { own };
+        let followers = self.leadership.iter().flat_map(|all| all.followers.values());
+        let caught_up = followers.filter(|follower| follower.keeping_up).map(|it| it.id);
+        let mut voters: BTreeSet<_> = caught_up.chain([self.id()]).collect();
+        let nodes: BTreeSet<NodeId> = voters.iter().map(|id| id.node()).collect();
+        voters.extend(self.membership.voters.iter().filter(|id| !nodes.contains(&id.node())));
+        voters.retain(|id| *id == self.id() || roster.is_member(id.node()));
+        voters
+    }
+
+    fn is_keeping_up(&self, id: ReplicaId) -> bool {
+        self.follower(id).is_some_and(|follower| follower.keeping_up)
+    }
+
+    /// Whether this leader is open, with no membership in its log still to be applied.
+    fn is_steady(&self) -> bool {
+        matches!(self.phase(), Some(Phase::Open { .. })) && !self.node.raft.has_pending_conf()
+    }
+
+    /// Hands leadership to a better node, if there is one.
+    pub(super) fn pass_on(&mut self, context: &mut Context) {
+        if matches!(self.phase(), Some(Phase::Transferring(until)) if until <= context.awake) {
+            self.node.raft.abort_leader_transfer();
+            self.set_phase(Phase::Opening(self.end().index), context);
+            self.election.back_off(context);
+        }
+        if let Some(heir) = self.heir(context).filter(|_| self.is_steady()) {
+            tracing::info!(shard = self.shard.0, to = heir.node().0, "handing over");
+            let until = context.awake + context.config.timing.election_timeout;
+            self.set_phase(Phase::Transferring(until), context);
+            self.node.transfer_leader(heir.0);
+        }
+    }
+
+    fn heir(&self, context: &Context) -> Option<ReplicaId> {
+        if self.election.is_backing_off(context) {
+            return None;
+        }
+        let followers = &self.leadership.as_ref()?.followers;
+        let outgoing = !self.membership.voters.contains(&self.id());
+        let must_go = outgoing || context.is_reluctant();
+        let candidates = match must_go {
+            true => context.placement.order(self.shard),
+            false => context.placement.ahead_of(self.shard, context.config.id),
+        };
+        candidates.iter().find_map(|node| {
+            let (follower, peer) = (followers.get(node)?, context.peers.get(node)?);
+            let settled = peer.is_settled(context.now, &context.config.timing);
+            let able = follower.keeping_up && self.membership.voters.contains(&follower.id);
+            (able && (outgoing || settled || must_go && peer.is_fit())).then_some(follower.id)
+        })
+    }
+}

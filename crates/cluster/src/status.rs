@@ -1,0 +1,77 @@
+//! A node's view of the cluster, for operators.
+
+use crate::ids::{NodeId, ShardId};
+use crate::roster::{Node, Standing};
+
+/// How the cluster looks from one node.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// Whether this node is caught up and in touch.
+    pub serving: bool,
+    /// Every node that is or was a member.
+    pub nodes: Vec<NodeStatus>,
+    /// Every shard, in order.
+    pub shards: Vec<ShardStatus>,
+    /// How many more nodes may be lost before some shard stops. Negative if one already has.
+    pub spare_nodes: i32,
+    /// Why a shard that no election can revive is still waiting.
+    pub cold_start: Option<ColdStart>,
+}
+
+/// How one node looks from here.
+#[derive(Clone, Debug)]
+pub struct NodeStatus {
+    /// Who it is.
+    pub node: Node,
+    /// What the operator has made of it.
+    pub standing: Standing,
+    /// Whether it is in touch with this node, both ways.
+    pub live: bool,
+    /// Whether it is live and says that it is serving.
+    pub serving: bool,
+    /// In how many shards it has a vote. A removed node may be switched off once this is zero.
+    pub votes: usize,
+}
+
+/// How this node's replica of one shard stands.
+#[derive(Clone, Debug)]
+pub struct ShardStatus {
+    /// The shard concerned.
+    pub shard: ShardId,
+    /// Its leader, if one is known.
+    pub leader: Option<NodeId>,
+    /// The latest Raft term seen.
+    pub term: u64,
+    /// Whether this replica votes. After a restart it does not, until it has caught up.
+    pub voter: bool,
+    /// The first entry still in the log.
+    pub first_index: u64,
+    /// The last entry applied.
+    pub applied: u64,
+    /// How many entries are known to be committed but have not been applied here.
+    pub lag: u64,
+}
+
+/// What a cold start is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ColdStart {
+    /// These nodes have not been heard from, and may hold the only good copy of some entry.
+    #[error("waiting for nodes {}, which may hold the best log: start them, or declare them dead", list(.0))]
+    Missing(Vec<NodeId>),
+    /// These nodes lost their disks, and with the dead they make a majority.
+    #[error("nodes {} lost their disks, so acknowledged entries may be gone: put the disks back, or declare the nodes dead to go on without", list(.0))]
+    Emptied(Vec<NodeId>),
+    /// These nodes' disks come from a cluster that was founded separately.
+    #[error("nodes {} hold the logs of another cluster: empty the wrong disks", list(.0))]
+    Foreign(Vec<NodeId>),
+    /// No node has a log, and this one may not found a cluster.
+    #[error("no node has a log, and this one may not found a new cluster")]
+    Unfounded,
+    /// Nothing: every node is here, and the one with the best log is taking over.
+    #[error("every node is here, and the shard is resuming from the best log")]
+    Resuming,
+}
+
+fn list(nodes: &[NodeId]) -> String {
+    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
+}

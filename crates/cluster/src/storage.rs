@@ -1,0 +1,176 @@
+//! What the core asks of a disk.
+//!
+//! A disk does [`Job`]s and answers with [`Done`]s. There is never more than one [`Job::Write`] in
+//! flight, and it is atomic. The other jobs are done in order, apart from the writes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+
+use crate::codec::{Malformed, Reader, Writer};
+use crate::ids::ShardId;
+use crate::membership::Membership;
+
+/// Work for the disk.
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// Change the logs, sync, and answer [`Done::Written`].
+    Write(Write),
+    /// Store a snapshot, sync, and answer [`Done::SnapshotSaved`].
+    SaveSnapshot {
+        /// Whose it is.
+        shard: ShardId,
+        /// The last entry that it covers.
+        index: u64,
+        /// The application's bytes.
+        data: Bytes,
+    },
+    /// Read a snapshot, and answer [`Done::SnapshotLoaded`].
+    LoadSnapshot {
+        /// Whose it is.
+        shard: ShardId,
+        /// The last entry that it covers.
+        index: u64,
+    },
+    /// Delete a shard's older snapshots. There is no answer.
+    DropSnapshots {
+        /// Whose they are.
+        shard: ShardId,
+        /// The index of the oldest to keep.
+        below: u64,
+    },
+}
+
+/// The disk's answer to a [`Job`].
+#[derive(Clone, Debug)]
+pub enum Done {
+    /// The write in flight is durable.
+    Written,
+    /// A snapshot is durable.
+    SnapshotSaved {
+        /// Whose it is.
+        shard: ShardId,
+        /// The last entry that it covers.
+        index: u64,
+    },
+    /// A snapshot has been read.
+    SnapshotLoaded {
+        /// Whose it is.
+        shard: ShardId,
+        /// The last entry that it covers.
+        index: u64,
+        /// The application's bytes.
+        data: Bytes,
+    },
+    /// A job failed. The node takes itself out.
+    Failed(DiskError),
+}
+
+/// What is wrong with a disk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// The operating system refused, as when the disk is full.
+    #[error("the disk has failed: {0}")]
+    Failed(String),
+    /// Something that had been synced is missing, or fails its checksum.
+    #[error("the log is damaged: {0}")]
+    Damaged(String),
+    /// The files are sound, but are of another version, another node or another number of shards.
+    #[error("the data directory cannot be used: {0}")]
+    Unsuitable(String),
+}
+
+impl From<Malformed> for DiskError {
+    fn from(error: Malformed) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}
+
+/// Changes to any number of shards, to be made all together or not at all.
+#[derive(Clone, Debug)]
+pub struct Write(pub(crate) Vec<(ShardId, ShardWrite)>);
+
+/// Changes to one shard, in the order of the fields.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ShardWrite {
+    /// Drop every entry.
+    pub(crate) clear: bool,
+    /// Replace the log from the first of these on.
+    pub(crate) entries: Vec<Entry>,
+    /// Drop the entries up to and including this one.
+    pub(crate) trim: Option<u64>,
+    /// Recover from this snapshot, which is already durable.
+    pub(crate) snapshot: Option<SnapshotMeta>,
+    pub(crate) state: ShardState,
+}
+
+/// What a replica remembers beside its log. There is no vote here, since no voter survives a
+/// restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ShardState {
+    pub(crate) term: u64,
+    pub(crate) commit: u64,
+    /// Whether this disk has ever caught up. Until then it lacks what its node once acknowledged.
+    pub(crate) whole: bool,
+}
+
+/// Where in the log a snapshot stands.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SnapshotMeta {
+    pub(crate) index: u64,
+    pub(crate) term: u64,
+    pub(crate) membership: Arc<Membership>,
+}
+
+/// Reads back entries whose write is done. The core asks only for those too old for its cache.
+pub trait LogReader: Send + Sync {
+    /// A prefix of `range` that is not empty, and not much over `max_bytes`.
+    fn entries(
+        &self,
+        shard: ShardId,
+        range: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, DiskError>;
+}
+
+/// What a disk holds when a node starts.
+pub struct Recovered {
+    pub(crate) shards: BTreeMap<ShardId, StoredShard>,
+    pub(crate) reader: Arc<dyn LogReader>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct StoredShard {
+    pub(crate) state: ShardState,
+    pub(crate) snapshot: Option<(SnapshotMeta, Bytes)>,
+    /// Zero if there are no entries.
+    pub(crate) last_index: u64,
+}
+
+impl ShardState {
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        out.varint(self.term);
+        out.varint(self.commit);
+        out.byte(self.whole.into());
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { term: input.varint()?, commit: input.varint()?, whole: input.flag()? })
+    }
+}
+
+impl SnapshotMeta {
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        out.varint(self.index);
+        out.varint(self.term);
+        self.membership.encode(out);
+    }
+
+    pub(crate) fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let (index, term) = (input.varint()?, input.varint()?);
+        Ok(Self { index, term, membership: Arc::new(Membership::decode(input)?) })
+    }
+}

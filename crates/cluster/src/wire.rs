@@ -1,0 +1,310 @@
+//! The items that nodes send each other inside frames.
+//!
+//! An item is a tag and its fields. Replica ids go without their node, which the link implies, and
+//! Raft messages leave out the fields that are zero: an acknowledgement takes about 25 bytes and a
+//! commit notice about 7. Any change here needs a new [`VERSION`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+
+use crate::codec::{Malformed, Reader, Writer};
+use crate::ids::{NodeId, ReplicaId, ShardId};
+use crate::membership::Membership;
+use crate::roster::{Change, Roster};
+use crate::storage::SnapshotMeta;
+
+/// Nodes refuse to link with any other version.
+pub(crate) const VERSION: u8 = 1;
+
+pub(crate) enum Item {
+    Beacon(Beacon),
+    Datagram(Bytes),
+    /// A committed list of nodes, for a peer that has an older one.
+    Roster(Roster),
+    /// Asks shard 0's leader to make a change, if the list is still at this version.
+    Request(u64, Change),
+    Shard(ShardId, ShardItem),
+}
+
+pub(crate) enum ShardItem {
+    /// In a heartbeat, `index` is the leader's commit index, by which followers judge their lag.
+    Raft(Message),
+    /// The entry at this position is committed. Needs no answer.
+    Commit(Position),
+    Report(Report),
+    /// Asks a replica to give up its id and pledge to a cold start.
+    Summons(Envelope),
+    Snapshot(Envelope, SnapshotMeta, Bytes),
+}
+
+/// Sent to every peer on every heartbeat.
+#[derive(Clone, Copy)]
+pub(crate) struct Beacon {
+    /// The sender's clock, which means nothing to anyone else.
+    pub(crate) stamp: u64,
+    /// The last stamp that the sender had from the receiver.
+    pub(crate) echo: u64,
+    pub(crate) wall_clock: Duration,
+    /// Whether the sender votes in every shard, and is caught up.
+    pub(crate) current: bool,
+    /// Whether the sender is serving, on a disk that keeps up.
+    pub(crate) fit: bool,
+    pub(crate) roster_version: u64,
+}
+
+/// A place in a log. The better of two logs is the one whose end is greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position {
+    pub(crate) term: u64,
+    pub(crate) index: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Envelope {
+    pub(crate) from: ReplicaId,
+    pub(crate) to: ReplicaId,
+    pub(crate) term: u64,
+}
+
+/// Sent to every peer, on every heartbeat, by a replica that has no leader. A leader answers by
+/// taking it on; the leaderless use it to see who should stand, or whether to start cold.
+#[derive(Clone, Debug)]
+pub(crate) struct Report {
+    pub(crate) id: ReplicaId,
+    /// Already durable.
+    pub(crate) term: u64,
+    pub(crate) end: Position,
+    /// Zero if no membership has been applied.
+    pub(crate) lineage: u64,
+    pub(crate) whole: bool,
+    /// Whether it means to stand in its turn.
+    pub(crate) eager: bool,
+    /// The replica for whose cold start, in this term, `id` was drawn.
+    pub(crate) pledge: Option<ReplicaId>,
+    /// Nodes that an operator has declared dead to the sender.
+    pub(crate) dead: Vec<NodeId>,
+}
+
+/// The two ends of the link that an item came by.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub(crate) from: NodeId,
+    pub(crate) to: NodeId,
+}
+
+const RAFT_TYPES: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+/// Tags from here on are Raft messages, in the order above.
+const FIRST_RAFT_TAG: u8 = 8;
+
+impl Item {
+    pub(crate) fn encode(&self, out: &mut Writer) {
+        match self {
+            Self::Beacon(beacon) => {
+                out.byte(0);
+                out.varint(beacon.stamp);
+                out.varint(beacon.echo);
+                out.varint(beacon.wall_clock.as_millis() as u64);
+                out.byte(beacon.current.into());
+                out.byte(beacon.fit.into());
+                out.varint(beacon.roster_version);
+            }
+            Self::Datagram(bytes) => {
+                out.byte(1);
+                out.bytes(bytes);
+            }
+            Self::Roster(roster) => {
+                out.byte(2);
+                roster.encode(out);
+            }
+            Self::Request(version, change) => {
+                out.byte(3);
+                out.varint(*version);
+                change.encode(out);
+            }
+            Self::Shard(shard, item) => {
+                out.byte(item.tag());
+                out.varint(shard.0.into());
+                item.encode(out);
+            }
+        }
+    }
+
+    pub(crate) fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
+        Ok(match input.byte()? {
+            0 => Self::Beacon(Beacon {
+                stamp: input.varint()?,
+                echo: input.varint()?,
+                wall_clock: Duration::from_millis(input.varint()?),
+                current: input.flag()?,
+                fit: input.flag()?,
+                roster_version: input.varint()?,
+            }),
+            1 => Self::Datagram(input.bytes()?),
+            2 => Self::Roster(Roster::decode(input)?),
+            3 => Self::Request(input.varint()?, Change::decode(input)?),
+            tag => Self::Shard(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
+        })
+    }
+}
+
+impl ShardItem {
+    fn tag(&self) -> u8 {
+        match self {
+            Self::Commit(_) => 4,
+            Self::Report(_) => 5,
+            Self::Summons(_) => 6,
+            Self::Snapshot(..) => 7,
+            Self::Raft(message) => {
+                let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
+                FIRST_RAFT_TAG + position.expect("we provoke no other kind of message") as u8
+            }
+        }
+    }
+
+    fn encode(&self, out: &mut Writer) {
+        match self {
+            Self::Commit(position) => position.encode(out),
+            Self::Report(report) => report.encode(out),
+            Self::Summons(envelope) => envelope.encode(out),
+            Self::Snapshot(envelope, meta, data) => {
+                envelope.encode(out);
+                meta.encode(out);
+                out.bytes(data);
+            }
+            Self::Raft(message) => encode_raft(message, out),
+        }
+    }
+
+    fn decode(tag: u8, input: &mut Reader, route: Route) -> Result<Self, Malformed> {
+        Ok(match tag {
+            4 => Self::Commit(Position::decode(input)?),
+            5 => Self::Report(Report::decode(input, route)?),
+            6 => Self::Summons(Envelope::decode(input, route)?),
+            7 => {
+                let envelope = Envelope::decode(input, route)?;
+                Self::Snapshot(envelope, SnapshotMeta::decode(input)?, input.bytes()?)
+            }
+            _ => {
+                let kind = RAFT_TYPES.get(usize::from(tag - FIRST_RAFT_TAG));
+                Self::Raft(decode_raft(*kind.ok_or(Malformed("tag"))?, input, route)?)
+            }
+        })
+    }
+}
+
+impl Position {
+    fn encode(&self, out: &mut Writer) {
+        out.varint(self.term);
+        out.varint(self.index);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { term: input.varint()?, index: input.varint()? })
+    }
+}
+
+impl Envelope {
+    fn encode(&self, out: &mut Writer) {
+        out.nonce(self.from);
+        out.nonce(self.to);
+        out.varint(self.term);
+    }
+
+    fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
+        let (from, to) = (input.nonce(route.from)?, input.nonce(route.to)?);
+        match input.varint()? {
+            // Raft takes a message of term zero for one of its own.
+            0 => Err(Malformed("term")),
+            term => Ok(Self { from, to, term }),
+        }
+    }
+}
+
+impl Report {
+    fn encode(&self, out: &mut Writer) {
+        out.nonce(self.id);
+        out.varint(self.term);
+        self.end.encode(out);
+        out.varint(self.lineage);
+        out.byte(self.whole.into());
+        out.byte(self.eager.into());
+        out.varint(self.pledge.map_or(0, |id| id.0));
+        out.varint(self.dead.len() as u64);
+        self.dead.iter().for_each(|node| out.node(*node));
+    }
+
+    fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
+        Ok(Self {
+            id: input.nonce(route.from)?,
+            term: input.varint()?,
+            end: Position::decode(input)?,
+            lineage: input.varint()?,
+            whole: input.flag()?,
+            eager: input.flag()?,
+            pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
+            dead: input.list(Reader::node)?,
+        })
+    }
+}
+
+/// After the envelope, one bit for each field says whether it is there.
+fn encode_raft(message: &Message, out: &mut Writer) {
+    let Message { from, to, term, index, log_term, commit, commit_term, reject_hint, .. } =
+        *message;
+    Envelope { from: ReplicaId(from), to: ReplicaId(to), term }.encode(out);
+    let (reject, transfer) = (message.reject.into(), u64::from(!message.context.is_empty()));
+    let count = message.entries.len() as u64;
+    let fields = [index, log_term, commit, commit_term, reject_hint, reject, transfer, count];
+    out.byte(fields.iter().rev().fold(0, |bits, field| bits << 1 | u8::from(*field != 0)));
+    fields.into_iter().filter(|field| *field != 0).for_each(|field| out.varint(field));
+    for entry in &message.entries {
+        out.varint(entry.term << 1 | u64::from(entry.entry_type != EntryType::EntryNormal));
+        out.bytes(&entry.data);
+    }
+}
+
+fn decode_raft(kind: MessageType, input: &mut Reader, route: Route) -> Result<Message, Malformed> {
+    let Envelope { from, to, term } = Envelope::decode(input, route)?;
+    let (bits, mut fields) = (input.byte()?, [0; 8]);
+    for (bit, field) in fields.iter_mut().enumerate() {
+        if bits >> bit & 1 == 1 {
+            *field = input.varint()?;
+        }
+    }
+    let [index, log_term, commit, commit_term, reject_hint, reject, transfer, count] = fields;
+    let entry = |offset: u64| {
+        let (header, data) = (input.varint()?, input.bytes()?);
+        let entry_type =
+            [EntryType::EntryNormal, EntryType::EntryConfChangeV2][header as usize & 1];
+        let index = index.checked_add(offset).ok_or(Malformed("index"))?;
+        let entry = Entry { entry_type, term: header >> 1, index, data, ..Entry::default() };
+        Membership::from_entry(&entry).map(|_| entry)
+    };
+    Ok(Message {
+        msg_type: kind,
+        from: from.0,
+        to: to.0,
+        term,
+        index,
+        log_term,
+        commit,
+        commit_term,
+        reject_hint,
+        reject: reject != 0,
+        context: if transfer != 0 { raft::CAMPAIGN_TRANSFER.into() } else { Bytes::new() },
+        entries: (1..=count).map(entry).collect::<Result<Vec<_>, _>>()?.into(),
+        ..Message::default()
+    })
+}

@@ -1,0 +1,188 @@
+//! The real driver: files, sockets and certificates.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_cluster::*;
+
+use crate::rack::{Authority, Rack};
+
+fn log_file(rack: &Rack, node: usize) -> PathBuf {
+    let files = fs::read_dir(rack.dir(node).join("log/entries")).unwrap();
+    let files = files.map(|file| file.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "raftlog")).max().unwrap()
+}
+
+/// Flips a bit in the first place that a file holds `text`.
+fn rot(path: PathBuf, text: &[u8]) {
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(text.len()).position(|window| window == text).unwrap();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn one_node_alone_keeps_its_entries_across_restarts() {
+    let mut rack = Rack::serving(1);
+    rack.write("before the snapshot");
+    rack.trim();
+    rack.write("after it");
+    for round in 0..2 {
+        rack.stop(0);
+        rack.start(0);
+        rack.write(format!("restart {round}"));
+        rack.settle();
+    }
+}
+
+#[test]
+fn each_node_in_turn_restarts_and_then_all_at_once() {
+    let mut rack = Rack::serving(3);
+    for node in 0..3 {
+        rack.stop(node);
+        rack.write(format!("without {node}"));
+        rack.start(node);
+        rack.settle();
+    }
+    (0..3).for_each(|node| rack.stop(node));
+    (0..3).for_each(|node| rack.start(node));
+    rack.write("after the power cut");
+    rack.settle();
+}
+
+#[test]
+fn a_peers_snapshot_replaces_an_old_log_and_survives_a_restart() {
+    let mut rack = Rack::serving(3);
+    rack.write("seen by all");
+    rack.settle();
+    rack.stop(2);
+    rack.write(vec![b'x'; 3 << 20]);
+    rack.trim();
+    rack.write("after the snapshot");
+    for _ in 0..2 {
+        rack.start(2);
+        rack.settle();
+        assert_eq!(rack.node(2).restores, 2);
+        rack.stop(2);
+    }
+    assert!(!rack.dir(2).join("damaged").exists());
+}
+
+#[test]
+fn the_largest_entries_and_datagrams_arrive() {
+    let mut rack = Rack::serving(3);
+    rack.write(vec![7; 16 << 20]);
+    rack.settle();
+    let sent: Vec<Bytes> = vec!["small".into(), vec![8; 5 << 20].into(), "last".into()];
+    for bytes in &sent {
+        rack.node(0).cluster.send(NodeId(1), Lane::Bulk, bytes.clone()).unwrap();
+    }
+    rack.run_until("the datagrams arrive", |rack| rack.node(1).received == sent);
+}
+
+#[test]
+fn a_torn_tail_is_cut_off_and_the_log_kept() {
+    let mut rack = Rack::serving(1);
+    rack.write("kept");
+    rack.stop(0);
+    let mut file = fs::File::options().append(true).open(log_file(&rack, 0)).unwrap();
+    file.write_all(&[0x5a; 100]).unwrap();
+    rack.start(0);
+    rack.settle();
+    assert!(!rack.dir(0).join("damaged").exists());
+}
+
+#[test]
+fn a_log_with_a_rotten_entry_record_or_snapshot_is_set_aside() {
+    let mut rack = Rack::serving(3);
+    rack.write("in the snapshot");
+    rack.trim();
+    rack.write("in the log");
+    rack.write("and more");
+    rack.settle();
+    for node in 0..3 {
+        rack.stop(node);
+        let snapshot = fs::read_dir(rack.dir(node).join("log/snapshots")).unwrap().next();
+        match node {
+            0 => rot(log_file(&rack, node), b"in the log"),
+            1 => rot(log_file(&rack, node), b"state"),
+            _ => rot(snapshot.unwrap().unwrap().path(), b"in the snapshot"),
+        }
+        rack.start(node);
+        assert!(rack.dir(node).join("damaged").exists(), "node {node}");
+        rack.settle();
+    }
+}
+
+#[test]
+fn a_lone_node_with_a_damaged_log_does_not_found_a_new_cluster() {
+    let mut rack = Rack::serving(1);
+    rack.write("precious");
+    rack.write("more");
+    rack.stop(0);
+    rot(log_file(&rack, 0), b"precious");
+    rack.start(0);
+    let until = Instant::now() + Duration::from_secs(1);
+    rack.run_until("a second has passed", |_| Instant::now() > until);
+    assert_eq!(rack.node(0).cluster.status().cold_start, Some(ColdStart::Unfounded));
+}
+
+#[test]
+fn another_nodes_directory_is_refused_and_left_alone() {
+    let mut rack = Rack::new(2);
+    rack.start(0);
+    rack.stop(0);
+    fs::rename(rack.dir(0), rack.dir(1)).unwrap();
+    let error = rack.start_with(1, rack.authority.issue("relay-1", true)).unwrap_err();
+    assert!(error.to_string().contains("it is for format 1, node 0, 2 shards"), "{error}");
+    assert!(!rack.dir(1).join("damaged").exists());
+}
+
+#[test]
+fn a_disk_that_refuses_a_write_takes_its_node_out() {
+    let mut rack = Rack::serving(3);
+    rack.write("first");
+    rack.settle();
+    fs::remove_dir_all(rack.dir(0).join("log/snapshots")).unwrap();
+    let mut node = rack.nodes[0].take().unwrap();
+    node.cluster.save_snapshot(ShardId(0), node.applied[0], "first".into());
+    let mut outcome = Ok(());
+    rack.run_until("the node fails", |_| {
+        outcome = node.turn();
+        outcome.is_err()
+    });
+    assert!(matches!(outcome, Err(DriverError::Disk(DiskError::Failed(_)))));
+    assert!(!node.cluster.serving());
+    rack.write("second");
+    rack.settle();
+}
+
+/// Node 1 both dials and is dialled, so this covers both ends of a connection.
+#[test]
+fn only_the_named_nodes_own_certificate_gets_in() {
+    let mut rack = Rack::serving(3);
+    let mut foreign = Authority::new().issue("relay-1", true);
+    foreign.authorities = rack.authority.issue("any", true).authorities;
+    let device = rack.authority.issue("relay-1", false);
+    let other_node = rack.authority.issue("relay-0", true);
+    for tls in [foreign, device, other_node] {
+        rack.stop(1);
+        rack.run_until("it is missed", |rack| {
+            [0, 2].iter().all(|node| !rack.node(*node).cluster.is_live(NodeId(1)))
+        });
+        rack.start_with(1, tls).unwrap();
+        TcpStream::connect(rack.address(2)).unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        let until = Instant::now() + Duration::from_millis(1200);
+        rack.run_until("it has had its chance", |rack| {
+            assert!([0, 2].iter().all(|node| !rack.node(*node).cluster.is_live(NodeId(1))));
+            Instant::now() > until
+        });
+    }
+    rack.stop(1);
+    rack.start(1);
+    rack.settle();
+}

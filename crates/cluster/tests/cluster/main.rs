@@ -1,0 +1,4 @@
+//! The cluster's tests.
+
+mod driver;
+mod rack;
