@@ -8,8 +8,14 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::{
+    ReedSolomonEncoder,
+    engine::{DefaultEngine, Engine},
+    rate::{DefaultRateDecoder, RateDecoder},
+};
 use serde::{Deserialize, Serialize};
+
+use crate::locator::{self, SmallEngine};
 
 pub(crate) const COLUMN: usize = 64;
 
@@ -94,13 +100,19 @@ fn parity(
 
 /// Given the same whole columns of at least `needed` rows, adds the plain rows that are missing.
 pub(crate) fn restore(rows: &mut BTreeMap<u16, Bytes>, shape: Shape) -> Option<()> {
-    let first = rows.values().next()?.clone();
     if shape.needed == 1 {
-        rows.insert(0, first);
-        return Some(());
+        rows.insert(0, rows.values().next()?.clone());
+        Some(())
+    } else if shape.total <= locator::MAX_ROWS {
+        decode(rows, shape, SmallEngine::default())
+    } else {
+        decode(rows, shape, DefaultEngine::new())
     }
-    let needed = usize::from(shape.needed);
-    let mut decoder = ReedSolomonDecoder::new(needed, shape.parity(), first.len()).ok()?;
+}
+
+fn decode(rows: &mut BTreeMap<u16, Bytes>, shape: Shape, engine: impl Engine) -> Option<()> {
+    let (needed, width) = (usize::from(shape.needed), rows.values().next()?.len());
+    let mut decoder = DefaultRateDecoder::new(needed, shape.parity(), width, engine, None).ok()?;
     for (&position, row) in rows.iter() {
         match usize::from(position).checked_sub(needed) {
             None => decoder.add_original_shard(position.into(), row).ok()?,
@@ -111,4 +123,28 @@ pub(crate) fn restore(rows: &mut BTreeMap<u16, Bytes>, shape: Shape) -> Option<(
         rows.insert(position as u16, Bytes::copy_from_slice(row));
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_needed_rows_of_every_shape_give_the_same_columns_back() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for total in 1..=locator::MAX_ROWS + 1 {
+            for needed in 1..total.max(2) {
+                let shape = Shape { needed, total };
+                let mut segment = vec![0; 2 * COLUMN * usize::from(needed) - 1];
+                rng.fill(&mut segment);
+                let coded = encode(&segment.into(), shape, 0..total);
+                let columns =
+                    |position: u16| (position, coded[usize::from(position)].slice(COLUMN..));
+                let chosen = rng.choose_multiple(0..total, needed.into());
+                let mut rows = chosen.into_iter().map(columns).collect();
+                restore(&mut rows, shape).unwrap();
+                assert!((0..needed).map(columns).all(|(at, row)| rows[&at] == row), "{shape:?}");
+            }
+        }
+    }
 }

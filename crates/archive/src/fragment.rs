@@ -48,13 +48,18 @@ pub(crate) struct Fragment {
 /// Why a fragment could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Flaw {
+    /// It could not be opened. Listing its bucket will tell whether it exists.
     Missing,
     Damaged,
 }
 
 impl From<io::Error> for Flaw {
     fn from(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::NotFound { Self::Missing } else { Self::Damaged }
+        // Running out of descriptors (ENFILE, EMFILE) or of memory says nothing against the file.
+        let starved = matches!(error.raw_os_error(), Some(23 | 24));
+        let blameless =
+            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::OutOfMemory);
+        if starved || blameless { Self::Missing } else { Self::Damaged }
     }
 }
 

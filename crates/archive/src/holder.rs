@@ -112,7 +112,11 @@ impl Holder {
     ) {
         let leader = self.busy.remove(&fragment).flatten();
         if let Err(error) = result {
-            return context.outbox.push(Output::Fault(Fault::Disk(error)));
+            // Expiry may remove a bucket from under a write.
+            if !context.is_expired(fragment.segment) {
+                context.outbox.push(Output::Fault(Fault::Disk(error)));
+            }
+            return;
         }
         context.stats.fragments_written += 1;
         if let Some(leader) = leader {

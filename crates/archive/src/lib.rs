@@ -38,6 +38,7 @@ mod index;
 mod job;
 mod keeper;
 mod layout;
+mod locator;
 mod message;
 mod output;
 mod pace;

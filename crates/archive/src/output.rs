@@ -48,7 +48,8 @@ pub enum Output {
 /// A fault of this node. The archive carries on, and no read returns a wrong byte because of it.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
-    /// A fragment could not be written, listed or removed: the disk is full or failing.
+    /// A fragment could not be written, listed or removed: the disk is full or failing, or the
+    /// process is out of descriptors. The work is tried again, so one of these is not yet fatal.
     #[error("the archive's disk failed: {0}")]
     Disk(io::Error),
     /// This node was not given the same records as the others. Restore the shard from a peer.
