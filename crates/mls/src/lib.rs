@@ -67,6 +67,9 @@ mod group;
 #[cfg(feature = "dealer")]
 pub mod dealer;
 
+#[cfg(test)]
+mod vectors;
+
 pub use rand_core;
 
 pub use error::{Error, Malformed, Missing, Unreadable, Violation};

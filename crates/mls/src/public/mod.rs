@@ -20,3 +20,6 @@ pub(crate) use context::Context;
 pub(crate) use draft::{Draft, Item};
 pub(crate) use handshake::Handshake;
 pub(crate) use leaf_rules::Judge;
+
+#[cfg(test)]
+pub(crate) use context::{confirmed_transcript_hash, interim_transcript_hash};

@@ -39,7 +39,7 @@ pub(crate) struct SecretTree {
 }
 
 #[derive(Clone, Debug)]
-struct Ratchet {
+pub(crate) struct Ratchet {
     generation: u32,
     secret: Secret,
     skipped: WipedMap<u32, AeadKey>,

@@ -24,3 +24,6 @@ pub(crate) use {
     parent::{ParentHash, ParentNode},
     subtree::Subtree,
 };
+
+#[cfg(test)]
+pub(crate) use encoding::WireNode;
