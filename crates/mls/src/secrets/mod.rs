@@ -22,8 +22,6 @@ pub(crate) use secret_tree::{RatchetLimits, SecretTree, Slot};
 pub(crate) use treekem::{OwnPath, PathKeys};
 pub(crate) use welcome::{GroupSecrets, open_welcome, seal_welcome};
 
-#[cfg(feature = "dealer")]
-pub(crate) use treekem::open_path_secret;
 #[cfg(test)]
 pub(crate) use {
     envelope::sender_data_key, key_schedule::welcome_secret, secret_tree::Ratchet,

@@ -5,10 +5,12 @@ use super::passive_client::NamedByKey;
 use crate::codec::{Decode, Encode};
 use crate::member::{Member, MemberId};
 use crate::public::Judge;
-use crate::secrets::{OwnPath, PathKeys, node_key_pair, open_path_secret};
-use crate::suite::{Secret, SigningKey};
+use crate::secrets::{OwnPath, PathKeys, node_key_pair};
+use crate::suite::{HpkePrivateKey, Secret, SigningKey};
 use crate::tree::{NodeIndex, SealedPath, Tree};
-use crate::wire::{LeafFields, LeafIndex, LeafNode, LeafSource, Proposal, UpdatePath};
+use crate::wire::{
+    HpkeCiphertext, LeafFields, LeafIndex, LeafNode, LeafSource, Proposal, UpdatePath,
+};
 
 const JUDGE: Judge<'_> = Judge { check: &NamedByKey, now: None };
 
@@ -135,9 +137,12 @@ fn treekem() {
             update.expect("tree_hash_after", next.hash());
             for keys in members.iter().filter(|keys| keys.leaf() != author) {
                 let (_, ciphertext) = sealed.addressed_to(&next, keys.leaf()).unwrap();
-                let found = keys.held().find_map(|key| open_path_secret(key, &sealed, ciphertext));
+                let HpkeCiphertext { kem_output, ciphertext } = ciphertext;
+                let open = |key: &HpkePrivateKey| {
+                    key.open("UpdatePathNode", &sealed.context, kem_output, ciphertext)
+                };
                 let expected = update.list("path_secrets")[keys.leaf().0 as usize].hex();
-                assert_eq!(found.map(|secret| secret.expose().to_vec()), expected);
+                assert_eq!(keys.held().find_map(open).map(|secret| secret.to_vec()), expected);
             }
 
             let private = privates.iter().find(|private| private.number("index") == author.0);

@@ -3,3 +3,6 @@
 mod crew;
 mod dealing;
 mod history;
+mod messages;
+mod saving;
+mod staging;
