@@ -1,5 +1,7 @@
 //! When each device is online and when it holds each seat, according to the plan.
 
+use std::ops::Range;
+
 use crate::ids::{DeviceId, GroupId};
 use crate::time::Time;
 
@@ -43,6 +45,8 @@ pub struct Seat {
 pub(crate) struct Timeline {
     sessions: Vec<Vec<Session>>,
     seats: Vec<Vec<Seat>>,
+    /// For each group, the periods in which no member is online. Most groups have none.
+    silences: Vec<Vec<Range<Time>>>,
 }
 
 impl Timeline {
@@ -50,7 +54,7 @@ impl Timeline {
     pub(crate) fn new(devices: usize, members: &[Vec<DeviceId>]) -> Self {
         let seat = |&device| Seat { device, from: Time::PAST, until: Time::NEVER };
         let seats = members.iter().map(|members| members.iter().map(seat).collect()).collect();
-        Self { sessions: vec![Vec::new(); devices], seats }
+        Self { sessions: vec![Vec::new(); devices], seats, silences: Vec::new() }
     }
 
     pub(crate) fn arrive(&mut self, device: DeviceId, from: Time, arrival: Arrival) {
@@ -78,7 +82,32 @@ impl Timeline {
             seats.sort_by_key(|seat| seat.device);
             seats.shrink_to_fit();
         }
+        self.silences = self.seats.iter().map(|seats| self.silences_among(seats)).collect();
         self
+    }
+
+    fn silences_among(&self, seats: &[Seat]) -> Vec<Range<Time>> {
+        let mut present = Vec::new();
+        for seat in seats {
+            let overlap = |s: &Session| (s.from.max(seat.from), s.until.min(seat.until));
+            present.extend(self.sessions(seat.device).iter().map(overlap).filter(|p| p.0 < p.1));
+        }
+        present.sort_unstable();
+        let (mut silences, mut covered) = (Vec::new(), Time::PAST);
+        for (from, until) in present.into_iter().chain([(Time::NEVER, Time::NEVER)]) {
+            if covered < from {
+                silences.push(covered..from);
+            }
+            covered = covered.max(until);
+        }
+        silences
+    }
+
+    /// Whether no member of `group` is online at `at`.
+    pub(crate) fn silent(&self, group: GroupId, at: Time) -> bool {
+        let silences = &self.silences[group.index()];
+        let next = silences.get(silences.partition_point(|silence| silence.end <= at));
+        next.is_some_and(|silence| silence.start <= at)
     }
 
     pub(crate) fn sessions(&self, device: DeviceId) -> &[Session] {

@@ -1,7 +1,7 @@
 //! Messages, drawn as a stream against the finished timeline.
 //!
-//! Every reader draws every turn's group and sender, so that all agree; it follows up, numbers and
-//! remembers only the turns of its own devices.
+//! Every reader draws every turn's instant and group, so that all agree. The rest of a turn comes
+//! from a generator of its own, so a reader skips it unless one of its devices could be the sender.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
@@ -86,7 +86,10 @@ impl Talk {
     ) -> Sends<'a> {
         let mut random = Random::new(self.seed, Stream::Turns);
         let bursts = self.bursts.iter().filter(|(_, sender, _)| own.contains(&sender.0));
+        let sits_in =
+            |group| timeline.seats(GroupId(group)).iter().any(|s| own.contains(&s.device.0));
         Sends {
+            own_groups: (0..self.senders.len() as u32).map(sits_in).collect(),
             talk: self,
             timeline,
             next_turn_s: self.start_s + random.exponential(self.turn_every_s),
@@ -105,9 +108,13 @@ impl Talk {
                 let start_s = entry.at_s + f64::from(repeat) * entry.every_s;
                 for _ in 0..entry.count {
                     let at = Time::from_secs(start_s + random.unit() * entry.over_s);
-                    match self.speaker(timeline, &mut random, named, at) {
-                        Some((sender, group)) if at <= Time::from_secs(self.duration_s) => {
-                            self.bursts.push((at, sender, group));
+                    match self.venue(timeline, &mut random, named, at) {
+                        Some(group) if at <= Time::from_secs(self.duration_s) => {
+                            self.bursts.push((
+                                at,
+                                self.sender(timeline, &mut random, group, at),
+                                group,
+                            ));
                         }
                         _ => self.skipped += 1,
                     }
@@ -116,25 +123,35 @@ impl Talk {
         }
     }
 
-    /// Draws an online member of the `named` group, or of an unnamed one that has any.
-    fn speaker(
+    /// The `named` group, or else a draw of an unnamed one, provided that a member is online.
+    fn venue(
         &self,
         timeline: &Timeline,
         random: &mut Random,
         named: Option<GroupId>,
         at: Time,
-    ) -> Option<(DeviceId, GroupId)> {
+    ) -> Option<GroupId> {
         let tries = if named.is_some() { 1 } else { REDRAWS.min(self.unnamed.len() * 64) };
-        (0..tries).find_map(|_| {
-            let group = named.unwrap_or_else(|| GroupId(self.unnamed.draw(random) as u32));
-            let seats = timeline.seats(group);
-            let present = |i: usize| {
-                (seats[i].from..seats[i].until).contains(&at)
-                    && timeline.online(seats[i].device, at, at)
-            };
-            let seat = self.senders[group.index()].pick(random, 0..seats.len(), present)?;
-            Some((seats[seat].device, group))
-        })
+        (0..tries)
+            .map(|_| named.unwrap_or_else(|| GroupId(self.unnamed.draw(random) as u32)))
+            .find(|&group| !timeline.silent(group, at))
+    }
+
+    /// Draws an online member of a group that has one.
+    fn sender(
+        &self,
+        timeline: &Timeline,
+        random: &mut Random,
+        group: GroupId,
+        at: Time,
+    ) -> DeviceId {
+        let seats = timeline.seats(group);
+        let present = |i: usize| {
+            (seats[i].from..seats[i].until).contains(&at)
+                && timeline.online(seats[i].device, at, at)
+        };
+        let seat = self.senders[group.index()].pick(random, 0..seats.len(), present);
+        seats[seat.expect("the group is not silent")].device
     }
 }
 
@@ -143,6 +160,8 @@ pub(crate) struct Sends<'a> {
     talk: &'a Talk,
     timeline: &'a Timeline,
     own: Range<u32>,
+    /// By group, whether any of those devices ever sits in it.
+    own_groups: Vec<bool>,
     counters: Counters,
     random: Random,
     next_turn_s: f64,
@@ -158,11 +177,12 @@ impl Sends<'_> {
         let mut random = self.random.fork();
         let named = talk.sources.draw(&mut random).checked_sub(1);
         let named = named.map(|named| GroupId((talk.unnamed.len() + named) as u32));
-        let speaker = talk.speaker(timeline, &mut random, named, start);
-        let Some((sender, group)) = speaker.filter(|(sender, _)| self.own.contains(&sender.0))
-        else {
+        let group = talk.venue(timeline, &mut random, named, start);
+        let Some(group) = group.filter(|group| self.own_groups[group.index()]) else { return };
+        let sender = talk.sender(timeline, &mut random, group, start);
+        if !self.own.contains(&sender.0) {
             return;
-        };
+        }
         let mut at = start;
         loop {
             self.waiting.push(Reverse((at, sender, group)));
