@@ -5,19 +5,13 @@
 //! # use hawser_checker::*;
 //! # use hawser_workload::*;
 //! # fn run(plan: &Plan, dir: &Path, device: DeviceId, group: GroupId, event: Event, zero: Instant,
-//! #     secrets: Vec<Vec<u8>>) -> Result<(), Box<dyn std::error::Error>> {
+//! #     ended: Instant, secrets: Vec<Vec<u8>>) -> Result<(), Box<dyn std::error::Error>> {
 //! Record::clear(dir)?;
 //! let record = Record::create(dir, plan, Part::WHOLE)?; // One for each process.
 //! let mut recorder = record.recorder()?; // One for each thread.
 //! recorder.record(Instant::now(), device, group, &event);
 //!
-//! // Once the plan's last action is done, wait for the drain.
-//! let ended = loop {
-//!     let now = Instant::now();
-//!     if record.owed().is_settled() {
-//!         break now;
-//!     }
-//! };
+//! // When the drain is over:
 //! recorder.finish()?;
 //! record.finish(zero, ended)?;
 //!
@@ -59,7 +53,7 @@ pub use event::{Commit, Content, Digest, Entry, Event, Roster};
 pub use histogram::Spread;
 pub use history::history;
 pub use observations::{Attack, Observations, RelayUse, Struck};
-pub use record::{Owed, Record, Recorder};
+pub use record::{Record, Recorder};
 pub use report::Report;
 pub use search::{Search, Searched};
 pub use summary::Summary;

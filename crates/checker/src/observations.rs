@@ -17,9 +17,8 @@ pub struct Observations {
     pub relay: RelayUse,
     /// The load generator's CPU time from time 0 to the end of traffic.
     pub client_cpu_s: f64,
-    /// The load generator's own measure of its lateness. The report takes the larger of this and
-    /// the lateness of the sends and requests in the record.
-    pub lateness_p99_ms: f64,
+    /// The 99th percentile of how long a frame that had reached its phone waited for a CPU.
+    pub frame_lag_p99_ms: f64,
     /// How many devices shared nothing with any other.
     pub independent_devices: u64,
     /// The attacks of P6.
@@ -40,7 +39,7 @@ impl Observations {
             self.relay = other.relay;
         }
         self.client_cpu_s += other.client_cpu_s;
-        self.lateness_p99_ms = self.lateness_p99_ms.max(other.lateness_p99_ms);
+        self.frame_lag_p99_ms = self.frame_lag_p99_ms.max(other.frame_lag_p99_ms);
         self.independent_devices += other.independent_devices;
         self.attacks.extend(other.attacks);
         self.violations.extend(other.violations);

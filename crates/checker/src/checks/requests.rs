@@ -51,12 +51,12 @@ pub(super) fn check(scope: &mut Scope<'_>, seats: &[Seat<'_>], rosters: Option<&
         }
 
         let done = story.ending.map_or(Some(Time::NEVER), |(t, epoch)| epoch.map(|_| t));
-        let rotated = *change == Change::Rotate && done.is_some_and(|t| scope.measured(t));
         let measured = scope.measured(at);
         let measures = &mut scope.findings.measures;
         measures.counts.requests += 1;
-        measures.counts.rotations += u64::from(rotated);
         if measured {
+            let rotated = *change == Change::Rotate && matches!(story.ending, Some((_, Some(_))));
+            measures.counts.rotations += u64::from(rotated);
             measures.lateness.record(Wait::between(at, story.asked));
             if let Some(done) = done.filter(|_| scope.plan.online(asker, at, at + Plan::STEADY)) {
                 measures.changes[change.kind() as usize].record(Wait::between(at, done));
@@ -70,17 +70,22 @@ fn read<'a>(
     seats: &'a [Seat<'a>],
 ) -> FxHashMap<(DeviceId, RequestId), Story<'a>> {
     let mut stories = FxHashMap::default();
+    // An upload goes with the last rotation that its device asked for.
+    let mut rotation_measured = false;
     for (seat, seen) in
         seats.iter().flat_map(|seat| seat.events.iter().map(move |seen| (seat, seen)))
     {
         let (request, epoch) = match seen.event {
             Event::Asked { request } => {
+                let planned = scope.plan.requests().get(request.index());
+                if let Some(rotation) = planned.filter(|planned| planned.change == Change::Rotate) {
+                    rotation_measured = scope.measured(rotation.at);
+                }
                 stories.insert((seat.device, request), Story { seat, asked: seen.t, ending: None });
                 continue;
             }
             Event::RotationUpload => {
-                scope.findings.measures.counts.rotation_uploads +=
-                    u64::from(scope.measured(seen.t));
+                scope.findings.measures.counts.rotation_uploads += u64::from(rotation_measured);
                 continue;
             }
             Event::Done { request, epoch } => (request, Some(epoch)),

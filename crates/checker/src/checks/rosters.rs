@@ -13,7 +13,6 @@ use super::chain::Chain;
 use super::scope::Scope;
 use super::seat::Seat;
 use crate::event::{Commit, Roster};
-use crate::record::may_expire;
 use crate::violation::Promise;
 
 /// The end of a membership that has not ended.
@@ -74,7 +73,7 @@ impl Rosters {
 
     fn apply(&mut self, scope: &mut Scope<'_>, roster: &mut Roster, by: DeviceId, commit: &Commit) {
         let epoch = commit.epoch;
-        let rejoins = commit.added.contains(&by) && may_expire(scope.plan, scope.id);
+        let rejoins = commit.added.contains(&by) && scope.may_expire();
         if !self.member(by, epoch.saturating_sub(1)) && !rejoins {
             scope.flag(
                 Promise::Immediately,
@@ -169,7 +168,7 @@ fn changes_were_asked_for(scope: &mut Scope<'_>, chain: &Chain<'_>) {
             Change::Rotate => {}
         }
     }
-    let perishable = may_expire(plan, scope.id);
+    let perishable = scope.may_expire();
     let rejoins = |device: &DeviceId| {
         perishable && plan.devices().get(device.index()).is_some_and(|d| d.kept_back.is_some())
     };

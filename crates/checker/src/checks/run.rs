@@ -18,7 +18,7 @@ use crate::error::Error;
 use crate::event::{Digest, Event};
 use crate::measures::{Counts, Measures};
 use crate::observations::Observations;
-use crate::record::{Reader, SHARDS, Seen, may_expire};
+use crate::record::{Reader, SHARDS, Seen};
 use crate::summary::{Findings, Run, Summary};
 use crate::violation::Promise;
 
@@ -110,7 +110,7 @@ fn one_group(scope: &mut Scope<'_>, events: &[Seen], exported: &mut Vec<Exported
     deliveries::check(scope, &chain, &seats, rosters.as_ref(), &messages);
     requests::check(scope, &seats, rosters.as_ref());
     // A gap excuses deliveries that a sender in another part cannot know to leave out.
-    if !scope.setting.whole && !may_expire(scope.plan, scope.id) {
+    if !scope.setting.whole && !scope.may_expire() {
         books::post(scope, &seats, &messages);
     }
 }

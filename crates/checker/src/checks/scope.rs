@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use hawser_workload::{Group, GroupId, Plan, RequestId, Time};
 
@@ -9,6 +10,9 @@ use super::catch_up::CatchUp;
 use crate::observations::Struck;
 use crate::summary::Findings;
 use crate::violation::Promise;
+
+/// History up to this age, 29.9 days, must arrive. Beyond it the relay may report a gap.
+pub(super) const RETENTION: Duration = Duration::from_secs(299 * 8640);
 
 /// What is the same for all groups.
 pub(super) struct Setting<'a> {
@@ -44,6 +48,11 @@ impl Scope<'_> {
     pub(super) fn owe(&mut self, promise: Promise, what: fmt::Arguments<'_>) {
         self.findings.measures.counts.owed += 1;
         self.flag(promise, what);
+    }
+
+    /// Whether some of the group's past is old enough to have expired.
+    pub(super) fn may_expire(&self) -> bool {
+        self.plan.past(self.id).first().is_some_and(|step| step.age > RETENTION)
     }
 
     /// Whether `t` is between time 0 and the end of traffic.

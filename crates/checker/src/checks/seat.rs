@@ -8,9 +8,9 @@ use std::ops::Range;
 use hawser_workload::{DeviceId, PastKind, Time};
 use rustc_hash::FxHashMap;
 
-use super::scope::Scope;
+use super::scope::{RETENTION, Scope};
 use crate::event::{Entry, Event};
-use crate::record::{RETENTION, Seen};
+use crate::record::Seen;
 use crate::violation::Promise;
 
 /// One device's dealings with one group, over all the seats that it has had there.

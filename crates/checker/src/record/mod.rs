@@ -6,12 +6,9 @@
 //! instants on the plan's clock.
 
 mod format;
-mod owed;
 mod reader;
 mod writer;
 
 pub(crate) use format::SHARDS;
-pub use owed::Owed;
-pub(crate) use owed::{RETENTION, may_expire};
 pub(crate) use reader::{Reader, Seen};
 pub use writer::{Record, Recorder};

@@ -3,14 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
 use hawser_workload::{DeviceId, GroupId, Part, Plan, Time};
 
 use super::format::{Clock, HEADER_BYTES, SHARDS, folder};
-use super::owed::{Ledger, Owed, Teller};
 use crate::error::Error;
 use crate::event::Event;
 
@@ -23,7 +21,6 @@ pub struct Record {
     stem: PathBuf,
     origin: Instant,
     recorders: AtomicU32,
-    ledger: Arc<Ledger>,
     names: Vec<(GroupId, String)>,
 }
 
@@ -45,7 +42,6 @@ impl Record {
             stem: folder.join(format!("{}-of-{}", part.index, part.count)),
             origin: Instant::now(),
             recorders: AtomicU32::new(0),
-            ledger: Arc::new(Ledger::new(plan, part)),
             names: groups.filter_map(|(id, group)| Some((id, group.name.clone()?))).collect(),
         })
     }
@@ -60,15 +56,8 @@ impl Record {
             origin: self.origin,
             latest: 0,
             blocks: (0..SHARDS).map(|_| Block::default()).collect(),
-            teller: Teller::new(self.ledger.clone()),
             outcome: Ok(()),
         })
-    }
-
-    /// What this process's devices are still owed, less what they have had of other processes'.
-    /// It costs well under a millisecond for each ten thousand epochs.
-    pub fn owed(&self) -> Owed {
-        self.ledger.owed()
     }
 
     /// Completes the record, once its recorders have finished. `zero` is the plan's time 0.
@@ -87,14 +76,13 @@ impl Record {
     }
 }
 
-/// One thread's writer. It takes no lock to record a delivery.
+/// One thread's writer. It takes no lock.
 pub struct Recorder {
     file: File,
     path: PathBuf,
     origin: Instant,
     latest: u64,
     blocks: Vec<Block>,
-    teller: Teller,
     outcome: io::Result<()>,
 }
 
@@ -111,7 +99,6 @@ impl Recorder {
     /// A device's events are put in order by `now`, so it may move between threads. One recorder's
     /// events keep the order in which they were given, even if they are given the same instant.
     pub fn record(&mut self, now: Instant, device: DeviceId, group: GroupId, event: &Event) {
-        self.teller.note(group, event);
         self.latest = (now.duration_since(self.origin).as_nanos() as u64).max(self.latest + 1);
         let shard = group.index() % SHARDS;
         let block = &mut self.blocks[shard];

@@ -87,7 +87,7 @@ impl Figures {
                 ("all", measures.catch_up.spread()),
                 ("returning", measures.returning.spread()),
             ],
-            lateness_p99_ms: measures.lateness.spread().p99.max(observations.lateness_p99_ms),
+            lateness_p99_ms: measures.lateness.spread().p99,
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),
             commits,

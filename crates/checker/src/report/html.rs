@@ -247,6 +247,7 @@ fn totals(figures: &Figures) -> String {
         ("Unplanned relay exits", observed.relay.unplanned_exits.to_string()),
         ("Client CPU", format!("{:.1} s", observed.client_cpu_s)),
         ("Client lateness, p99", wait(figures.lateness_p99_ms)),
+        ("Frames' wait for a CPU, p99", wait(observed.frame_lag_p99_ms)),
         ("Devices that share nothing", grouped(observed.independent_devices)),
     ]);
     let late = "If the clients are late, the waits say nothing of the relay.";

@@ -41,8 +41,9 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     if observed.relay.unplanned_exits > 0 {
         writeln!(f, "            {} UNPLANNED EXITS", observed.relay.unplanned_exits)?;
     }
-    let lateness = wait(figures.lateness_p99_ms);
-    writeln!(f, "clients     {:.1} CPU-s, {lateness} late at p99", observed.client_cpu_s)?;
+    let (late, lag) = (wait(figures.lateness_p99_ms), wait(observed.frame_lag_p99_ms));
+    let cpu_s = observed.client_cpu_s;
+    writeln!(f, "clients     {cpu_s:.1} CPU-s; at p99, {late} late to act and {lag} to read")?;
     for (fault, stall_ms) in figures.faults() {
         let (kind, nodes, stall) = (fault.kind.name(), fault.nodes.join(" "), wait(stall_ms));
         writeln!(f, "fault       {kind} of {nodes} at {}: sends stalled for {stall}", fault.at)?;

@@ -1,0 +1,200 @@
+//! The report and the history say what the record holds, worked out here the slow and plain way.
+
+use std::time::Duration;
+
+use hawser_checker::{Event, Struck, history};
+use hawser_workload::{Arrival, DeviceId, FaultKind, Part, Time};
+use serde_json::Value;
+
+use crate::model::{self, Line};
+use crate::{HALL, Run, smoke};
+
+const FAR: [&str; 4] = [
+    "cluster.rtt_ms=[70,80,150]",
+    "cluster.client_rtt_ms=40",
+    "group.hall.size=120",
+    "duration_s=12",
+];
+
+fn ms(from: Time, to: Time) -> f64 {
+    (to.0 - from.0) as f64 / 1e6
+}
+
+#[track_caller]
+fn is_spread_of(spread: &Value, mut samples: Vec<f64>, tolerance: f64) {
+    samples.sort_by(f64::total_cmp);
+    assert!(!samples.is_empty());
+    assert_eq!(spread["n"], samples.len());
+    for (key, percent) in [("p50", 50), ("p99", 99), ("max", 100)] {
+        let exact = samples[(samples.len() * percent).div_ceil(100) - 1];
+        let error = spread[key].as_f64().unwrap() - exact;
+        assert!(
+            (-0.002..=exact.max(17.0) * tolerance).contains(&error),
+            "{spread}: {key} is {exact}"
+        );
+    }
+}
+
+#[test]
+fn delivery_waits_and_counts_are_those_of_the_format() {
+    let mut run = Run::sound(&FAR);
+    let uneven =
+        |at: Time, device: DeviceId| (at.0.unsigned_abs() + u64::from(device.0) * 7919) % 90_001;
+    run.lines = model::play(&run.plan, &|at, device| Duration::from_micros(uneven(at, device)));
+    let plan = &run.plan;
+    let (mut all, mut hall, mut deliveries, mut sends) = (Vec::new(), Vec::new(), 0, 0);
+    for &Line { t, device, group, ref event } in &run.lines {
+        sends += u64::from(matches!(event, Event::Sent { stamp, .. } if stamp.at >= Time::ZERO));
+        let Event::Decrypted { sender, stamp, .. } = *event else { continue };
+        deliveries += u64::from((Time::ZERO..=plan.end()).contains(&t));
+        let steady = |device| plan.steady(device, group, stamp.at);
+        if stamp.at >= Time::ZERO && steady(sender) && steady(device) {
+            all.push(ms(stamp.at, t));
+            hall.extend(
+                (group == HALL).then(|| ms(stamp.at + plan.floor(sender, group, device), t)),
+            );
+        }
+    }
+    for (report, tolerance) in [(run.whole().json(), 0.001), (run.in_parts().json(), 0.008)] {
+        is_spread_of(&report["wait_ms"]["all"], all.clone(), tolerance);
+        is_spread_of(&report["excess_ms"]["hall"], hall.clone(), tolerance);
+        assert_eq!(report["excess_ms"]["upto_1000"], report["excess_ms"]["hall"]);
+        assert_eq!(report["wait_ms"]["upto_100"], report["wait_ms"]["unnamed"]);
+        assert_eq!(report["wait_ms"]["over_1000"]["n"], 0);
+        let [live, catch_up] =
+            ["live", "catch_up"].map(|key| report["deliveries"][key].as_u64().unwrap());
+        assert!(live + catch_up == deliveries && live > catch_up && catch_up > 0);
+        assert_eq!(
+            report["sends"],
+            serde_json::json!({"planned": sends, "acknowledged": sends, "moot": 0})
+        );
+        assert_eq!(report["uploads_per_rotation"], 1.0);
+    }
+}
+
+#[test]
+fn change_and_catch_up_waits_are_those_of_the_format() {
+    let run = Run::sound(&FAR);
+    let (plan, report) = (&run.plan, run.whole().json());
+    for kind in ["join", "leave", "remove", "rotate"] {
+        let waits = run.lines.iter().filter_map(|line| {
+            let Event::Done { request, .. } = line.event else { return None };
+            let (at, change) = (plan.request(request).at, &plan.request(request).change);
+            let stays = plan.online(line.device, at, at + Duration::from_secs(5));
+            (at >= Time::ZERO && stays && change.kind().name() == kind).then(|| ms(at, line.t))
+        });
+        is_spread_of(&report["change_wait_ms"][kind], waits.collect(), 0.001);
+    }
+    is_spread_of(&report["catch_up_wait_ms"]["returning"], vec![300.0; 5], 0.001);
+    let connections =
+        (0..200).flat_map(|device| plan.sessions(DeviceId(device))).filter(|session| {
+            session.arrival != Arrival::Resume && (Time::ZERO..=plan.end()).contains(&session.from)
+        });
+    assert_eq!(report["catch_up_wait_ms"]["all"]["n"], connections.count());
+    let commits = run.lines.iter().filter(|line| {
+        let measured = (Time::ZERO..=plan.end()).contains(&line.t);
+        line.group == HALL && measured && matches!(line.event, Event::Committed(_))
+    });
+    assert_eq!(report["commits"]["hall"].as_array().unwrap().len(), commits.count());
+}
+
+#[test]
+fn a_stall_is_laid_at_the_right_fault() {
+    let mut run = Run::sound(&[]);
+    let outage = Time::from_secs(1.0)..Time::from_secs(2.5);
+    let held_up = |at, _| if outage.contains(&at) { outage.end.since(at) } else { Duration::ZERO };
+    run.lines = model::play(&run.plan, &held_up);
+    for at in [outage.start, Time::from_secs(4.0)] {
+        run.observations.faults.push(Struck {
+            at,
+            until: Some(at),
+            kind: FaultKind::Kill,
+            nodes: vec![],
+        });
+    }
+    for report in [run.whole().json(), run.in_parts().json()] {
+        let stall = |fault: usize| report["faults"][fault]["stall_ms"].as_f64().unwrap();
+        assert!((1400.0..=1500.0).contains(&stall(0)) && stall(1) < 400.0, "{}", report["faults"]);
+    }
+}
+
+#[test]
+fn a_wait_that_never_ends_is_written_as_such() {
+    let mut run = Run::sound(&[]);
+    let device = run.plan.groups()[HALL.index()].founders.iter().copied();
+    let device =
+        device.into_iter().find(|d| run.plan.devices()[d.index()].kept_back.is_some()).unwrap();
+    run.lines.retain(|line| match line.event {
+        Event::Decrypted { stamp, .. } => line.device != device && stamp.n != 7,
+        _ => true,
+    });
+    let report = run.whole().json();
+    assert_eq!(report["wait_ms"]["all"]["max"], 1e99);
+    assert_eq!(report["catch_up_wait_ms"]["returning"]["max"], 1e99);
+}
+
+#[test]
+fn the_files_have_every_key_that_scripts_depend_on() {
+    let (run, dir) = (Run::sound(&[]), tempfile::tempdir().unwrap());
+    run.whole().write(dir.path()).unwrap();
+    let read = |name| std::fs::read_to_string(dir.path().join(name)).unwrap();
+    let report: Value = serde_json::from_str(&read("report.json")).unwrap();
+    let keys = "violations owed_at_end relay/cpu_s relay/peak_rss_mb relay/disk_bytes faults \
+        relay/unplanned_exits clients/cpu_s clients/lateness_p99_ms clients/independent_share \
+        commits/hall/0/at_s commits/hall/0/epoch commits/hall/0/encryptions commits/hall/0/bytes \
+        commits/hall/0/repair";
+    for key in keys.split_whitespace() {
+        assert!(report.pointer(&format!("/{key}")).is_some(), "{key}");
+    }
+    let page = read("report.html");
+    assert!(page.contains("Every promise held") && !page.contains("NaN") && !page.contains("http"));
+}
+
+#[test]
+fn a_run_with_nothing_in_it_still_has_a_report() {
+    let (run, dir) = (Run::sound(&["duration_s=0", "warmup_s=0"]), tempfile::tempdir().unwrap());
+    let report = run.whole();
+    report.write(dir.path()).unwrap();
+    assert!(report.to_string().ends_with("Every promise held."));
+}
+
+#[test]
+fn the_history_is_each_devices_events_in_its_own_order() {
+    let (plan, dir) = (smoke(&[]), tempfile::tempdir().unwrap());
+    let mut lines = model::play(&plan, &|_, _| Duration::ZERO);
+    model::write(dir.path(), &plan, Part::WHOLE, 3, &lines, plan.limit());
+    let mut printed = Vec::new();
+    history(dir.path(), &mut printed).unwrap();
+    let mut printed = serde_json::Deserializer::from_slice(&printed).into_iter::<Value>();
+
+    lines.sort_by_key(|line| line.device);
+    for Line { t, device, group, event } in lines {
+        let mut expected = match event {
+            Event::Sent { stamp, content } => {
+                serde_json::json!({"event": "send", "n": stamp.n, "hash": content.to_string()})
+            }
+            Event::Acked { n, epoch } => {
+                serde_json::json!({"event": "ack", "n": n, "epoch": epoch})
+            }
+            Event::Decrypted { sender, stamp, epoch, content } => serde_json::json!({
+                "event": "decrypt", "sender": sender.0, "n": stamp.n, "epoch": epoch,
+                "hash": content.to_string(),
+            }),
+            Event::Entered(entry) => serde_json::json!({
+                "event": "epoch", "epoch": entry.epoch, "commit": entry.commit.to_string(),
+                "secret": entry.secret.to_string(),
+            }),
+            Event::Removed { epoch } => serde_json::json!({"event": "removed", "epoch": epoch}),
+            _ => continue,
+        };
+        let line = printed.next().unwrap().unwrap();
+        assert!((line["t"].as_f64().unwrap() - t.as_secs()).abs() < 1e-5);
+        (expected["t"], expected["device"]) = (line["t"].clone(), device.0.into());
+        expected["group"] = group.0.into();
+        if group == HALL {
+            expected["name"] = "hall".into();
+        }
+        assert_eq!(line, expected);
+    }
+    assert!(printed.next().is_none());
+}
