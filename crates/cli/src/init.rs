@@ -1,0 +1,76 @@
+//! `hawser init`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use hawser_relay::federation::{NodePlan, Plan, found};
+
+/// Make a federation: its authority, its certificates and each relay's config
+///
+/// With no --node, the relays are laid out on this machine, for trying things out.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  hawser init harborline --node east-1,east,10.0.0.1 \
+    --node west-1,west,10.1.0.1 --node south-1,south,10.2.0.1")]
+pub(crate) struct Args {
+    /// The directory to make it in
+    dir: PathBuf,
+    /// What people will call it [default: the directory's name]
+    #[arg(long)]
+    name: Option<String>,
+    /// A relay. It takes devices at PORT, peers at PORT+1 and administration at PORT+2
+    #[arg(long = "node", value_name = "NAME,REGION,HOST[:PORT]")]
+    nodes: Vec<String>,
+    /// How many relays to lay out on this machine
+    #[arg(long, default_value_t = 3, conflicts_with = "nodes")]
+    local: u8,
+    /// The port of a relay that names none. Relays on this machine are ten apart from here up
+    #[arg(long, default_value_t = 7400)]
+    port: u16,
+    /// Fixed for good, so allow for growth [default: the relays in the largest region]
+    #[arg(long, value_name = "COUNT")]
+    shards_per_region: Option<u16>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let local = (0..u32::from(args.local)).map(|index| {
+        format!("relay-{},local,127.0.0.1:{}", index + 1, u32::from(args.port) + 10 * index)
+    });
+    let specs = if args.nodes.is_empty() { local.collect() } else { args.nodes };
+    let nodes = specs.iter().map(|spec| node(spec, args.port).context(format!("node \"{spec}\"")));
+    let nodes = nodes.collect::<Result<Vec<_>>>()?;
+    let mut regions = Vec::new();
+    for node in &nodes {
+        if !regions.contains(&node.region) {
+            regions.push(node.region.clone());
+        }
+    }
+    let folder = args.dir.file_name().map(|name| name.to_string_lossy().into());
+    let name = args.name.or(folder).context("give the federation a --name")?;
+    let plan = Plan { name, regions, shards_per_region: args.shards_per_region, nodes };
+    let founded = found(&args.dir, &plan)?;
+
+    let dir = args.dir.display();
+    println!("Made the federation \"{}\" in {dir}.\n", plan.name);
+    println!(
+        "Start each relay. Each needs only its own folder, and all must be up the first time:"
+    );
+    for config in founded.configs {
+        println!("  hawser relay --config {}", config.display());
+    }
+    println!("\nThen invite someone:\n  hawser invite --federation {dir} NAME");
+    println!("\nKeep {dir}/authority off the relays, and back it up: it decides who belongs.");
+    Ok(())
+}
+
+fn node(spec: &str, default_port: u16) -> Result<NodePlan> {
+    let [name, region, address] = spec.split(',').collect::<Vec<_>>()[..] else {
+        bail!("write a node as NAME,REGION,HOST or NAME,REGION,HOST:PORT");
+    };
+    let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
+        Some((host, port)) => (host, port.parse().ok()),
+        None => (address, Some(default_port)),
+    };
+    let port =
+        port.filter(|port| (1..=65533).contains(port)).context("a port is from 1 to 65533")?;
+    Ok(NodePlan::new(name, region, host, [port, port + 1, port + 2]))
+}

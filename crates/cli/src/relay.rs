@@ -1,0 +1,53 @@
+//! `hawser relay`.
+
+use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use hawser_relay::config::Log;
+use hawser_relay::{Config, Relay};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Run one relay
+///
+/// SIGTERM or Ctrl-C makes it hand over its devices and its shards, and exit.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The relay.toml that `hawser init` made for it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let config = Config::load(&args.config)?;
+    start_logging(&config.file.log)?;
+    // A node that limps on without one of its threads is worse than one that is down.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(101);
+    }));
+
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let relay = Relay::start(config)?;
+    let stopper = relay.stopper();
+    std::thread::spawn(move || signals.forever().for_each(|_| stopper.stop()));
+    relay.wait()?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn start_logging(log: &Log) -> Result<()> {
+    let level: Level = log.level.parse()?;
+    let filter = Targets::new().with_default(level.min(Level::WARN)).with_target("hawser", level);
+    let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
+    let lines = match log.json {
+        true => lines.json().flatten_event(true).boxed(),
+        false => lines.with_ansi(stderr().is_terminal()).boxed(),
+    };
+    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+}

@@ -1,0 +1,73 @@
+//! What an operator sees.
+
+use std::fs;
+use std::net::TcpStream;
+
+use hawser_protocol::wire::Reason;
+
+use crate::fleet::{Fleet, eventually};
+use crate::line::Line;
+use crate::phone::{GROUP, Phone, identity};
+
+#[test]
+fn a_relay_that_cannot_start_says_why_and_fails() {
+    let fleet = Fleet::start(1, "");
+    let failure = |args: &[&str]| {
+        let output = fleet.hawser(args);
+        assert_eq!(output.status.code(), Some(1));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let relay = ["relay", "--config", "nodes/n0/relay.toml"];
+    assert!(failure(&relay).contains("`listen.devices`"));
+    let config = fleet.path(0, "relay.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("workers = 1", "wrokers = 1"))
+        .unwrap();
+    assert!(failure(&relay).contains("wrokers"));
+    assert!(failure(&["init", ".", "--name=again"]).contains("already holds a federation"));
+    assert!(failure(&["init", "new", "--node=a,b"]).contains("NAME,REGION,HOST"));
+    assert!(failure(&["invite", "ana", "--federation=nodes/n0"]).contains("authority.key"));
+}
+
+#[test]
+fn a_relay_says_what_it_is_waiting_for() {
+    let mut fleet = Fleet::init(3, "");
+    fleet.launch(0);
+    let waiting =
+        |(status, why): &(u16, String)| *status == 503 && why.contains("waiting for nodes 1, 2");
+    eventually("an explanation", || fleet.get(0, "/readyz").filter(waiting));
+    assert_eq!((fleet.status(0)["ready"].as_bool(), fleet.metric(0, "ready")), (Some(false), 0));
+    assert_eq!(fleet.get(0, "/elsewhere").unwrap().0, 404);
+}
+
+#[test]
+fn sigterm_hands_over_leadership_and_devices() {
+    let mut fleet = Fleet::start(3, "");
+    let leader = fleet.leader(0, GROUP);
+    let other = (leader + 1) % 3;
+    let [mut ana, mut ben] = Phone::crew(&fleet, [leader, other]);
+    assert!(fleet.end(leader, "TERM").success());
+    assert_ne!(fleet.leader(other, GROUP), leader);
+    assert_eq!(ana.line.dismissal(), Reason::Unavailable);
+    ana.reconnect(&fleet, other);
+    ana.say(&["moved"]);
+    assert_eq!(ben.hear(1), ["moved"]);
+}
+
+#[test]
+fn a_flood_of_silent_connections_takes_no_descriptor_that_the_relay_needs() {
+    let mut fleet = Fleet::init(1, "[archive]\nseal_kib = 1");
+    fleet.launch_after(0, "ulimit -n 256");
+    let [mut ana, mut ben] = Phone::crew(&fleet, [0; 2]);
+    let address = &fleet.federation.nodes[0].address;
+    let flood: Vec<_> = (0..400).map(|_| TcpStream::connect(address).unwrap()).collect();
+    assert!(Line::dial(&fleet, 0).is_none());
+    let segments = fleet.metric(0, "archive_stored_bytes");
+    ana.say(&["x".repeat(5000)]);
+    ben.hear(1);
+    eventually("a new file", || (fleet.metric(0, "archive_stored_bytes") > segments).then_some(()));
+    assert_eq!(fleet.metric(0, "archive_disk_faults_total"), 0);
+
+    drop(flood);
+    let cho = identity(&fleet.invite(&["cho"]));
+    eventually("room", || Line::dial(&fleet, 0)?.greet(&cho, Vec::new()).ok());
+}

@@ -1,0 +1,245 @@
+//! One node's settings. `federation/relay.toml` is the commented file that explains each.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use hawser_cluster::{NodeId, Timing};
+use serde::Deserialize;
+
+use crate::federation::{Federation, split_address};
+use crate::file::{self, FileError};
+use crate::gateway::{self, Limits};
+use crate::node;
+
+/// A node's config file, checked, with the federation that it names.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// What the file says, with every path made to start from its folder.
+    pub file: File,
+    /// The federation that the node belongs to.
+    pub federation: Federation,
+    id: u16,
+}
+
+/// The keys of `relay.toml`.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "the commented file explains every key")]
+pub struct File {
+    pub name: String,
+    pub federation: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    pub data_dir: PathBuf,
+    pub listen: Listen,
+    #[serde(default)]
+    pub dial: BTreeMap<String, String>,
+    #[serde(default)]
+    pub log: Log,
+    #[serde(default)]
+    pub threads: Threads,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub cluster: Cluster,
+    #[serde(default)]
+    pub archive: Archive,
+}
+
+/// The `[listen]` table.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "the commented file explains every key")]
+pub struct Listen {
+    pub devices: SocketAddr,
+    pub peers: SocketAddr,
+    pub admin: SocketAddr,
+}
+
+/// Declares a table whose keys are all optional.
+macro_rules! table {
+    ($name:ident, $doc:literal: $($key:ident: $type:ty = $default:expr,)+) => {
+        #[doc = $doc]
+        #[derive(Debug, Clone, PartialEq, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        #[allow(missing_docs, reason = "the commented file explains every key")]
+        pub struct $name {
+            $(pub $key: $type,)+
+        }
+
+        impl Default for $name {
+            fn default() -> Self {
+                Self { $($key: $default,)+ }
+            }
+        }
+    };
+}
+
+table!(Log, "The `[log]` table.":
+    level: String = "info".into(),
+    json: bool = false,
+);
+
+table!(Threads, "The `[threads]` table.":
+    gateways: u8 = 0,
+    workers: u8 = 0,
+    gather_us: u32 = 1000,
+);
+
+table!(Cluster, "The `[cluster]` table.":
+    may_found: bool = true,
+    tick_us: u32 = Timing::default().tick.as_micros() as u32,
+    sync_gap_us: u32 = Timing::default().sync_gap.as_micros() as u32,
+    heartbeat_ms: u32 = Timing::default().heartbeat.as_millis() as u32,
+    election_timeout_ms: u32 = Timing::default().election_timeout.as_millis() as u32,
+    trim_delay_s: u32 = Timing::default().trim_delay.as_secs() as u32,
+    snapshot_kib: u32 = 16 << 10,
+    uncommitted_kib: u32 = 4 << 10,
+);
+
+table!(Archive, "The `[archive]` table.":
+    seal_kib: u32 = 16 << 10,
+    seal_age_s: u32 = 300,
+    recent_mib: u32 = 256,
+    cache_mib: u32 = 128,
+    keeper_mib: u32 = 2048,
+    repair_mib_per_s: u32 = 32,
+    scrub_mib_per_s: u32 = 8,
+);
+
+impl Config {
+    /// Reads and checks a config file.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut file: File = file::read_toml(path)?;
+        let File { federation, certificate, key, data_dir, .. } = &mut file;
+        for relative in [federation, certificate, key, data_dir] {
+            *relative = path.with_file_name("").join(&relative);
+        }
+        let federation = Federation::load(&file.federation)?;
+        let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
+        Ok(Self { file, federation, id })
+    }
+
+    /// How many gateway threads to run.
+    pub fn gateways(&self) -> u8 {
+        or_cores(self.file.threads.gateways, 2, 4)
+    }
+
+    /// How many threads to run for each class of computing.
+    pub fn workers(&self) -> u8 {
+        or_cores(self.file.threads.workers, 1, 8)
+    }
+
+    /// The cluster's settings.
+    pub fn cluster(&self) -> hawser_cluster::Config {
+        let (Federation { nodes, regions, .. }, table) = (&self.federation, &self.file.cluster);
+        let nodes = nodes.iter().map(|node| hawser_cluster::Node {
+            id: NodeId(node.id),
+            name: node.name.clone(),
+            region: node.region.clone(),
+            address: self.file.dial.get(&node.name).unwrap_or(&node.peer_address).clone(),
+        });
+        let layout = self.federation.layout();
+        let homes =
+            (0..layout.shards()).map(|shard| regions[usize::from(layout.home(shard))].clone());
+        hawser_cluster::Config {
+            id: NodeId(self.id),
+            nodes: nodes.collect(),
+            homes: homes.collect(),
+            may_found: table.may_found,
+            timing: Timing {
+                tick: Duration::from_micros(table.tick_us.into()),
+                sync_gap: Duration::from_micros(table.sync_gap_us.into()),
+                heartbeat: Duration::from_millis(table.heartbeat_ms.into()),
+                election_timeout: Duration::from_millis(table.election_timeout_ms.into()),
+                trim_delay: Duration::from_secs(table.trim_delay_s.into()),
+                ..Timing::default()
+            },
+        }
+    }
+
+    /// The node core's settings.
+    pub fn node(&self) -> node::Settings {
+        let File { cluster, archive, .. } = &self.file;
+        node::Settings {
+            layout: self.federation.layout(),
+            trust: self.federation.trust(),
+            gateways: self.gateways().into(),
+            snapshot_bytes: (cluster.snapshot_kib as usize) << 10,
+            uncommitted_bytes: (cluster.uncommitted_kib as usize) << 10,
+            archive: hawser_archive::Config {
+                seal_bytes: (archive.seal_kib as usize) << 10,
+                seal_age: Duration::from_secs(archive.seal_age_s.into()),
+                recent_bytes: (archive.recent_mib as usize) << 20,
+                cache_bytes: (archive.cache_mib as usize) << 20,
+                keeper_bytes: u64::from(archive.keeper_mib) << 20,
+                repair_bytes_per_s: u64::from(archive.repair_mib_per_s) << 20,
+                scrub_bytes_per_s: u64::from(archive.scrub_mib_per_s) << 20,
+                ..Default::default()
+            },
+        }
+    }
+
+    /// The settings of one gateway.
+    pub fn gateway(&self, index: u8) -> gateway::Settings {
+        gateway::Settings {
+            index,
+            node: self.file.name.clone(),
+            trust: self.federation.trust(),
+            connections: self.file.limits.connections.div_ceil(self.gateways().into()),
+            limits: self.file.limits.clone(),
+        }
+    }
+}
+
+impl File {
+    /// Returns the node's id, or says what is wrong, naming the key.
+    fn check(&self, federation: &Federation) -> Result<u16, String> {
+        let id = |name: &str| federation.nodes.iter().find(|it| it.name == name).map(|it| it.id);
+        for (name, address) in &self.dial {
+            id(name).ok_or(format!("`dial.{name}` is not a node of the federation"))?;
+            split_address(address).ok_or(format!("`dial.{name}` must be host:port"))?;
+        }
+        if self.log.level.parse::<tracing::Level>().is_err() {
+            return Err("`log.level` must be error, warn, info or debug".into());
+        }
+        let Self { limits, cluster, archive, threads, .. } = self;
+        let any = u32::MAX.into();
+        let elections = 3 * u64::from(cluster.heartbeat_ms)..=any;
+        for (key, value, range) in [
+            ("threads.gather_us", threads.gather_us.into(), 0..=100_000),
+            ("limits.connections", limits.connections as u64, 1..=10_000_000),
+            ("limits.connections_per_device", limits.connections_per_device as u64, 1..=any),
+            ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
+            ("limits.requests_per_s", limits.requests_per_s.into(), 1..=any),
+            ("limits.request_kib_per_s", limits.request_kib_per_s.into(), 1..=any),
+            ("limits.burst_s", limits.burst_s.into(), 1..=any),
+            ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
+            ("limits.idle_s", limits.idle_s.into(), 1..=any),
+            ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),
+            ("cluster.heartbeat_ms", cluster.heartbeat_ms.into(), 1..=60_000),
+            ("cluster.election_timeout_ms", cluster.election_timeout_ms.into(), elections),
+            ("cluster.snapshot_kib", cluster.snapshot_kib.into(), 1..=any),
+            ("cluster.uncommitted_kib", cluster.uncommitted_kib.into(), 1..=any),
+            ("archive.seal_kib", archive.seal_kib.into(), 1..=1 << 20),
+            ("archive.repair_mib_per_s", archive.repair_mib_per_s.into(), 1..=any),
+            ("archive.scrub_mib_per_s", archive.scrub_mib_per_s.into(), 1..=any),
+        ] {
+            if !range.contains(&value) {
+                let (least, most) = range.into_inner();
+                return Err(format!("`{key}` must be from {least} to {most}, not {value}"));
+            }
+        }
+        let problem =
+            || format!("`name` \"{}\" is not in {}", self.name, self.federation.display());
+        id(&self.name).ok_or_else(problem)
+    }
+}
+
+/// `chosen`, or if that is zero, one for every `share` cores.
+fn or_cores(chosen: u8, share: usize, most: usize) -> u8 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    if chosen == 0 { (cores / share).clamp(1, most) as u8 } else { chosen }
+}

@@ -1,0 +1,152 @@
+//! A federation: its public description, its authority, and the making of both.
+//!
+//! ```text
+//! federation.toml        public: who the relays are, and whom to trust
+//! authority/             secret, and needed only to invite devices and certify nodes
+//! nodes/NAME/            all that one node needs: relay.toml, its key and its certificate
+//! ```
+
+mod certificates;
+mod found;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use hawser_mls::SigningKey;
+use hawser_protocol::{Authority, Trust, wire};
+use hawser_sequencer::Layout;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, DnsName};
+use serde::{Deserialize, Serialize};
+
+pub use self::found::{FoundError, Founded, NodePlan, Plan, found};
+use crate::file::{self, FileError};
+
+/// The public file's name, in the federation's directory and in each node's.
+pub const FILE: &str = "federation.toml";
+const AUTHORITY_KEY: &str = "authority/authority.key";
+
+/// The contents of `federation.toml`. It holds no secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Federation {
+    /// What people call it.
+    pub name: String,
+    /// The regions' names. Their number and order never change.
+    pub regions: Vec<String>,
+    /// How many shards each region is home to. It never changes.
+    pub shards_per_region: u16,
+    /// The authority's public key.
+    #[serde(with = "hex")]
+    pub authority_key: Vec<u8>,
+    /// The root of the nodes' certificates, in PEM.
+    pub tls_root: String,
+    /// The nodes.
+    #[serde(rename = "node")]
+    pub nodes: Vec<Member>,
+}
+
+/// One node, as everyone knows it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// Its number, which no other node may ever have.
+    pub id: u16,
+    /// The DNS name in its certificate. It need not resolve.
+    pub name: String,
+    /// One of the federation's regions.
+    pub region: String,
+    /// Where devices reach it, as `host:port`.
+    pub address: String,
+    /// Where other nodes reach it, as `host:port`.
+    pub peer_address: String,
+}
+
+impl Federation {
+    /// Reads and checks a `federation.toml`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let federation: Self = file::read_toml(path)?;
+        federation.check().map_err(|problem| FileError::invalid(path, problem))?;
+        Ok(federation)
+    }
+
+    /// Which shard holds each group and device.
+    pub fn layout(&self) -> Layout {
+        Layout { regions: self.regions.len() as u8, shards_per_region: self.shards_per_region }
+    }
+
+    /// What checks its devices.
+    pub fn trust(&self) -> Trust {
+        Trust::new(self.authority_key.clone().into())
+    }
+
+    /// The root of the nodes' certificates. It is empty if [`Federation::tls_root`] is not PEM.
+    pub fn root(&self) -> CertificateDer<'static> {
+        CertificateDer::from_pem_slice(self.tls_root.as_bytes()).unwrap_or(Vec::new().into())
+    }
+
+    /// What a device is told in its invitation.
+    pub fn for_devices(&self) -> wire::Federation {
+        let relay = |node: &Member| wire::Relay {
+            name: node.name.clone(),
+            region: self.regions.iter().position(|it| *it == node.region).unwrap_or(0) as u32,
+            address: node.address.clone(),
+        };
+        wire::Federation {
+            name: self.name.clone(),
+            authority_key: self.authority_key.clone().into(),
+            tls_root: self.root().to_vec().into(),
+            regions: self.regions.clone(),
+            relays: self.nodes.iter().map(relay).collect(),
+        }
+    }
+
+    /// Says what is wrong, naming the key.
+    fn check(&self) -> Result<(), String> {
+        let ensure = |holds: bool, problem: String| if holds { Ok(()) } else { Err(problem) };
+        let regions = self.regions.iter().collect::<BTreeSet<_>>().len();
+        let distinct = regions == self.regions.len() && (1..=255).contains(&regions);
+        ensure(distinct, "`regions` must list from 1 to 255 different names".into())?;
+        let shards = regions * usize::from(self.shards_per_region);
+        ensure(
+            (1..=4096).contains(&shards),
+            "`shards_per_region` must give 1 to 4096 shards".into(),
+        )?;
+        ensure(self.authority_key.len() == 32, "`authority_key` must be 64 hex digits".into())?;
+        ensure(!self.root().is_empty(), "`tls_root` must be a certificate in PEM".into())?;
+        ensure(!self.nodes.is_empty(), "there must be at least one `node`".into())?;
+        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for Member { id, name, region, address, peer_address } in &self.nodes {
+            let new = ids.insert(id) && names.insert(name.to_lowercase());
+            ensure(new, format!("node {name} has the `id` or the `name` of another"))?;
+            let dns = DnsName::try_from(name.as_str()).is_ok();
+            ensure(dns, format!("the `name` \"{name}\" must have the form of a DNS name"))?;
+            let known = self.regions.contains(region);
+            ensure(known, format!("the `region` of node {name} is not one of `regions`"))?;
+            for (key, address) in [("address", address), ("peer_address", peer_address)] {
+                let sound = split_address(address).is_some();
+                ensure(sound, format!("the `{key}` of node {name} must be host:port"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the authority's key from a federation's directory.
+pub fn load_authority(dir: &Path, federation: &Federation) -> Result<Authority, FileError> {
+    let path = dir.join(AUTHORITY_KEY);
+    let mut seed = [0; 32];
+    hex::decode_to_slice(file::read(&path)?.trim(), &mut seed)
+        .map_err(|_| FileError::invalid(&path, "a key is 64 hex digits"))?;
+    let authority = Authority::new(SigningKey::from_seed(&seed));
+    match authority.public_key() == federation.authority_key {
+        true => Ok(authority),
+        false => Err(FileError::invalid(&path, "this is another federation's key")),
+    }
+}
+
+/// The host and port of `host:port`, without an IPv6 address's brackets.
+pub(crate) fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?;
+    Some((host.trim_matches(['[', ']']), port.parse().ok()?))
+}

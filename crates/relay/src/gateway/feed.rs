@@ -1,0 +1,227 @@
+//! The one path by which records reach a device, live or from history.
+//!
+//! A subscription is a cursor, and a record is queued only if it is the one that the cursor names.
+//! So nothing is skipped or repeated, whichever way the record came. A subscription that cannot
+//! take a live record just falls behind, and is served from history when it can.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hawser_protocol::wire::{Gap, Head, Reason, Subject};
+use hawser_protocol::{About, GroupId};
+
+use super::pages::{Pages, Place};
+use super::session::{Progress, Session, Subscription};
+use super::stats::Stats;
+use crate::link::{Access, Position, Publication};
+
+/// A group that some session here follows.
+#[derive(Debug)]
+struct Channel {
+    /// The first record not yet published.
+    head: u64,
+    /// The slots of the sessions whose subscriptions have been located.
+    followers: Vec<u32>,
+}
+
+#[derive(Debug)]
+pub(super) struct Feed {
+    channels: HashMap<GroupId, Channel>,
+    pub(super) pages: Pages,
+}
+
+/// What a live record did to a subscription.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Continues,
+    /// It was the last of the seat.
+    Ended,
+    /// This node has reached the cursor, which should now be located again.
+    Reached(u64),
+}
+
+impl Feed {
+    pub(super) fn new(cache_bytes: usize) -> Self {
+        Self { channels: HashMap::default(), pages: Pages::new(cache_bytes) }
+    }
+
+    pub(super) fn followers(&self, group: GroupId) -> &[u32] {
+        self.channels.get(&group).map_or(&[], |channel| &channel.followers)
+    }
+
+    /// Starts a subscription that awaits its [`Position`], in place of any other to that group.
+    pub(super) fn subscribe(&mut self, session: &mut Session, group: GroupId, next: u64) {
+        self.unsubscribe(session, group);
+        let (Ok(index) | Err(index)) = session.find(group);
+        let subscription =
+            Subscription { group, next, end: u64::MAX, progress: Progress::Locating };
+        session.subscriptions.insert(index, subscription);
+    }
+
+    pub(super) fn unsubscribe(&mut self, session: &mut Session, group: GroupId) {
+        let Ok(index) = session.find(group) else { return };
+        let subscription = session.subscriptions.remove(index);
+        match subscription.progress {
+            Progress::Locating => return,
+            Progress::Ahead | Progress::Live => {}
+            Progress::Behind => session.behind.retain(|other| *other != group),
+            Progress::Reading => {
+                session.reading -= 1;
+                self.pages.forget((group, subscription.next), session.id);
+            }
+        }
+        let followers = &mut self.channels.get_mut(&group).expect("it is followed").followers;
+        let place = followers.iter().position(|slot| *slot as usize == session.id.slot());
+        followers.swap_remove(place.expect("a located subscription is a follower"));
+        if followers.is_empty() {
+            self.channels.remove(&group);
+        }
+    }
+
+    pub(super) fn unsubscribe_all(&mut self, session: &mut Session) {
+        session.behind.clear();
+        while let Some(last) = session.subscriptions.last() {
+            self.unsubscribe(session, last.group);
+        }
+    }
+
+    /// Takes the node's word on where a cursor stands, and tells the device.
+    pub(super) fn locate(&mut self, session: &mut Session, position: Position) {
+        let Position { cursor, head, access } = position;
+        let (group, next) = (cursor.group, cursor.next);
+        let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
+        let Some(subscription) = session.subscription(group).filter(asked) else { return };
+        (subscription.progress, subscription.end) = match access {
+            // Seats may begin or end before this node reaches the cursor, so ask again then.
+            _ if next > head => (Progress::Ahead, u64::MAX),
+            Access::None if next == head => (Progress::Ahead, u64::MAX),
+            Access::Open if next == head => (Progress::Live, u64::MAX),
+            Access::Open => (Progress::Behind, u64::MAX),
+            Access::Until(end) if next < end => (Progress::Behind, end),
+            Access::Until(end) => {
+                session.push_notice(Head { group, next: end });
+                return self.unsubscribe(session, group);
+            }
+            Access::None => {
+                let denial = Reason::NotAMember.because("no seat of this device holds that record");
+                let about = About { subject: Subject::Follow, group, number: 0 };
+                session.push_notice(about.refuse(denial));
+                return self.unsubscribe(session, group);
+            }
+        };
+        let Subscription { progress, end, .. } = *subscription;
+        session.push_notice(Head { group, next: head.min(end).max(next) });
+        if progress == Progress::Behind {
+            session.behind.push_back(group);
+        }
+        let channel = self.channels.entry(group).or_insert(Channel { head, followers: Vec::new() });
+        channel.followers.push(session.id.slot() as u32);
+    }
+
+    /// Moves a group's head past a record, and returns the slots to [`offer`] it to.
+    pub(super) fn publish(&mut self, publication: &Publication) -> &[u32] {
+        let Some(channel) = self.channels.get_mut(&publication.group) else { return &[] };
+        channel.head = publication.number + 1;
+        &channel.followers
+    }
+
+    /// Queues cached history for a session, and asks for what is not cached.
+    pub(super) fn refill(&mut self, session: &mut Session, stats: &mut Stats) {
+        while session.wants_history()
+            && let Some(group) = session.behind.pop_front()
+        {
+            let subscription = session.subscription(group).expect("only what is followed lags");
+            let place = (group, subscription.next);
+            if self.pages.get(place).is_empty() {
+                subscription.progress = Progress::Reading;
+                session.reading += 1;
+                self.pages.want(place, session.id);
+            } else {
+                queue(session, place, self.pages.get(place), self.channels[&group].head, stats);
+                self.settle(session, group);
+            }
+        }
+    }
+
+    /// Gives a session the records that it was waiting for. It takes some at once, so that it gets
+    /// on however soon the page is evicted.
+    pub(super) fn supply(
+        &mut self,
+        session: &mut Session,
+        place: Place,
+        records: &[Bytes],
+        stats: &mut Stats,
+    ) {
+        session.reading -= 1;
+        queue(session, place, records, self.channels[&place.0].head, stats);
+        self.settle(session, place.0);
+    }
+
+    /// Tells a session that the records that it was waiting for are gone.
+    pub(super) fn expire(&mut self, session: &mut Session, group: GroupId, first_kept: u64) {
+        self.unsubscribe(session, group);
+        session.push_notice(Gap { group, first_kept });
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
+        self.pages.handle_timeout(now);
+    }
+
+    /// Decides what comes next for a subscription that has just taken some history.
+    fn settle(&mut self, session: &mut Session, group: GroupId) {
+        let subscription = session.subscription(group).expect("it has just been served");
+        subscription.progress = Progress::Live;
+        if subscription.next == subscription.end {
+            self.unsubscribe(session, group);
+        } else if subscription.next < self.channels[&group].head {
+            subscription.progress = Progress::Behind;
+            session.behind.push_back(group);
+        }
+    }
+}
+
+/// Offers a live record to a session that follows its group.
+pub(super) fn offer(
+    session: &mut Session,
+    publication: &Publication,
+    stats: &mut Stats,
+) -> Outcome {
+    let takes_live = session.takes_live();
+    let subscription = session.subscription(publication.group).expect("it is a follower");
+    match subscription.progress {
+        Progress::Live if takes_live && subscription.next == publication.number => {
+            subscription.next += 1;
+            let ended = subscription.next == subscription.end;
+            session.push_live(&publication.record);
+            stats.live_deliveries += 1;
+            return if ended { Outcome::Ended } else { Outcome::Continues };
+        }
+        Progress::Live => {
+            subscription.progress = Progress::Behind;
+            session.behind.push_back(publication.group);
+            stats.fell_behind += 1;
+        }
+        Progress::Ahead if subscription.next <= publication.number + 1 => {
+            return Outcome::Reached(subscription.next);
+        }
+        Progress::Ahead | Progress::Locating | Progress::Behind | Progress::Reading => {}
+    }
+    Outcome::Continues
+}
+
+/// Queues as many of the records from `place` on as the session may have and can take. None is
+/// past the head: a removal might lie there that has not been published yet.
+fn queue(session: &mut Session, place: Place, records: &[Bytes], head: u64, stats: &mut Stats) {
+    let index = session.find(place.0).expect("only what is followed is served");
+    let Subscription { next, end, .. } = session.subscriptions[index];
+    assert_eq!(next, place.1, "history must begin at the cursor");
+    for (_, record) in (next..head.min(end)).zip(records) {
+        if !session.takes_history() {
+            break;
+        }
+        session.push_history(record);
+        session.subscriptions[index].next += 1;
+        stats.history_deliveries += 1;
+    }
+}

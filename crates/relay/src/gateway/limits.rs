@@ -1,0 +1,75 @@
+//! What a gateway will put up with, and the meter that holds a session to it.
+
+use std::time::{Duration, Instant};
+
+use serde::Deserialize;
+
+/// An operator's limits on devices: the `[limits]` table of the config.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Connections to one node.
+    pub connections: usize,
+    /// Connections of one device to one gateway. A newer one displaces the oldest.
+    pub connections_per_device: usize,
+    /// Groups that one connection follows.
+    pub subscriptions: usize,
+    /// Requests a second from one connection, on average over [`Limits::burst_s`].
+    pub requests_per_s: u32,
+    /// Kibibytes of requests a second, likewise.
+    pub request_kib_per_s: u32,
+    /// How many seconds of its allowance a connection may use at once.
+    pub burst_s: u32,
+    /// Seconds from connecting until the Hello must have been accepted.
+    pub handshake_s: u32,
+    /// Seconds for which a connection may neither say nor take anything.
+    pub idle_s: u32,
+    /// Mebibytes of history that each gateway keeps for returning devices to share.
+    pub page_cache_mib: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 50_000,
+            connections_per_device: 8,
+            subscriptions: 4096,
+            requests_per_s: 1000,
+            request_kib_per_s: 2048,
+            burst_s: 20,
+            handshake_s: 20,
+            idle_s: 180,
+            page_cache_mib: 64,
+        }
+    }
+}
+
+/// Meters a session's requests, as the time until which it has spent its allowance.
+#[derive(Debug)]
+pub(super) struct Meter {
+    spent_until: Instant,
+}
+
+impl Meter {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { spent_until: now }
+    }
+
+    /// Charges for a request of this size, or says how long to wait.
+    pub(super) fn charge(
+        &mut self,
+        now: Instant,
+        bytes: usize,
+        limits: &Limits,
+    ) -> Result<(), Duration> {
+        let debt = self.spent_until.saturating_duration_since(now);
+        let burst = Duration::from_secs(limits.burst_s.into());
+        if debt >= burst {
+            return Err(debt - burst + Duration::from_secs(1));
+        }
+        let by_count = 1_000_000_000 / u64::from(limits.requests_per_s);
+        let by_size = bytes as u64 * 1_000_000_000 / (u64::from(limits.request_kib_per_s) << 10);
+        self.spent_until = now + debt + Duration::from_nanos(by_count.max(by_size));
+        Ok(())
+    }
+}

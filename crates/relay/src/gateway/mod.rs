@@ -1,0 +1,300 @@
+//! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
+
+mod feed;
+mod lanes;
+mod limits;
+mod outbox;
+mod pages;
+mod requests;
+mod session;
+mod stats;
+mod updates;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hawser_protocol::limits::FRAME_BYTES;
+use hawser_protocol::wire::{Notice, Reason, Refusal, Subject};
+use hawser_protocol::{About, Denial, DeviceId, Trust};
+use hawser_sequencer::Now;
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
+
+use self::feed::Feed;
+pub use self::lanes::Lane;
+use self::lanes::Lanes;
+pub use self::limits::Limits;
+pub use self::outbox::{FRAGMENT_BYTES, Fragment};
+use self::session::{Phase, Sessions};
+pub use self::stats::Stats;
+use crate::link::{Command, SessionId};
+
+/// The largest frame from a device that has not been greeted.
+const HELLO_BYTES: usize = 256 << 10;
+/// How long a refused device has to read why.
+const LINGER: Duration = Duration::from_secs(2);
+/// Each tick looks at a share of the sessions, and this many ticks at all of them.
+const TICK: Duration = Duration::from_millis(125);
+const TICKS_A_SWEEP: usize = 8;
+
+/// What a gateway is, among its node's.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// Its place among the node's gateways, from 0.
+    pub index: u8,
+    /// The node's name, which devices sign.
+    pub node: String,
+    /// Whose devices it takes.
+    pub trust: Trust,
+    /// Its share of [`Limits::connections`].
+    pub connections: usize,
+    /// The operator's limits.
+    pub limits: Limits,
+}
+
+/// The sessions of one I/O thread. It does no I/O and reads no clock.
+///
+/// # Calling contract
+///
+/// - **Connections.** [`open`](Self::open) a session for each, pass on its frames, and
+///   [`close`](Self::close) it when it ends for any reason.
+/// - **The node.** Send it whatever [`poll_command`](Self::poll_command) gives, and pass on its
+///   updates, both in order.
+/// - **Writing.** [`poll_session`](Self::poll_session) lends you a session with something to send.
+///   Take as many [fragments](Self::poll_fragment) as you like, and [`release`](Self::release) it
+///   once its socket has taken them. A session that is not released is owed nothing more than a
+///   bounded queue; the rest waits in history.
+/// - **Time.** Call [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline),
+///   and close the sessions that it returns.
+#[derive(Debug)]
+pub struct Gateway {
+    settings: Settings,
+    rng: ChaCha12Rng,
+    serving: bool,
+    congested: bool,
+    sessions: Sessions,
+    /// The sessions that each device has proved itself on, oldest first.
+    devices: HashMap<DeviceId, Vec<SessionId>>,
+    feed: Feed,
+    lanes: Lanes,
+    commands: VecDeque<Command>,
+    next_tick: Instant,
+    ticks: usize,
+    stats: Stats,
+}
+
+impl Gateway {
+    /// A gateway that refuses devices until its node says that it is serving. The seed makes its
+    /// challenges, so outside tests it must be secret and new.
+    pub fn new(now: Now, settings: Settings, seed: [u8; 32]) -> Self {
+        Self {
+            rng: ChaCha12Rng::from_seed(seed),
+            serving: false,
+            congested: false,
+            sessions: Sessions::default(),
+            devices: HashMap::default(),
+            feed: Feed::new(settings.limits.page_cache_mib << 20),
+            lanes: Lanes::default(),
+            commands: VecDeque::new(),
+            next_tick: now.instant + TICK,
+            ticks: 0,
+            stats: Stats::default(),
+            settings,
+        }
+    }
+
+    /// Starts a session, and challenges it.
+    pub fn open(&mut self, now: Now) -> SessionId {
+        let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
+        let id = self.sessions.insert(self.settings.index, now.instant, nonce.clone()).id;
+        match self.serving {
+            true => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
+            false => self.refuse(now, id, unavailable()),
+        }
+        id
+    }
+
+    /// Forgets a session whose connection has ended.
+    pub fn close(&mut self, id: SessionId) {
+        self.detach(id);
+        self.sessions.remove(id);
+    }
+
+    /// Ends a session, and tells the device why.
+    pub fn refuse(&mut self, now: Now, id: SessionId, denial: Denial) {
+        self.dismiss(now, id, About::subject(Subject::Connection).refusal(denial));
+    }
+
+    /// Whether a session has been greeted, and not refused since.
+    pub fn is_open(&mut self, id: SessionId) -> bool {
+        self.sessions.get(id).is_some_and(|session| session.is_open())
+    }
+
+    /// The largest frame that a session may send at present.
+    pub fn frame_limit(&mut self, id: SessionId) -> usize {
+        if self.is_open(id) { FRAME_BYTES } else { HELLO_BYTES }
+    }
+
+    /// Says whether the node has fallen behind with its commands. If so, few more are sent to it.
+    pub fn set_congested(&mut self, congested: bool) {
+        self.congested = congested;
+    }
+
+    /// The next thing to send to the node.
+    pub fn poll_command(&mut self, now: Now) -> Option<Command> {
+        self.commands.pop_front().or_else(|| {
+            let (group, from) = self.feed.pages.poll_read(now.instant)?;
+            self.stats.reads += 1;
+            Some(Command::Read { gateway: self.settings.index, group, from })
+        })
+    }
+
+    /// No fewer than the sessions that wait in a lane.
+    pub fn waiting(&self, lane: Lane) -> usize {
+        self.lanes.len(lane)
+    }
+
+    /// Lends out the session that has waited longest in a lane.
+    pub fn poll_session(&mut self, lane: Lane) -> Option<SessionId> {
+        loop {
+            let slot = self.lanes.pop(lane)?;
+            let Some(session) = self.sessions.at(slot).filter(|it| it.lane() == Some(lane)) else {
+                continue;
+            };
+            if lane == Lane::Backlog {
+                self.feed.refill(session, &mut self.stats);
+            }
+            if !session.outbox.is_empty() {
+                session.held = true;
+                return Some(session.id);
+            }
+        }
+    }
+
+    /// Appends at most [`FRAGMENT_BYTES`] of a lent session's frames to `out`.
+    pub fn poll_fragment(&mut self, id: SessionId, out: &mut Vec<u8>) -> Option<Fragment> {
+        self.sessions.get(id)?.outbox.pop(out)
+    }
+
+    /// Gives back a session whose socket can take more. Returns `false` if it has been refused and
+    /// has said so, in which case the connection should be shut down.
+    #[must_use]
+    pub fn release(&mut self, now: Now, id: SessionId) -> bool {
+        let Some(session) = self.sessions.get(id) else { return false };
+        session.held = false;
+        session.touch(now.instant);
+        session.schedule(&mut self.lanes);
+        !(matches!(session.phase, Phase::Closing) && session.outbox.is_empty())
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn deadline(&self) -> Instant {
+        self.next_tick
+    }
+
+    /// Gives the time. Returns refused sessions that have had long enough to read why.
+    #[must_use]
+    pub fn handle_timeout(&mut self, now: Now) -> Vec<SessionId> {
+        if now.instant < self.next_tick {
+            return Vec::new();
+        }
+        self.next_tick = now.instant + TICK;
+        self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
+        self.feed.handle_timeout(now.instant);
+        let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);
+        share.filter_map(|slot| self.inspect(now, slot)).collect()
+    }
+
+    /// The gateway's figures.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            sessions: self.sessions.len() as u64,
+            backlogged: self.lanes.len(Lane::Backlog) as u64,
+            cached_bytes: self.feed.pages.cached_bytes() as u64,
+            ..self.stats
+        }
+    }
+
+    /// Holds a session to its time limits, and returns it if it should be closed.
+    fn inspect(&mut self, now: Now, slot: usize) -> Option<SessionId> {
+        let session = self.sessions.at(slot)?;
+        let (id, waited) = (session.id, now.instant.saturating_duration_since(session.since));
+        let exceeds = |limit_s: u32| waited.as_secs() >= limit_s.into();
+        let Limits { handshake_s, idle_s, .. } = self.settings.limits;
+        let denial = match session.phase {
+            Phase::Closing => return (waited >= LINGER).then_some(id),
+            Phase::Challenged(_) | Phase::Greeting(_) if exceeds(handshake_s) => {
+                Reason::Unavailable.because(format!("not greeted within {handshake_s} s"))
+            }
+            Phase::Challenged(_) | Phase::Greeting(_) => {
+                self.greet(id);
+                return None;
+            }
+            Phase::Open if exceeds(idle_s) => {
+                Reason::Unavailable.because(format!("idle for {idle_s} s; send a Ping sooner"))
+            }
+            Phase::Open if session.device.is_some_and(|(_, until_ms)| until_ms < now.wall_ms) => {
+                // The cluster's clock, not this node's, has the last word when the device returns.
+                Reason::Unavailable.because("this device's certificate seems to have expired")
+            }
+            Phase::Open => return None,
+        };
+        self.refuse(now, id, denial);
+        None
+    }
+
+    /// Queues a notice for a session that has not been refused.
+    fn tell(&mut self, now: Now, id: SessionId, notice: Notice) {
+        if let Some(session) = self.sessions.get(id)
+            && !matches!(session.phase, Phase::Closing)
+        {
+            session.push_notice(notice);
+            self.schedule(now, id);
+        }
+    }
+
+    /// Gives a session its place in a lane, unless it has left too much unread.
+    fn schedule(&mut self, now: Now, id: SessionId) {
+        match self.sessions.get(id) {
+            Some(session) if session.outbox.is_overflowing() => {
+                self.refuse(now, id, Reason::Overloaded.because("too many notices are unread"));
+            }
+            Some(session) => session.schedule(&mut self.lanes),
+            None => {}
+        }
+    }
+
+    /// Makes a refusal the next thing that a session is sent, and the last.
+    fn dismiss(&mut self, now: Now, id: SessionId, refusal: Refusal) {
+        self.detach(id);
+        let Some(session) = self.sessions.get(id) else { return };
+        if !matches!(session.phase, Phase::Closing) {
+            tracing::debug!(session = id.0, reason = ?refusal.reason(), refusal.detail, "dismissed");
+            self.stats.dismissals += 1;
+            (session.phase, session.since) = (Phase::Closing, now.instant);
+            session.outbox.discard();
+            session.push_notice(refusal);
+            session.schedule(&mut self.lanes);
+        }
+    }
+
+    /// Takes a session out of every index, so that nothing more is queued for it.
+    fn detach(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.get(id) else { return };
+        self.feed.unsubscribe_all(session);
+        if let Some((device, _)) = session.device.take()
+            && let Some(sessions) = self.devices.get_mut(&device)
+        {
+            sessions.retain(|other| *other != id);
+            if sessions.is_empty() {
+                self.devices.remove(&device);
+            }
+        }
+    }
+}
+
+fn unavailable() -> Denial {
+    Reason::Unavailable.because("this node is not serving; try another")
+}

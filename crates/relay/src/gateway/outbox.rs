@@ -1,0 +1,204 @@
+//! What is waiting to be sent to one device.
+//!
+//! An outbox holds references to bytes that many sessions share, and copies them only as its
+//! socket can take them, one [`Fragment`] at a time.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use hawser_protocol::limits::FRAME_BYTES;
+use hawser_protocol::wire::{Entry, Message, Notice, notice, put_record_prefix};
+use prost::encoding::{WireType, encode_key, encode_varint};
+
+/// The most bytes in a [`Fragment`]. With its WebSocket header, one fits in a TLS record.
+pub const FRAGMENT_BYTES: usize = (16 << 10) - 4;
+
+/// More than any prefix that makes a record into a frame.
+const PREFIX_BYTES: usize = 12;
+
+/// Some bytes of a RelayFrame. A frame is split only if it is a single large notice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Fragment {
+    /// It begins a frame.
+    pub first: bool,
+    /// It ends a frame.
+    pub last: bool,
+}
+
+#[derive(Debug)]
+struct Piece {
+    bytes: Bytes,
+    /// A bare Record, whose prefix is still to be written.
+    bare: bool,
+    /// The notice goes on in the next piece.
+    continued: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    pieces: VecDeque<Piece>,
+    bytes: usize,
+    mid_frame: bool,
+}
+
+impl Outbox {
+    pub(super) fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// Whether the device has left more unread than any honest one would.
+    pub(super) fn is_overflowing(&self) -> bool {
+        self.pieces.len() > 1 << 15 || self.bytes > 2 * FRAME_BYTES
+    }
+
+    /// What the queue would cost if nothing in it were shared.
+    pub(super) fn weight(&self) -> usize {
+        self.bytes + self.pieces.len() * size_of::<Piece>()
+    }
+
+    /// Queues an encoded Record, and returns its size in a frame.
+    pub(super) fn push_record(&mut self, record: Bytes) -> usize {
+        let notice_len = 1 + prost::length_delimiter_len(record.len()) + record.len();
+        self.push(Piece { bytes: record, bare: true, continued: false });
+        1 + prost::length_delimiter_len(notice_len) + notice_len
+    }
+
+    /// Queues a notice, and returns its size in a frame.
+    pub(super) fn push_notice(&mut self, notice: Notice) -> usize {
+        let before = self.bytes;
+        let mut head = Vec::new();
+        put_field(1, notice.encoded_len(), &mut head);
+        match notice.kind {
+            Some(notice::Kind::Entry(entry)) => self.push_entry(entry, head),
+            _ => {
+                head.reserve_exact(notice.encoded_len());
+                notice.encode_raw(&mut head);
+                self.push(Piece { bytes: head.into(), bare: false, continued: false });
+            }
+        }
+        self.bytes - before
+    }
+
+    /// An Entry's tree and Welcome run to megabytes, and are the same for all who join together.
+    /// Protobuf lets fields come in any order, so they are sent last, from where they lie.
+    fn push_entry(&mut self, mut entry: Entry, mut head: Vec<u8>) {
+        put_field(8, entry.encoded_len(), &mut head);
+        let shared =
+            [(5, std::mem::take(&mut entry.tree)), (6, std::mem::take(&mut entry.welcome))];
+        entry.encode_raw(&mut head);
+        for (tag, bytes) in shared.into_iter().filter(|(_, bytes)| !bytes.is_empty()) {
+            put_field(tag, bytes.len(), &mut head);
+            for bytes in [std::mem::take(&mut head).into(), bytes] {
+                self.push(Piece { bytes, bare: false, continued: true });
+            }
+        }
+        self.push(Piece { bytes: head.into(), bare: false, continued: false });
+    }
+
+    fn push(&mut self, piece: Piece) {
+        self.bytes += piece.bytes.len();
+        self.pieces.push_back(piece);
+    }
+
+    /// Drops all that has not begun to be sent.
+    pub(super) fn discard(&mut self) {
+        let end = self.pieces.iter().position(|piece| !piece.continued);
+        self.pieces.truncate(end.filter(|_| self.mid_frame).map_or(0, |end| end + 1));
+        self.bytes = self.pieces.iter().map(|piece| piece.bytes.len()).sum();
+    }
+
+    /// Appends the next fragment to `out`.
+    pub(super) fn pop(&mut self, out: &mut Vec<u8>) -> Option<Fragment> {
+        if self.is_empty() {
+            return None;
+        }
+        let (first, start) = (!self.mid_frame, out.len());
+        while let Some(piece) = self.pieces.front_mut() {
+            let room = start + FRAGMENT_BYTES - out.len();
+            let fits = !piece.continued && piece.bytes.len() + PREFIX_BYTES <= room;
+            if out.len() > start && !self.mid_frame && !(first && fits) {
+                break;
+            }
+            if std::mem::take(&mut piece.bare) {
+                put_record_prefix(piece.bytes.len(), out);
+            }
+            let taken = piece.bytes.len().min(start + FRAGMENT_BYTES - out.len());
+            out.extend_from_slice(&piece.bytes[..taken]);
+            self.bytes -= taken;
+            if taken < piece.bytes.len() {
+                piece.bytes.advance(taken);
+                self.mid_frame = true;
+                break;
+            }
+            self.mid_frame = piece.continued;
+            self.pieces.pop_front();
+        }
+        if self.is_empty() {
+            self.pieces.shrink_to(8);
+        }
+        Some(Fragment { first, last: !self.mid_frame })
+    }
+}
+
+fn put_field(tag: u32, len: usize, out: &mut Vec<u8>) {
+    encode_key(tag, WireType::LengthDelimited, out);
+    encode_varint(len as u64, out);
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_protocol::wire::{MessageBody, Pong, Record, RelayFrame, record};
+
+    use super::*;
+
+    fn record(len: usize) -> Record {
+        let message = MessageBody { ciphertext: vec![7; len].into(), ..Default::default() };
+        Record { body: Some(record::Body::Message(message)), ..Default::default() }
+    }
+
+    fn entry(tree: usize, welcome: usize) -> Notice {
+        let (tree, welcome) = (vec![1; tree].into(), vec![2; welcome].into());
+        Entry { epoch: 3, tree, welcome, group_info: vec![4].into(), ..Default::default() }.into()
+    }
+
+    fn drain(outbox: &mut Outbox, mut frame: Vec<u8>) -> (Vec<Notice>, usize) {
+        let (mut notices, mut total) = (Vec::new(), 0);
+        loop {
+            let before = frame.len();
+            let Some(fragment) = outbox.pop(&mut frame) else { return (notices, total) };
+            assert_eq!(fragment.first, before == 0);
+            assert!(frame.len() - before <= FRAGMENT_BYTES);
+            if fragment.last {
+                let decoded = RelayFrame::decode(frame.as_slice()).unwrap().notices;
+                assert!(fragment.first || decoded.len() == 1);
+                notices.extend(decoded);
+                total += std::mem::take(&mut frame).len();
+            }
+        }
+    }
+
+    #[test]
+    fn notices_of_every_size_come_out_whole_and_cost_what_they_were_charged() {
+        let (mut outbox, mut expected, mut charged) = (Outbox::default(), Vec::new(), 0);
+        for len in (0..40).chain(FRAGMENT_BYTES - 60..FRAGMENT_BYTES + 5).chain([100_000]) {
+            charged += outbox.push_record(record(len).encode_to_vec().into());
+            expected.push(record(len).into());
+            for notice in [entry(len, len % 3), Pong {}.into()] {
+                charged += outbox.push_notice(notice.clone());
+                expected.push(notice);
+            }
+        }
+        assert_eq!(drain(&mut outbox, Vec::new()), (expected, charged));
+        assert_eq!(outbox.weight(), 0);
+    }
+
+    #[test]
+    fn discarding_finishes_the_frame_that_has_begun() {
+        let (mut outbox, mut frame) = (Outbox::default(), Vec::new());
+        outbox.push_notice(entry(50_000, 50_000));
+        outbox.push_notice(Pong {}.into());
+        outbox.pop(&mut frame);
+        outbox.discard();
+        assert_eq!(drain(&mut outbox, frame).0, [entry(50_000, 50_000)]);
+    }
+}

@@ -1,0 +1,214 @@
+//! One device's connection: how far it has got, what it follows, and what it is owed.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+use hawser_protocol::wire::{Hello, Notice};
+use hawser_protocol::{DeviceId, GroupId};
+
+use super::lanes::{Lane, Lanes};
+use super::limits::Meter;
+use super::outbox::Outbox;
+use crate::link::{Caller, SessionId};
+
+/// A session with more than this to send waits behind those with less.
+const LIVE_BYTES: usize = 4 << 10;
+/// A session with this much unsent takes no more live records, and falls behind.
+const BACKED_UP_BYTES: usize = 1 << 20;
+/// History is queued only up to this much, so that it holds up little else.
+const HISTORY_BYTES: usize = 48 << 10;
+/// How many of a session's groups may be waiting for history at once.
+const READS_AT_ONCE: usize = 4;
+
+#[derive(Debug)]
+pub(super) enum Phase {
+    /// Waiting for a Hello that signs this nonce.
+    Challenged(Bytes),
+    /// The Hello is sound. Waiting for the node to accept it.
+    Greeting(Box<Hello>),
+    Open,
+    /// Refused, and saying so.
+    Closing,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Progress {
+    /// Waiting for the node to say where the cursor stands.
+    Locating,
+    /// The cursor is past what this node has applied.
+    Ahead,
+    /// The cursor is the group's head.
+    Live,
+    /// The cursor is before the head, and the group is in [`Session::behind`].
+    Behind,
+    /// The cursor is before the head, and its record is being read.
+    Reading,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Subscription {
+    pub(super) group: GroupId,
+    /// The next record to queue.
+    pub(super) next: u64,
+    /// The first record that the seat does not hold, once a removal has been published.
+    pub(super) end: u64,
+    pub(super) progress: Progress,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub(super) id: SessionId,
+    pub(super) phase: Phase,
+    /// Who has proved to be here, and until when its certificate holds.
+    pub(super) device: Option<(DeviceId, u64)>,
+    /// When the phase began or, once open, when the device last said or took anything.
+    pub(super) since: Instant,
+    pub(super) meter: Meter,
+    pub(super) outbox: Outbox,
+    /// The transport is writing to it, or waiting until it can.
+    pub(super) held: bool,
+    /// In order of group.
+    pub(super) subscriptions: Vec<Subscription>,
+    /// The groups that want history, taking turns.
+    pub(super) behind: VecDeque<GroupId>,
+    /// How many subscriptions are [`Progress::Reading`].
+    pub(super) reading: usize,
+    credit: i64,
+    /// The outbox holds something other than history.
+    fresh: bool,
+}
+
+impl Session {
+    pub(super) fn new(id: SessionId, now: Instant, nonce: Bytes) -> Self {
+        Self {
+            id,
+            phase: Phase::Challenged(nonce),
+            device: None,
+            since: now,
+            meter: Meter::new(now),
+            outbox: Outbox::default(),
+            held: false,
+            subscriptions: Vec::new(),
+            behind: VecDeque::new(),
+            reading: 0,
+            credit: 0,
+            fresh: false,
+        }
+    }
+
+    pub(super) fn caller(&self) -> Option<Caller> {
+        self.device.map(|(device, _)| Caller { session: self.id, device })
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+    }
+
+    pub(super) fn touch(&mut self, now: Instant) {
+        if self.is_open() {
+            self.since = now;
+        }
+    }
+
+    /// Where the group's subscription is, or would go.
+    pub(super) fn find(&self, group: GroupId) -> Result<usize, usize> {
+        self.subscriptions.binary_search_by_key(&group, |subscription| subscription.group)
+    }
+
+    pub(super) fn subscription(&mut self, group: GroupId) -> Option<&mut Subscription> {
+        self.find(group).ok().map(|index| &mut self.subscriptions[index])
+    }
+
+    pub(super) fn grant(&mut self, bytes: u64) {
+        self.credit = self.credit.saturating_add_unsigned(bytes);
+    }
+
+    pub(super) fn takes_live(&self) -> bool {
+        self.credit > 0 && self.outbox.weight() < BACKED_UP_BYTES
+    }
+
+    pub(super) fn takes_history(&self) -> bool {
+        self.credit > 0 && self.outbox.weight() < HISTORY_BYTES
+    }
+
+    pub(super) fn wants_history(&self) -> bool {
+        !self.behind.is_empty() && self.reading < READS_AT_ONCE && self.takes_history()
+    }
+
+    pub(super) fn push_notice(&mut self, notice: impl Into<Notice>) {
+        self.fresh = true;
+        self.credit -= self.outbox.push_notice(notice.into()) as i64;
+    }
+
+    pub(super) fn push_live(&mut self, record: &Bytes) {
+        self.fresh = true;
+        self.credit -= self.outbox.push_record(record.clone()) as i64;
+    }
+
+    pub(super) fn push_history(&mut self, record: &Bytes) {
+        self.fresh &= !self.outbox.is_empty();
+        self.credit -= self.outbox.push_record(record.clone()) as i64;
+    }
+
+    /// The lane in which the session should next be served, if it needs to be.
+    pub(super) fn lane(&self) -> Option<Lane> {
+        match (self.held, self.outbox.is_empty(), self.fresh) {
+            (true, ..) => None,
+            (_, true, _) => self.wants_history().then_some(Lane::Backlog),
+            (_, _, false) => Some(Lane::Backlog),
+            _ if self.outbox.weight() <= LIVE_BYTES => Some(Lane::Live),
+            _ => Some(Lane::Bulk),
+        }
+    }
+
+    /// Must follow whatever could change [`Session::lane`].
+    pub(super) fn schedule(&self, lanes: &mut Lanes) {
+        if let Some(lane) = self.lane() {
+            lanes.push(lane, self.id.slot());
+        }
+    }
+}
+
+/// The open sessions, by slot.
+#[derive(Debug, Default)]
+pub(super) struct Sessions {
+    slots: Vec<Option<Session>>,
+    free: Vec<usize>,
+    serial: u32,
+}
+
+impl Sessions {
+    pub(super) fn len(&self) -> usize {
+        self.slots.len() - self.free.len()
+    }
+
+    pub(super) fn slots(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub(super) fn insert(&mut self, gateway: u8, now: Instant, nonce: Bytes) -> &mut Session {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.serial = self.serial.wrapping_add(1);
+        let id = SessionId::new(gateway, slot, self.serial);
+        self.slots[slot].insert(Session::new(id, now, nonce))
+    }
+
+    pub(super) fn remove(&mut self, id: SessionId) {
+        if self.get(id).is_some() {
+            self.slots[id.slot()] = None;
+            self.free.push(id.slot());
+        }
+    }
+
+    pub(super) fn at(&mut self, slot: usize) -> Option<&mut Session> {
+        self.slots.get_mut(slot)?.as_mut()
+    }
+
+    pub(super) fn get(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.at(id.slot()).filter(|session| session.id == id)
+    }
+}

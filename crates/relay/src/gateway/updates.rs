@@ -1,0 +1,192 @@
+//! What a gateway does with its node's updates.
+
+use std::time::Duration;
+
+use hawser_protocol::wire::{Follow, Notice, Reason, Seat, Subject, notice::Kind};
+use hawser_protocol::{About, DeviceId, GroupId};
+use hawser_sequencer::Now;
+use rand::seq::IteratorRandom;
+
+use super::Gateway;
+use super::feed::{Outcome, offer};
+use super::session::{Phase, Progress};
+use crate::link::{
+    Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
+};
+use crate::overload::overloaded;
+
+/// A session with this much unsent is given no more large answers.
+const ANSWER_BYTES: usize = 2 << 20;
+
+impl Gateway {
+    /// Takes the node's next update. They must come in order, with none left out.
+    pub fn handle_update(&mut self, now: Now, update: Update) {
+        match update {
+            Update::Publish(publication) => self.publish(now, &publication),
+            Update::Notify(caller, notice) => self.notify(now, caller, *notice),
+            Update::Position(id, position) => {
+                if let Some(session) = self.sessions.get(id) {
+                    self.feed.locate(session, position);
+                    self.schedule(now, id);
+                }
+            }
+            Update::Page(_, page) => self.supply(now, page),
+            Update::Canvass { asker, group, count } => self.canvass(asker, group, count),
+            Update::Revoked(device) => {
+                for id in self.sessions_of(device) {
+                    self.refuse(now, id, Reason::Revoked.because("this device has been revoked"));
+                }
+            }
+            Update::Serving(serving) => {
+                self.serving = serving;
+                for slot in (0..self.sessions.slots()).filter(|_| !serving) {
+                    if let Some(id) = self.sessions.at(slot).map(|session| session.id) {
+                        self.refuse(now, id, super::unavailable());
+                    }
+                }
+            }
+        }
+    }
+
+    fn publish(&mut self, now: Now, publication: &Publication) {
+        let group = publication.group;
+        if let Some(seating) = &publication.seating {
+            self.end_seats(publication, seating);
+        }
+        let mut changed = Vec::new();
+        for slot in self.feed.publish(publication) {
+            let session = self.sessions.at(*slot as usize).expect("followers are open");
+            match offer(session, publication, &mut self.stats) {
+                Outcome::Continues => {}
+                outcome => changed.push((session.id, outcome)),
+            }
+            session.schedule(&mut self.lanes);
+        }
+        for (id, outcome) in changed {
+            match (outcome, self.sessions.get(id)) {
+                (Outcome::Reached(next), _) => {
+                    self.follow(now, id, vec![Follow { group, next }], false);
+                }
+                (_, Some(session)) => self.feed.unsubscribe(session, group),
+                (_, None) => {}
+            }
+        }
+        if let Some(seating) = &publication.seating {
+            self.offer_seats(now, publication, seating);
+        }
+    }
+
+    /// Makes this record the last that the removed devices are sent, however far behind they are.
+    fn end_seats(&mut self, publication: &Publication, seating: &Seating) {
+        for id in seating.removed.iter().filter_map(|device| self.devices.get(device)).flatten() {
+            let session = self.sessions.get(*id).expect("indexed sessions are open");
+            if let Some(subscription) = session.subscription(publication.group) {
+                subscription.end = subscription.end.min(publication.number + 1);
+            }
+        }
+    }
+
+    fn offer_seats(&mut self, now: Now, publication: &Publication, seating: &Seating) {
+        let seat =
+            Seat { group: publication.group, record: publication.number, epoch: seating.epoch };
+        for device in &seating.added {
+            for id in self.sessions_of(*device) {
+                let Some(session) = self.sessions.get(id).filter(|it| it.is_open()) else {
+                    continue;
+                };
+                let cursor = session.subscription(seat.group).map(|subscription| subscription.next);
+                if !cursor.is_some_and(|next| has_entered(next, seat.record)) {
+                    self.tell(now, id, seat.into());
+                }
+            }
+        }
+    }
+
+    fn notify(&mut self, now: Now, caller: Caller, notice: Notice) {
+        // The device is checked too, as an answer may have been meant for an earlier run's session.
+        let id = caller.session;
+        let Some(session) = self.sessions.get(id).filter(|it| it.caller() == Some(caller)) else {
+            return;
+        };
+        let backed_up = session.outbox.weight() > ANSWER_BYTES;
+        let about = match (&notice.kind, &session.phase) {
+            (Some(Kind::Ready(_)), Phase::Greeting(_)) => return self.welcome(now, caller, notice),
+            (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
+            (Some(Kind::Refusal(refusal)), _) if refusal.subject() <= Subject::Hello => {
+                return self.dismiss(now, id, refusal.clone());
+            }
+            (Some(Kind::Ready(_)), _) | (_, Phase::Greeting(_)) => return,
+            (Some(Kind::Entry(entry)), _) if backed_up => {
+                About { subject: Subject::Enter, group: entry.group, number: entry.epoch }
+            }
+            (Some(Kind::Found(found)), _) if backed_up => {
+                About { number: found.id, ..About::subject(Subject::Lookup) }
+            }
+            _ => return self.tell(now, id, notice),
+        };
+        let refusal = overloaded(about, "earlier answers are still unread", Duration::from_secs(1));
+        self.tell(now, id, refusal.into());
+    }
+
+    /// Opens a session whose Hello the node has accepted.
+    fn welcome(&mut self, now: Now, caller: Caller, ready: Notice) {
+        let Some(session) = self.sessions.get(caller.session) else { return };
+        let Phase::Greeting(hello) = std::mem::replace(&mut session.phase, Phase::Open) else {
+            return;
+        };
+        session.touch(now.instant);
+        self.stats.greetings += 1;
+        self.tell(now, caller.session, ready);
+        self.follow(now, caller.session, hello.cursors, true);
+
+        // Only an accepted session displaces another: a second holder of the invitation cannot.
+        let others = self.sessions_of(caller.device);
+        if others.len() > self.settings.limits.connections_per_device
+            && let Some(oldest) = others.into_iter().find(|other| *other != caller.session)
+        {
+            let denial = Reason::Overloaded.because("this device has too many connections");
+            self.refuse(now, oldest, denial);
+        }
+    }
+
+    fn supply(&mut self, now: Now, page: Page) {
+        let Page { group, from, content } = page;
+        let end = match &content {
+            Content::Records(records) => from + records.len() as u64,
+            Content::Expired(first_kept) => *first_kept,
+            Content::Unavailable => from,
+        };
+        if end <= from {
+            return self.feed.pages.fail(now.instant, (group, from));
+        }
+        for (number, id) in self.feed.pages.finish((group, from), end) {
+            let session = self.sessions.get(id).expect("a session stops waiting as it closes");
+            if let Content::Records(records) = &content {
+                let rest = &records[(number - from) as usize..];
+                self.feed.supply(session, (group, number), rest, &mut self.stats);
+            } else {
+                self.feed.expire(session, group, end);
+            }
+            session.schedule(&mut self.lanes);
+        }
+        if let Content::Records(records) = content {
+            self.feed.pages.insert(now.instant, (group, from), records);
+        }
+    }
+
+    fn canvass(&mut self, asker: u32, group: GroupId, count: usize) {
+        let ready = self.feed.followers(group).iter().filter_map(|slot| {
+            let session = self.sessions.at(*slot as usize)?;
+            let live = session.subscription(group)?.progress == Progress::Live;
+            session.caller().filter(|_| live && !session.held && session.takes_live())
+        });
+        let callers = ready.sample(&mut self.rng, count);
+        if !callers.is_empty() {
+            self.commands.push_back(Command::Present { asker, group, callers });
+        }
+    }
+
+    fn sessions_of(&self, device: DeviceId) -> Vec<SessionId> {
+        self.devices.get(&device).cloned().unwrap_or_default()
+    }
+}

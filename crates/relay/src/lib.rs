@@ -1,0 +1,27 @@
+//! A Hawser relay node, in three layers.
+//!
+//! | Layer | What it does | I/O |
+//! |---|---|---|
+//! | [`node`] | Wires the cluster, the sequencer and the archive together | none |
+//! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
+//! | [`Relay`] | Runs a node and its gateways on threads, sockets and a disk | all |
+//!
+//! The first two speak only through [`link`], and run unchanged in a simulator. [`federation`]
+//! makes the keys and files that nodes start from, and [`Config`] reads them.
+
+#[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
+compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
+
+pub mod config;
+pub mod federation;
+mod file;
+pub mod gateway;
+pub mod link;
+pub mod node;
+mod overload;
+mod runtime;
+
+pub use config::Config;
+pub use file::FileError;
+pub use hawser_sequencer::{Layout, Now};
+pub use runtime::{Relay, RelayError, Stopper};

@@ -1,0 +1,190 @@
+//! What a node and its gateways say to each other.
+//!
+//! Each direction must keep its order and lose nothing. Order is what makes delivery gap-free: a
+//! [`Position`] is true at its place among the [`Publication`]s, so every record from its `head`
+//! on is still to come.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::wire::{Follow, Notice, Request};
+use hawser_protocol::{DeviceId, GroupId};
+
+/// One connection to one of a node's gateways. A running node does not use an id twice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u64);
+
+impl SessionId {
+    /// The most sessions that one gateway can hold.
+    pub const SLOTS: usize = 1 << 24;
+
+    pub(crate) fn new(gateway: u8, slot: usize, serial: u32) -> Self {
+        Self(u64::from(gateway) << 56 | (slot as u64) << 32 | u64::from(serial))
+    }
+
+    /// The gateway that holds the session.
+    pub fn gateway(self) -> u8 {
+        (self.0 >> 56) as u8
+    }
+
+    /// A small index that no other open session of that gateway has.
+    pub fn slot(self) -> usize {
+        (self.0 >> 32) as usize % Self::SLOTS
+    }
+}
+
+/// A session, and the device that has proved itself on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Caller {
+    /// The connection.
+    pub session: SessionId,
+    /// Who is on it.
+    pub device: DeviceId,
+}
+
+/// From a gateway to its node.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Command {
+    /// A request for the sequencer. A Hello's certificate and proof have been checked.
+    Request(Caller, Request),
+    /// Asks for a [`Position`] for each cursor.
+    Locate {
+        /// Whose cursors they are.
+        caller: Caller,
+        /// Where it wants to read from.
+        cursors: Vec<Follow>,
+        /// These are all the device's cursors: offer it the seats that they do not cover.
+        complete: bool,
+    },
+    /// Asks for a [`Page`].
+    Read {
+        /// The gateway to answer.
+        gateway: u8,
+        /// The group whose history is wanted.
+        group: GroupId,
+        /// The first record wanted, which has been published.
+        from: u64,
+    },
+    /// The answer to an [`Update::Canvass`].
+    Present {
+        /// The node that asked.
+        asker: u32,
+        /// The group that it asked about.
+        group: GroupId,
+        /// Members that are connected and up to date.
+        callers: Vec<Caller>,
+    },
+}
+
+/// From a node to its gateways.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Update {
+    /// The next record of a group.
+    Publish(Publication),
+    /// A notice for one session, if it is still open.
+    Notify(Caller, Box<Notice>),
+    /// An answer to [`Command::Locate`].
+    Position(SessionId, Position),
+    /// The answer to this gateway's [`Command::Read`].
+    Page(u8, Page),
+    /// Asks for a random few of a group's members that could take a turn now.
+    Canvass {
+        /// The node that asks.
+        asker: u32,
+        /// The group that it leads.
+        group: GroupId,
+        /// The most to name.
+        count: usize,
+    },
+    /// A device must be cut off.
+    Revoked(DeviceId),
+    /// Whether the node takes devices. `false` also sheds those that it has.
+    Serving(bool),
+}
+
+impl Update {
+    /// The one gateway that this is for, or `None` if it is for all.
+    pub fn gateway(&self) -> Option<u8> {
+        match self {
+            Self::Notify(Caller { session, .. }, _) | Self::Position(session, _) => {
+                Some(session.gateway())
+            }
+            Self::Page(gateway, _) => Some(*gateway),
+            Self::Publish(_) | Self::Canvass { .. } | Self::Revoked(_) | Self::Serving(_) => None,
+        }
+    }
+}
+
+/// A committed record.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Publication {
+    /// The group whose log it is in.
+    pub group: GroupId,
+    /// Its place in that log.
+    pub number: u64,
+    /// The encoded Record, shared by all its readers.
+    pub record: Bytes,
+    /// Set if it begins or ends seats.
+    pub seating: Option<Arc<Seating>>,
+}
+
+/// The seats that a record begins and ends.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Seating {
+    /// The epoch that it begins.
+    pub epoch: u64,
+    /// Devices that may read what follows it.
+    pub added: Vec<DeviceId>,
+    /// Devices for which it is the last record.
+    pub removed: Vec<DeviceId>,
+}
+
+/// Where a cursor stands in a group's log, as this node has it.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Position {
+    /// The cursor that was asked about.
+    pub cursor: Follow,
+    /// The first record not yet published. Zero for a group that is unknown here.
+    pub head: u64,
+    /// What the device may read from there.
+    pub access: Access,
+}
+
+/// What a device may read from a cursor on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// Everything, until a record removes it.
+    Open,
+    /// The records before this one, the last of which removed it. There may be none left.
+    Until(u64),
+    /// Nothing: no seat that this node knows of holds the cursor.
+    None,
+}
+
+/// A stretch of a group's history.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Page {
+    /// The group that was asked about.
+    pub group: GroupId,
+    /// The record that was asked for.
+    pub from: u64,
+    /// What was found there.
+    pub content: Content,
+}
+
+/// What a read of history found.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Content {
+    /// Encoded Records, consecutive from the one asked for.
+    Records(Vec<Bytes>),
+    /// The record has expired, as have all before this one.
+    Expired(u64),
+    /// Too few nodes answered. Ask again later.
+    Unavailable,
+}
+
+/// Whether a cursor lies in or beyond the seat that this record gave. A seat's records begin after
+/// that one, except that a group's creator reads record 0 as its acknowledgement.
+pub(crate) fn has_entered(cursor: u64, seat_record: u64) -> bool {
+    cursor > seat_record || seat_record == 0
+}

@@ -1,0 +1,115 @@
+//! What nodes send each other outside the logs. Losing any of it costs only a retry.
+
+use bytes::{Buf, BufMut, Bytes};
+use hawser_cluster::Lane;
+use hawser_protocol::limits::MESSAGE_BYTES;
+use hawser_protocol::wire::{Message, Notice, Request};
+use hawser_protocol::{DeviceId, GroupId};
+
+use crate::link::{Caller, SessionId};
+
+#[derive(Debug, Clone, PartialEq)]
+pub(super) enum Datagram {
+    /// To a shard's leader, from a device on the sending node.
+    Request(Caller, Request),
+    /// For a device on the receiving node.
+    Notice(Caller, Notice),
+    /// Who there is following this group, and is up to date?
+    Canvass(GroupId),
+    Present(GroupId, Vec<Caller>),
+    Archive(Bytes),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a datagram is malformed, or is of a kind that this version does not know")]
+pub(super) struct Unreadable;
+
+impl Datagram {
+    /// The bytes, and the lane to send them on. Every Post fits the first, so Posts keep order.
+    pub(super) fn encode(&self) -> (Lane, Bytes) {
+        let mut out = Vec::new();
+        match self {
+            Self::Request(caller, request) => put_addressed(1, caller, request, &mut out),
+            Self::Notice(caller, notice) => put_addressed(2, caller, notice, &mut out),
+            Self::Canvass(group) => {
+                out.put_u8(3);
+                out.put_slice(&group.to_bytes());
+            }
+            Self::Present(group, callers) => {
+                out.put_u8(4);
+                out.put_slice(&group.to_bytes());
+                callers.iter().for_each(|caller| put_caller(caller, &mut out));
+            }
+            Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
+        }
+        (if out.len() > MESSAGE_BYTES + 1024 { Lane::Bulk } else { Lane::Log }, out.into())
+    }
+
+    pub(super) fn decode(mut bytes: Bytes) -> Result<Self, Unreadable> {
+        Ok(match bytes.try_get_u8().map_err(|_| Unreadable)? {
+            1 => Self::Request(get_caller(&mut bytes)?, get_message(&bytes)?),
+            2 => Self::Notice(get_caller(&mut bytes)?, get_message(&bytes)?),
+            3 => Self::Canvass(GroupId::from_bytes(get_id(&mut bytes)?)),
+            4 => {
+                let group = GroupId::from_bytes(get_id(&mut bytes)?);
+                let callers =
+                    std::iter::from_fn(|| bytes.has_remaining().then(|| get_caller(&mut bytes)));
+                Self::Present(group, callers.collect::<Result<_, _>>()?)
+            }
+            5 => Self::Archive(bytes),
+            _ => return Err(Unreadable),
+        })
+    }
+}
+
+fn put_addressed(kind: u8, caller: &Caller, message: &impl Message, out: &mut Vec<u8>) {
+    out.reserve_exact(1 + size_of::<Caller>() + message.encoded_len());
+    out.put_u8(kind);
+    put_caller(caller, out);
+    message.encode_raw(out);
+}
+
+fn put_caller(caller: &Caller, out: &mut Vec<u8>) {
+    out.put_u64(caller.session.0);
+    out.put_slice(&caller.device.to_bytes());
+}
+
+fn get_caller(bytes: &mut Bytes) -> Result<Caller, Unreadable> {
+    let session = SessionId(bytes.try_get_u64().map_err(|_| Unreadable)?);
+    Ok(Caller { session, device: DeviceId::from_bytes(get_id(bytes)?) })
+}
+
+fn get_id(bytes: &mut Bytes) -> Result<[u8; 16], Unreadable> {
+    bytes.try_get_u128().map(u128::to_be_bytes).map_err(|_| Unreadable)
+}
+
+/// Copies, so that what the sequencer keeps does not hold on to a peer's whole frame.
+fn get_message<M: Message + Default>(bytes: &[u8]) -> Result<M, Unreadable> {
+    M::decode(bytes).map_err(|_| Unreadable)
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_protocol::wire::{Claim, Retry};
+
+    use super::*;
+
+    #[test]
+    fn every_kind_survives_the_trip_and_no_part_of_one_panics() {
+        let (device, group) = (DeviceId::from_bytes([3; 16]), GroupId::from_bytes([9; 16]));
+        let caller = Caller { session: SessionId(7 << 56 | 5), device };
+        for datagram in [
+            Datagram::Request(caller, Claim { id: 4, device }.into()),
+            Datagram::Notice(caller, Retry {}.into()),
+            Datagram::Canvass(group),
+            Datagram::Present(group, vec![caller; 3]),
+            Datagram::Archive(Bytes::from_static(b"piece")),
+        ] {
+            let (_, bytes) = datagram.encode();
+            for len in 0..bytes.len() {
+                assert_ne!(Datagram::decode(bytes.slice(..len)).ok().as_ref(), Some(&datagram));
+            }
+            assert_eq!(Datagram::decode(bytes).unwrap(), datagram);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! A node's slow work, for other threads to do.
+
+use bytes::Bytes;
+use hawser_archive::Disk;
+
+use super::snapshots::Capture;
+
+/// Work to run on any thread, in any order. Every job's result must be handed back.
+pub struct Job(pub(super) Work);
+
+/// What came of a [`Job`].
+pub struct Done(pub(super) Outcome);
+
+/// Each class of job should have threads of its own, so that none waits behind another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    /// Computing that a group is waiting for, such as judging a commit.
+    Sequencing,
+    /// Computing that can wait, such as checking key packages.
+    Checking,
+    /// Disk work that a reader is waiting for.
+    Reading,
+    /// Disk work that can wait.
+    Storing,
+}
+
+pub(super) enum Work {
+    Sequencer(hawser_sequencer::Job),
+    Archive(hawser_archive::Job),
+    Snapshot(u16, Box<Capture>),
+}
+
+pub(super) enum Outcome {
+    Sequencer(hawser_sequencer::Done),
+    Archive(hawser_archive::Done),
+    Snapshot { shard: u16, index: u64, bytes: Bytes },
+}
+
+impl Job {
+    /// What kind of work this is.
+    pub fn class(&self) -> Class {
+        match &self.0 {
+            Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
+            Work::Sequencer(_) => Class::Checking,
+            Work::Archive(job) if job.is_urgent() => Class::Reading,
+            Work::Archive(_) | Work::Snapshot(..) => Class::Storing,
+        }
+    }
+
+    /// Does the work.
+    pub fn run(self, disk: &(impl Disk + ?Sized)) -> Done {
+        Done(match self.0 {
+            Work::Sequencer(job) => Outcome::Sequencer(job.run()),
+            Work::Archive(job) => Outcome::Archive(job.run(disk)),
+            Work::Snapshot(shard, capture) => {
+                Outcome::Snapshot { shard, index: capture.index, bytes: capture.encode() }
+            }
+        })
+    }
+}

@@ -1,0 +1,134 @@
+//! Sharing each shard's log between the sequencer and the archive.
+//!
+//! An entry is its owner's bytes, after one byte that says whose they are.
+
+use std::sync::Arc;
+
+use hawser_archive::Fault;
+use hawser_cluster::{NodeId, ProposeError, ShardId};
+use hawser_sequencer::{ApplyError, Output, Published};
+
+use super::datagram::Datagram;
+use super::job::{Job, Work};
+use super::reads::{Reader, archived};
+use super::{Node, NodeError};
+use crate::link::{Publication, Seating, Update};
+
+const SEQUENCER: u8 = 1;
+const ARCHIVE: u8 = 2;
+
+impl Node {
+    pub(super) fn apply(&mut self, shard: u16, index: u64, entry: &[u8]) -> Result<(), NodeError> {
+        self.stats.entries += 1;
+        match entry {
+            [SEQUENCER, entry @ ..] => match self.sequencer.apply(self.now, shard, entry) {
+                Ok(()) => {}
+                Err(ApplyError::Unreadable(error)) => {
+                    return Err(NodeError::unreadable(shard, error));
+                }
+                Err(error @ ApplyError::Skipped(_)) => {
+                    self.stats.skipped_entries += 1;
+                    tracing::error!(shard, index, %error);
+                }
+            },
+            [ARCHIVE, entry @ ..] => {
+                let applied = self.archive.apply(hawser_archive::ShardId(shard), entry);
+                applied.map_err(|error| NodeError::unreadable(shard, error))?;
+            }
+            _ => return Err(NodeError::unreadable(shard, "an entry is of an unknown kind")),
+        }
+        self.drain_sequencer();
+        self.consider_snapshot(shard, index, entry.len());
+        Ok(())
+    }
+
+    /// Acts on all that the sequencer has put out. This must follow every call into it, so that
+    /// its state never runs ahead of what gateways, the archive and the log have been told.
+    pub(super) fn drain_sequencer(&mut self) {
+        while let Some(output) = self.sequencer.poll() {
+            match output {
+                Output::Propose { shard, entry } => self.sequence(shard, &entry),
+                Output::Append { shard, stream, number, time_ms, bytes } => {
+                    let shard = hawser_archive::ShardId(shard);
+                    self.archive.append(shard, archived(stream), number, time_ms, bytes);
+                }
+                Output::Publish(Published { group, number, epoch, record, added, removed }) => {
+                    self.stats.records += 1;
+                    let seated = !added.is_empty() || !removed.is_empty();
+                    let seating = seated.then(|| Arc::new(Seating { epoch, added, removed }));
+                    if self.serving {
+                        let publication = Publication { group, number, record, seating };
+                        self.updates.push_back(Update::Publish(publication));
+                    }
+                }
+                Output::Notify { to, notice } => self.notify(to, *notice),
+                Output::Read { ticket, shard, stream, from } => {
+                    self.read(shard, stream, from, Reader::Sequencer(ticket));
+                }
+                Output::Job(job) => {
+                    self.stats.sequencing_jobs += 1;
+                    self.jobs.push_back(Job(Work::Sequencer(job)));
+                }
+                Output::Canvass(group) => {
+                    let nodes: Vec<NodeId> = self.cluster.members().map(|node| node.id).collect();
+                    nodes.into_iter().for_each(|to| _ = self.send(to, Datagram::Canvass(group)));
+                }
+                Output::Expire { shard, before_ms } => {
+                    self.archive.expire(hawser_archive::ShardId(shard), before_ms);
+                    self.shards[usize::from(shard)].snapshots.expired = true;
+                }
+                Output::Revoked(device) => self.updates.push_back(Update::Revoked(device)),
+            }
+        }
+    }
+
+    /// Appends the sequencer's entry. It has gated later ones on this one, so if the log refuses
+    /// it, the reign is over and they are dropped too.
+    fn sequence(&mut self, shard: u16, entry: &[u8]) {
+        let state = &mut self.shards[usize::from(shard)];
+        if state.leading
+            && let Err(error) = self.cluster.propose(ShardId(shard), tagged(SEQUENCER, entry))
+        {
+            tracing::info!(shard, %error, "a proposal was not taken");
+            state.leading = false;
+            state.interrupted = !matches!(error, ProposeError::NotLeading);
+            self.sequencer.resign(shard);
+        }
+    }
+
+    /// Acts on all that the archive has put out.
+    pub(super) fn drain_archive(&mut self) -> Result<(), NodeError> {
+        use hawser_archive::Output;
+        while let Some(output) = self.archive.poll() {
+            match output {
+                // The archive repeats whatever is lost.
+                Output::Propose { shard, entry } => {
+                    _ = self.cluster.propose(ShardId(shard.0), tagged(ARCHIVE, &entry));
+                }
+                Output::Send { to, datagram } => {
+                    _ = self.send(NodeId(to.0 as u16), Datagram::Archive(datagram));
+                }
+                Output::Job(job) => self.jobs.push_back(Job(Work::Archive(job))),
+                Output::Read { ticket, result } => {
+                    if let Some(reader) = self.readers.remove(&ticket) {
+                        self.answer_read(reader, result);
+                        self.drain_sequencer();
+                    }
+                }
+                Output::Stored(shard) => self.encode_if_safe(shard.0),
+                Output::Fault(error @ Fault::Disk(_)) => {
+                    self.stats.disk_faults += 1;
+                    tracing::error!(%error);
+                }
+                Output::Fault(fault @ Fault::Diverged { .. }) => {
+                    return Err(NodeError::Diverged(fault));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn tagged(owner: u8, entry: &[u8]) -> bytes::Bytes {
+    [&[owner], entry].concat().into()
+}

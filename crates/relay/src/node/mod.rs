@@ -1,0 +1,359 @@
+//! One node without its I/O: the cluster, the sequencer and the archive, wired together.
+
+mod datagram;
+mod job;
+mod log;
+mod reads;
+mod routing;
+mod snapshots;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_archive::{Archive, Role};
+use hawser_cluster::{Cluster, Event, NodeId, ShardId, Standing};
+use hawser_protocol::Trust;
+use hawser_sequencer::{CANVASS_SAMPLE, Layout, Now, Sequencer, Stream};
+
+use self::datagram::Datagram;
+use self::job::Outcome;
+pub use self::job::{Class, Done, Job};
+use self::reads::Reader;
+use crate::link::{Command, Update};
+
+const TICK: Duration = Duration::from_millis(250);
+
+/// What a node is, besides its place in the cluster.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// The federation's shards.
+    pub layout: Layout,
+    /// The federation's authority.
+    pub trust: Trust,
+    /// How many gateways the node has.
+    pub gateways: usize,
+    /// A shard's log is snapshotted after this many bytes, or after its last snapshot's size.
+    pub snapshot_bytes: usize,
+    /// A leader refuses requests while more than this stays uncommitted in a shard.
+    pub uncommitted_bytes: usize,
+    /// The archive's sizes and rates.
+    pub archive: hawser_archive::Config,
+}
+
+/// Why a node must stop. The others carry on without it.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// Passing over what other nodes may understand would fork the shard.
+    #[error("cannot read shard {shard}, so this node may need upgrading: {detail}")]
+    Unreadable {
+        /// The shard concerned.
+        shard: u16,
+        /// What could not be read.
+        detail: String,
+    },
+    /// This node's history differs from the cluster's.
+    #[error("{0}: empty this node's data directory, and start it again")]
+    Diverged(hawser_archive::Fault),
+}
+
+impl NodeError {
+    fn unreadable(shard: u16, detail: impl Display) -> Self {
+        Self::Unreadable { shard, detail: detail.to_string() }
+    }
+}
+
+/// A node's own figures. Counters run from its start.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Stats {
+    /// Gauge: the sequencer's jobs that have not come back.
+    pub sequencing_jobs: u64,
+    /// Counter: log entries applied.
+    pub entries: u64,
+    /// Counter: committed entries that broke their group's rules. Any is a bug.
+    pub skipped_entries: u64,
+    /// Counter: groups' records applied.
+    pub records: u64,
+    /// Counter: requests sent on to a leader.
+    pub forwarded: u64,
+    /// Counter: requests turned away for overload.
+    pub overloads: u64,
+    /// Counter: datagrams that a link did not take.
+    pub unsent_datagrams: u64,
+    /// Counter: snapshots saved.
+    pub snapshots: u64,
+    /// Counter: failures of the archive's disk.
+    pub disk_faults: u64,
+}
+
+#[derive(Default)]
+struct Shard {
+    leader: Option<NodeId>,
+    /// The sequencer reigns here.
+    leading: bool,
+    /// This node leads, but the log refused an entry. A new reign begins once the rest are applied.
+    interrupted: bool,
+    traffic: routing::Traffic,
+    snapshots: snapshots::Schedule,
+}
+
+/// One node. It does no I/O and reads no clock.
+///
+/// # Calling contract
+///
+/// On every wake-up, and by the [`deadline`](Self::deadline) at the latest:
+///
+/// 1. give the [cluster](Self::cluster_mut) its input, but leave its events alone;
+/// 2. call [`handle_time`](Self::handle_time);
+/// 3. pass on gateways' [commands](Self::handle_command) and jobs' [results](Self::handle_done);
+/// 4. call [`advance`](Self::advance);
+/// 5. drain [`poll_update`](Self::poll_update), [`poll_job`](Self::poll_job) and the cluster's
+///    frames and jobs.
+pub struct Node {
+    settings: Settings,
+    cluster: Cluster,
+    sequencer: Sequencer,
+    archive: Archive,
+    shards: Vec<Shard>,
+    /// The nodes of this one's region.
+    neighbours: Vec<NodeId>,
+    readers: BTreeMap<hawser_archive::Ticket, Reader>,
+    /// What the gateways were last told.
+    serving: bool,
+    started: Instant,
+    now: Now,
+    next_tick: Instant,
+    updates: VecDeque<Update>,
+    jobs: VecDeque<Job>,
+    stats: Stats,
+}
+
+impl Node {
+    /// A node around a cluster whose events have not been polled.
+    pub fn new(now: Now, settings: Settings, cluster: Cluster, seed: u64) -> Self {
+        let (me, shards) = (archive_id(cluster.id()), settings.layout.shards());
+        let mut node = Self {
+            sequencer: Sequencer::new(now, settings.layout, settings.trust.clone()),
+            archive: Archive::new(settings.archive.clone(), me, shards, seed),
+            shards: (0..shards).map(|_| Shard::default()).collect(),
+            neighbours: Vec::new(),
+            readers: BTreeMap::new(),
+            serving: false,
+            started: now.instant,
+            now,
+            next_tick: now.instant,
+            updates: VecDeque::new(),
+            jobs: VecDeque::new(),
+            stats: Stats::default(),
+            settings,
+            cluster,
+        };
+        node.list_nodes();
+        node
+    }
+
+    /// The node's part in the cluster.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// The same, for its driver.
+    pub fn cluster_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+
+    /// The node's share of history.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Whether the gateways are taking devices.
+    pub fn is_serving(&self) -> bool {
+        self.serving
+    }
+
+    /// The node's figures.
+    pub fn stats(&self) -> Stats {
+        self.stats
+    }
+
+    /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
+    pub fn handle_time(&mut self, now: Now) {
+        self.cluster.handle_wall_clock(now.instant, Duration::from_millis(now.wall_ms));
+        self.now = Now { wall_ms: self.cluster.wall_time(now.instant).as_millis() as u64, ..now };
+        self.archive.tick(now.instant - self.started);
+    }
+
+    /// Takes a gateway's next command.
+    pub fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Request(caller, request) => self.submit(caller, request),
+            Command::Locate { caller, cursors, complete } => self.locate(caller, cursors, complete),
+            Command::Read { gateway, group, from } => {
+                let shard = self.settings.layout.group_shard(group);
+                let reader = Reader::Gateway { gateway, group, from };
+                self.read(shard, Stream::Records(group), from, reader);
+            }
+            Command::Present { asker, group, callers } => {
+                _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));
+            }
+        }
+    }
+
+    /// Takes the result of a job.
+    pub fn handle_done(&mut self, done: Done) {
+        match done.0 {
+            Outcome::Sequencer(done) => {
+                self.stats.sequencing_jobs -= 1;
+                self.sequencer.handle_done(self.now, done);
+                self.drain_sequencer();
+            }
+            Outcome::Archive(done) => self.archive.handle_done(done),
+            Outcome::Snapshot { shard, index, bytes } => self.save_snapshot(shard, index, bytes),
+        }
+    }
+
+    /// Acts on the cluster's events, and on whatever has fallen due.
+    pub fn advance(&mut self) -> Result<(), NodeError> {
+        self.drain_events()?;
+        if self.sequencer.deadline() <= self.now.instant {
+            self.sequencer.handle_timeout(self.now);
+            self.drain_sequencer();
+        }
+        if self.next_tick <= self.now.instant {
+            self.tick();
+        }
+        self.drain_events()?;
+        if self.serving != self.cluster.serving() {
+            self.serving = !self.serving;
+            tracing::info!(serving = self.serving, "readiness changed");
+            self.updates.push_back(Update::Serving(self.serving));
+        }
+        Ok(())
+    }
+
+    /// When the node must next be woken, the cluster's own timers apart.
+    pub fn deadline(&self) -> Instant {
+        self.next_tick.min(self.sequencer.deadline()).min(self.started + self.archive.deadline())
+    }
+
+    /// The next update for [its gateway](Update::gateway), or for all of them.
+    pub fn poll_update(&mut self) -> Option<Update> {
+        self.updates.pop_front()
+    }
+
+    /// The next job to run.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.jobs.pop_front()
+    }
+
+    fn drain_events(&mut self) -> Result<(), NodeError> {
+        loop {
+            self.drain_archive()?;
+            let Some(event) = self.cluster.poll_event() else { return Ok(()) };
+            self.handle_event(event)?;
+            self.drain_sequencer();
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), NodeError> {
+        match event {
+            Event::Applied { shard, index, data } => self.apply(shard.0, index, &data)?,
+            Event::Restore { shard, snapshot, .. } => self.restore(shard.0, snapshot)?,
+            Event::Leading(ShardId(shard)) => self.lead(shard),
+            Event::NotLeading(ShardId(shard)) => {
+                tracing::info!(shard, "no longer leading");
+                let state = &mut self.shards[usize::from(shard)];
+                (state.leading, state.interrupted) = (false, false);
+                self.sequencer.resign(shard);
+            }
+            Event::LeaderChanged { shard: ShardId(shard), node } => {
+                self.shards[usize::from(shard)].leader = node;
+                self.archive.set_leader(hawser_archive::ShardId(shard), node.map(archive_id));
+                if node.is_some_and(|node| node != self.cluster.id()) {
+                    self.reroute(shard);
+                }
+            }
+            Event::Received { from, bytes } => self.receive(from, bytes),
+            Event::PeerChanged { node, live } => {
+                tracing::info!(peer = node.0, live, "a peer's liveness changed");
+                self.list_nodes();
+                for shard in 0..self.settings.layout.shards() {
+                    if live && self.shards[usize::from(shard)].leader == Some(node) {
+                        self.reroute(shard);
+                    }
+                }
+            }
+            Event::NodesChanged => self.list_nodes(),
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self, shard: u16) {
+        tracing::info!(shard, "leading");
+        let state = &mut self.shards[usize::from(shard)];
+        (state.leading, state.interrupted) = (true, false);
+        self.sequencer.lead(self.now, shard);
+        self.drain_sequencer();
+        self.reroute(shard);
+    }
+
+    fn receive(&mut self, from: NodeId, bytes: Bytes) {
+        match Datagram::decode(bytes) {
+            Ok(Datagram::Request(caller, request)) => {
+                self.route(self.origin(from, caller), request)
+            }
+            Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),
+            Ok(Datagram::Canvass(group)) => {
+                let count = CANVASS_SAMPLE.div_ceil(self.settings.gateways);
+                self.updates.push_back(Update::Canvass { asker: from.0.into(), group, count });
+            }
+            Ok(Datagram::Present(group, callers)) => {
+                let origins: Vec<_> =
+                    callers.into_iter().map(|caller| self.origin(from, caller)).collect();
+                self.sequencer.handle_present(self.now, group, &origins);
+            }
+            Ok(Datagram::Archive(bytes)) => {
+                if let Err(error) = self.archive.handle_datagram(archive_id(from), bytes) {
+                    tracing::warn!(peer = from.0, %error);
+                }
+            }
+            Err(error) => tracing::warn!(peer = from.0, %error),
+        }
+    }
+
+    fn tick(&mut self) {
+        self.next_tick = self.now.instant + TICK;
+        for shard in 0..self.settings.layout.shards() {
+            let state = &mut self.shards[usize::from(shard)];
+            state.traffic.forget_old(self.now.instant);
+            if state.interrupted && self.cluster.uncommitted_bytes(ShardId(shard)) == 0 {
+                self.lead(shard);
+            }
+            self.hasten_snapshot(shard);
+        }
+    }
+
+    fn list_nodes(&mut self) {
+        let members: Vec<_> = self.cluster.members().collect();
+        let region = |name: &str| members.iter().position(|node| node.region == name);
+        let nodes = members.iter().map(|node| hawser_archive::Node {
+            id: archive_id(node.id),
+            region: region(&node.region).unwrap_or(0) as u16,
+            live: self.cluster.is_live(node.id),
+            role: match self.cluster.standing(node.id) {
+                Some(Standing::Draining) => Role::Leaving,
+                _ => Role::Member,
+            },
+        });
+        self.archive.set_nodes(nodes.collect());
+        let home = members.iter().find(|node| node.id == self.cluster.id()).map(|me| &me.region);
+        let near = members.iter().filter(|node| Some(&node.region) == home);
+        self.neighbours = near.map(|node| node.id).collect();
+    }
+}
+
+fn archive_id(node: NodeId) -> hawser_archive::NodeId {
+    hawser_archive::NodeId(node.0.into())
+}

@@ -1,0 +1,113 @@
+//! Answering what gateways and the sequencer ask about the past.
+
+use bytes::Bytes;
+use hawser_archive::{Read, ShardId, Unavailable};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Follow, Seat};
+use hawser_sequencer::{Span, Stream};
+
+use super::Node;
+use crate::link::{Access, Caller, Content, Page, Position, Update, has_entered};
+
+/// The size of a page for a gateway, and for the sequencer when it replays commits.
+const PAGE_BYTES: usize = 128 << 10;
+const REPLAY_BYTES: usize = 1 << 20;
+
+/// Who is waiting for a read.
+pub(super) enum Reader {
+    Gateway { gateway: u8, group: GroupId, from: u64 },
+    Sequencer(hawser_sequencer::Ticket),
+}
+
+impl Node {
+    pub(super) fn locate(&mut self, caller: Caller, mut cursors: Vec<Follow>, complete: bool) {
+        let seats = self.sequencer.seats(caller.device);
+        for cursor in &cursors {
+            let head = self.sequencer.head(cursor.group).unwrap_or(0);
+            let position = Position { cursor: *cursor, head, access: access(&seats, *cursor) };
+            self.updates.push_back(Update::Position(caller.session, position));
+        }
+        if complete {
+            cursors.sort_by_key(|cursor| cursor.group);
+            for Span { group, record, epoch, .. } in seats {
+                let cursor = cursors.binary_search_by_key(&group, |cursor| cursor.group);
+                if !cursor.is_ok_and(|index| has_entered(cursors[index].next, record)) {
+                    self.tell(caller, Seat { group, record, epoch }.into());
+                }
+            }
+        }
+    }
+
+    pub(super) fn read(&mut self, shard: u16, stream: Stream, from: u64, reader: Reader) {
+        let max_bytes = match stream {
+            Stream::Records(_) => PAGE_BYTES,
+            Stream::Epochs(_) => REPLAY_BYTES,
+            Stream::Welcomes(_) | Stream::Checkpoints(_) | Stream::KeyPackages(_) => 1,
+        };
+        match self.archive.read(ShardId(shard), archived(stream), from, max_bytes) {
+            Read::Ready(page) => self.answer_read(reader, Ok(page)),
+            Read::Pending(ticket) => drop(self.readers.insert(ticket, reader)),
+        }
+    }
+
+    pub(super) fn answer_read(
+        &mut self,
+        reader: Reader,
+        result: Result<hawser_archive::Page, Unavailable>,
+    ) {
+        match reader {
+            Reader::Gateway { gateway, group, from } => {
+                let content = result.map_or(Content::Unavailable, |page| content(from, page));
+                self.updates.push_back(Update::Page(gateway, Page { group, from, content }));
+            }
+            Reader::Sequencer(ticket) => {
+                // Copied, as the sequencer keeps some for long and each may be part of a segment.
+                let records = result.unwrap_or_default().records.into_iter();
+                let items = records.map(|it| (it.number, Bytes::copy_from_slice(&it.data)));
+                self.sequencer.handle_read(self.now, ticket, items.collect());
+            }
+        }
+    }
+}
+
+/// The archive's name for one of the sequencer's streams.
+pub(super) fn archived(stream: Stream) -> hawser_archive::Stream {
+    let [kind, id @ ..] = stream.key();
+    hawser_archive::Stream { kind, id }
+}
+
+/// What a device with these seats may read from a cursor on.
+fn access(seats: &[Span], cursor: Follow) -> Access {
+    let mut seats = seats.iter().filter(|seat| seat.group == cursor.group);
+    match seats.rfind(|seat| has_entered(cursor.next, seat.record)).map(|seat| seat.last_record) {
+        Some(None) => Access::Open,
+        Some(Some(last)) => Access::Until(last + 1),
+        None => Access::None,
+    }
+}
+
+fn content(from: u64, page: hawser_archive::Page) -> Content {
+    if let Some(last) = page.expired_through {
+        return Content::Expired(last + 1);
+    }
+    let consecutive = (from..).zip(page.records).take_while(|(number, it)| it.number == *number);
+    Content::Records(consecutive.map(|(_, record)| record.data).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_reads_only_within_the_seat_that_holds_it() {
+        let group = GroupId::from_bytes([1; 16]);
+        let seat = |record, last_record| Span { group, record, epoch: 0, last_record };
+        let seats = [seat(3, Some(6)), seat(10, None)];
+        let at = |next| access(&seats, Follow { group, next });
+        assert_eq!([at(0), at(3)], [Access::None; 2]);
+        assert_eq!([at(4), at(6), at(7), at(9), at(10)], [Access::Until(7); 5]);
+        assert_eq!(at(11), Access::Open);
+        assert_eq!(access(&[seat(0, None)], Follow { group, next: 0 }), Access::Open);
+        assert_eq!(access(&seats, Follow { group: GroupId::default(), next: 11 }), Access::None);
+    }
+}

@@ -1,0 +1,165 @@
+//! Getting each request to its shard's leader, and each notice back to its device.
+//!
+//! Nothing here is reliable, as a device repeats whatever goes unanswered. To spare it the wait, a
+//! request is held while its shard has no leader, and a Retry is sent when one may have been lost.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use hawser_cluster::{NodeId, SendError, ShardId};
+use hawser_protocol::About;
+use hawser_protocol::wire::{Message, Notice, Reason, Request, Retry, Subject, request::Kind};
+use hawser_sequencer::{Origin, Route};
+
+use super::Node;
+use super::datagram::Datagram;
+use crate::link::{Caller, SessionId, Update};
+use crate::overload::{is_removal, overloaded};
+
+/// How long a request may wait for a leader, and how many bytes of them may wait in a shard.
+const HOLD: Duration = Duration::from_secs(1);
+const HELD_BYTES: usize = 4 << 20;
+/// A session that used a shard this recently is told when its leader changes.
+const RECENT: Duration = Duration::from_secs(3);
+/// How long a log may stay over its limit, as one large entry takes it, before this is overload.
+const PATIENCE: Duration = Duration::from_millis(300);
+/// With this many of the sequencer's jobs unfinished, requests that would add more are refused.
+const JOBS: usize = 2048;
+
+/// One shard's requests in transit.
+#[derive(Default)]
+pub(super) struct Traffic {
+    held: VecDeque<(Instant, Origin, Request)>,
+    held_bytes: usize,
+    recent: VecDeque<(Instant, Caller)>,
+    /// Since when the log has had more uncommitted than it should.
+    strained_since: Option<Instant>,
+}
+
+impl Traffic {
+    pub(super) fn forget_old(&mut self, now: Instant) {
+        while self.recent.pop_front_if(|(at, _)| *at + RECENT < now).is_some() {}
+        while let Some((.., request)) = self.held.pop_front_if(|(at, ..)| *at + HOLD < now) {
+            self.held_bytes -= request.encoded_len();
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn origin(&self, node: NodeId, caller: Caller) -> Origin {
+        let near = self.neighbours.contains(&node);
+        Origin { node: node.0.into(), session: caller.session.0, device: caller.device, near }
+    }
+
+    /// Takes a request from a device on this node.
+    pub(super) fn submit(&mut self, caller: Caller, request: Request) {
+        if let Some(Kind::Hello(hello)) = &request.kind
+            && let Some(answer) = self.sequencer.greet(self.now, caller.device, &hello.certificate)
+        {
+            let refuse = |denial| About::subject(Subject::Hello).refuse(denial);
+            return self.tell(caller, answer.map_or_else(refuse, Notice::from));
+        }
+        self.route(self.origin(self.cluster.id(), caller), request);
+    }
+
+    pub(super) fn route(&mut self, origin: Origin, request: Request) {
+        let Route::Leader(shard) = self.settings.layout.route(&request, origin.device) else {
+            return self.admit(None, origin, request);
+        };
+        let me = self.cluster.id();
+        let (state, now) = (&mut self.shards[usize::from(shard)], self.now.instant);
+        let ours = origin.node == u32::from(me.0);
+        if ours && state.traffic.recent.back() != Some(&(now, caller(origin))) {
+            state.traffic.recent.push_back((now, caller(origin)));
+        }
+        match state.leader {
+            _ if state.leading => self.admit(Some(shard), origin, request),
+            Some(leader) if leader != me && ours => self.forward(leader, origin, request),
+            // Its own node will hear of the new leader too, and tell the device.
+            Some(leader) if leader != me => {}
+            _ if state.traffic.held_bytes < HELD_BYTES => {
+                state.traffic.held_bytes += request.encoded_len();
+                state.traffic.held.push_back((now, origin, request));
+            }
+            _ => {}
+        }
+    }
+
+    fn forward(&mut self, leader: NodeId, origin: Origin, request: Request) {
+        self.stats.forwarded += 1;
+        let about = request.about();
+        match self.send(leader, Datagram::Request(caller(origin), request)) {
+            Ok(()) | Err(SendError::Unreachable) => {}
+            Err(SendError::Full) => self.turn_away(origin, about),
+            Err(error @ SendError::TooLarge) => {
+                self.notify(origin, about.refuse(Reason::TooLarge.because(error)));
+            }
+        }
+    }
+
+    /// Gives a request to the sequencer, unless there is too much to do already.
+    fn admit(&mut self, shard: Option<u16>, origin: Origin, request: Request) {
+        let slack = if is_removal(&request) { 4 } else { 1 };
+        let is_post = matches!(request.kind, Some(Kind::Post(_)));
+        if shard.is_some_and(|shard| self.is_backed_up(shard, slack))
+            || (!is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64)
+        {
+            return self.turn_away(origin, request.about());
+        }
+        self.sequencer.handle_request(self.now, origin, request);
+        self.drain_sequencer();
+    }
+
+    fn is_backed_up(&mut self, shard: u16, slack: usize) -> bool {
+        let (limit, now) = (self.settings.uncommitted_bytes, self.now.instant);
+        let bytes = self.cluster.uncommitted_bytes(ShardId(shard));
+        let since = &mut self.shards[usize::from(shard)].traffic.strained_since;
+        *since = (bytes > limit).then(|| since.unwrap_or(now));
+        let lasting = since.is_some_and(|since| since + PATIENCE <= now);
+        bytes > slack * limit * if lasting { 1 } else { 8 }
+    }
+
+    fn turn_away(&mut self, origin: Origin, about: About) {
+        self.stats.overloads += 1;
+        // Refusing a Hello would end the connection. Left alone, its gateway repeats it.
+        if about.subject != Subject::Hello {
+            // Each device has its own wait, so that they do not all come back together.
+            let wait = Duration::from_millis(250 + origin.device.low % 750);
+            self.notify(origin, overloaded(about, "the relay is busy", wait).into());
+        }
+    }
+
+    /// Tells a device, on whichever node it is.
+    pub(super) fn notify(&mut self, to: Origin, notice: Notice) {
+        match NodeId(to.node as u16) {
+            node if node == self.cluster.id() => self.tell(caller(to), notice),
+            node => _ = self.send(node, Datagram::Notice(caller(to), notice)),
+        }
+    }
+
+    /// Tells a device on this node.
+    pub(super) fn tell(&mut self, caller: Caller, notice: Notice) {
+        self.updates.push_back(Update::Notify(caller, Box::new(notice)));
+    }
+
+    pub(super) fn send(&mut self, to: NodeId, datagram: Datagram) -> Result<(), SendError> {
+        let (lane, bytes) = datagram.encode();
+        self.cluster.send(to, lane, bytes).inspect_err(|_| self.stats.unsent_datagrams += 1)
+    }
+
+    /// There is a new way to a shard's leader, and what was sent the old way may be lost.
+    pub(super) fn reroute(&mut self, shard: u16) {
+        let traffic = &mut self.shards[usize::from(shard)].traffic;
+        let mut callers: Vec<Caller> = traffic.recent.iter().map(|(_, caller)| *caller).collect();
+        let held = std::mem::take(&mut traffic.held);
+        traffic.held_bytes = 0;
+        callers.sort_unstable();
+        callers.dedup();
+        callers.into_iter().for_each(|caller| self.tell(caller, Retry {}.into()));
+        held.into_iter().for_each(|(_, origin, request)| self.route(origin, request));
+    }
+}
+
+fn caller(origin: Origin) -> Caller {
+    Caller { session: SessionId(origin.session), device: origin.device }
+}

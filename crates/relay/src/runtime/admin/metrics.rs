@@ -1,0 +1,89 @@
+//! `/metrics`, in Prometheus's text format. A name that ends in `_total` is a counter's.
+
+use hawser_cluster::ShardStatus;
+
+use crate::runtime::shared::{Figures, Report, Shared};
+
+type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+#[rustfmt::skip]
+const NODE: &[Metric<Report>] = &[
+    ("ready", "Whether the node takes devices.", |it| it.ready.into()),
+    ("live_nodes", "Nodes in touch with this one, itself included.",
+        |it| it.cluster.nodes.iter().filter(|node| node.live).count() as u64),
+    ("spare_nodes", "How many more nodes may be lost before a shard stops.",
+        |it| it.cluster.spare_nodes.max(0) as u64),
+    ("sequencing_jobs", "The sequencer's unfinished jobs.", |it| it.node.sequencing_jobs),
+    ("entries_total", "Log entries applied.", |it| it.node.entries),
+    ("skipped_entries_total", "Committed entries that broke a rule.", |it| it.node.skipped_entries),
+    ("records_total", "Groups' records applied.", |it| it.node.records),
+    ("forwarded_total", "Requests sent on to a leader.", |it| it.node.forwarded),
+    ("overloads_total", "Requests turned away by the node.", |it| it.node.overloads),
+    ("unsent_datagrams_total", "Datagrams that a link did not take.", |it| it.node.unsent_datagrams),
+    ("snapshots_total", "Snapshots saved.", |it| it.node.snapshots),
+    ("archive_disk_faults_total", "Failures of the archive's disk.", |it| it.node.disk_faults),
+    ("archive_unstored_bytes", "History that only the log keeps safe.", |it| it.archive.unstored_bytes),
+    ("archive_stored_bytes", "Stored history, before coding.", |it| it.archive.stored_bytes),
+    ("archive_segments", "Segments retained.", |it| it.archive.segments),
+    ("archive_cache_bytes", "Memory for cached history.", |it| it.archive.cache_bytes),
+    ("archive_index_bytes", "Memory for catalogues and indexes.", |it| it.archive.index_bytes),
+    ("archive_keeper_bytes", "Disk for segments kept for the region.", |it| it.archive.keeper_bytes),
+    ("archive_lacking_fragments", "Fragments that should be here and are not.",
+        |it| it.archive.lacking_fragments),
+    ("archive_pending_reads", "Reads waiting for a fetch.", |it| it.archive.pending_reads),
+    ("archive_ready_reads_total", "Reads answered from memory.", |it| it.archive.reads_ready),
+    ("archive_waited_reads_total", "Reads that had to wait.", |it| it.archive.reads_waited),
+    ("archive_failed_reads_total", "Reads that ended as unavailable.", |it| it.archive.reads_failed),
+    ("archive_damaged_fragments_total", "Fragments found damaged.", |it| it.archive.fragments_damaged),
+    ("archive_scrubbed_bytes_total", "Bytes read back and checked.", |it| it.archive.scrubbed_bytes),
+    ("archive_repairs_total", "Segments repaired by this node.", |it| it.archive.repairs),
+];
+
+#[rustfmt::skip]
+const GATEWAYS: &[Metric<Figures>] = &[
+    ("connections", "Devices' connections.", |it| it.gateway.sessions),
+    ("backlogged_connections", "Connections waiting their turn at history.", |it| it.gateway.backlogged),
+    ("page_cache_bytes", "History kept for returning devices to share.", |it| it.gateway.cached_bytes),
+    ("greetings_total", "Hellos accepted.", |it| it.gateway.greetings),
+    ("dismissals_total", "Connections that the relay ended.", |it| it.gateway.dismissals),
+    ("requests_total", "Requests received.", |it| it.gateway.requests),
+    ("throttled_total", "Requests refused for coming too fast.", |it| it.gateway.throttled),
+    ("live_deliveries_total", "Records sent as they were committed.", |it| it.gateway.live_deliveries),
+    ("history_deliveries_total", "Records sent from history.", |it| it.gateway.history_deliveries),
+    ("fell_behind_total", "Times that a device could not take a live record.", |it| it.gateway.fell_behind),
+    ("page_reads_total", "Reads of history for devices.", |it| it.gateway.reads),
+    ("socket_writes_total", "Writes to devices.", |it| it.writes),
+    ("sent_bytes_total", "Bytes written to devices, before TLS.", |it| it.written_bytes),
+];
+
+const SHARDS: &[Metric<ShardStatus>] = &[
+    ("shard_has_leader", "Whether a leader is known.", |it| it.leader.is_some().into()),
+    ("shard_term", "The latest Raft term.", |it| it.term),
+    ("shard_lag", "Entries committed but not applied here.", |it| it.lag),
+    ("shard_log_entries", "Entries in the log.", |it| {
+        (it.applied + 1).saturating_sub(it.first_index)
+    }),
+];
+
+pub(super) fn render(report: &Report, shared: &Shared) -> String {
+    let mut text = String::new();
+    let mut put = |name: &str, help: &str, samples: &[(String, u64)]| {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        text += &format!("# HELP hawser_{name} {help}\n# TYPE hawser_{name} {kind}\n");
+        text.extend(
+            samples.iter().map(|(labels, value)| format!("hawser_{name}{labels} {value}\n")),
+        );
+    };
+    for (name, help, value) in NODE {
+        put(name, help, &[(String::new(), value(report))]);
+    }
+    let gateways: Vec<Figures> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
+    for (name, help, value) in GATEWAYS {
+        put(name, help, &[(String::new(), gateways.iter().map(value).sum())]);
+    }
+    for (name, help, value) in SHARDS {
+        let sample = |it: &ShardStatus| (format!("{{shard=\"{}\"}}", it.shard), value(it));
+        put(name, help, &report.cluster.shards.iter().map(sample).collect::<Vec<_>>());
+    }
+    text
+}

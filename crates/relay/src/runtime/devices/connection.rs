@@ -1,0 +1,182 @@
+//! One device's socket, and the TLS and WebSocket on it.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::Shutdown;
+
+use hawser_sequencer::Now;
+use mio::net::TcpStream;
+use rustls::ServerConnection;
+
+use super::upgrade::{self, Verdict};
+use super::websocket::{self, Received};
+use crate::gateway::Gateway;
+use crate::link::SessionId;
+
+enum Stage {
+    /// The TLS handshake, and then this much of an HTTP request.
+    Upgrading(Vec<u8>),
+    Open(websocket::Reader),
+    /// The device's bytes can no longer be understood, but it is still to be told so.
+    Deaf,
+    /// All has been said. Closing now could lose the end of it, so wait for the device to.
+    Ending,
+}
+
+/// Any error means that the connection is over.
+pub(super) struct Connection {
+    pub(super) id: SessionId,
+    /// The gateway has lent out the session, and is waiting to have it back.
+    pub(super) lent: bool,
+    /// It is in one of the server's queues for reading.
+    pub(super) unread: bool,
+    /// The device has closed its side, which a read must still find.
+    pub(super) hung_up: bool,
+    socket: TcpStream,
+    tls: ServerConnection,
+    stage: Stage,
+}
+
+impl Connection {
+    pub(super) fn new(id: SessionId, socket: TcpStream, mut tls: ServerConnection) -> Self {
+        // The server bounds this itself: it adds nothing until all that came before has gone.
+        tls.set_buffer_limit(None);
+        let stage = Stage::Upgrading(Vec::new());
+        Self { id, lent: false, unread: false, hung_up: false, socket, tls, stage }
+    }
+
+    /// Memory held for a frame that is not whole yet.
+    pub(super) fn held_bytes(&self) -> usize {
+        if let Stage::Open(reader) = &self.stage { reader.held_bytes() } else { 0 }
+    }
+
+    /// Stops listening to the device, and frees what it had sent.
+    pub(super) fn deafen(&mut self) {
+        if matches!(self.stage, Stage::Open(_)) {
+            self.stage = Stage::Deaf;
+        }
+    }
+
+    /// Whether fragments may be added now.
+    pub(super) fn is_writable(&self) -> bool {
+        matches!(self.stage, Stage::Open(_) | Stage::Deaf) && !self.tls.wants_write()
+    }
+
+    /// Reads once, and gives the gateway any whole frames. Returns whether there may be more.
+    pub(super) fn read(
+        &mut self,
+        now: Now,
+        gateway: &mut Gateway,
+        buffer: &mut [u8],
+    ) -> io::Result<bool> {
+        let len = match self.socket.read(buffer) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(len) => len,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(true),
+            Err(error) => return Err(error),
+        };
+        let mut sealed = &buffer[..len];
+        while !sealed.is_empty() && matches!(self.stage, Stage::Upgrading(_) | Stage::Open(_)) {
+            if self.tls.read_tls(&mut sealed)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            if let Err(error) = self.tls.process_new_packets() {
+                // The alert that says why.
+                self.flush()?;
+                return Err(io::Error::other(error));
+            }
+            self.take_plaintext(now, gateway)?;
+        }
+        Ok(len == buffer.len() || self.hung_up)
+    }
+
+    fn take_plaintext(&mut self, now: Now, gateway: &mut Gateway) -> io::Result<()> {
+        let (mut reply, mut ending) = (Vec::new(), false);
+        let backed_up = self.tls.wants_write();
+        let mut plaintext = self.tls.reader();
+        while let Ok(mut chunk @ [_, ..]) = plaintext.fill_buf() {
+            let len = chunk.len();
+            if let Stage::Upgrading(head) = &mut self.stage {
+                let had = head.len();
+                head.extend_from_slice(chunk);
+                match upgrade::judge(head) {
+                    Verdict::Incomplete => {}
+                    Verdict::Upgrade(response, end) => {
+                        (reply, chunk) = (response.into(), &chunk[end - had..]);
+                        self.stage = Stage::Open(websocket::Reader::default());
+                    }
+                    Verdict::Respond(response) => {
+                        (reply, ending, self.stage) = (response.into(), true, Stage::Ending);
+                    }
+                }
+            }
+            while let Stage::Open(reader) = &mut self.stage {
+                match reader.read(&mut chunk, gateway.frame_limit(self.id)) {
+                    Ok(None) => break,
+                    Ok(Some(Received::Message(frame))) => {
+                        gateway.handle_frame(now, self.id, frame.into())
+                    }
+                    Ok(Some(Received::Ping(_))) if backed_up => {}
+                    Ok(Some(Received::Ping(payload))) => reply.extend(websocket::pong(&payload)),
+                    Ok(Some(Received::Close)) => {
+                        reply.extend(websocket::CLOSE);
+                        (ending, self.stage) = (true, Stage::Ending);
+                    }
+                    Err(denial) => {
+                        gateway.refuse(now, self.id, denial);
+                        self.stage = Stage::Deaf;
+                    }
+                }
+            }
+            plaintext.consume(len);
+        }
+        if !reply.is_empty() {
+            self.tls.writer().write_all(&reply)?;
+        }
+        if ending {
+            self.tls.send_close_notify();
+        }
+        Ok(())
+    }
+
+    /// Seals up to `count` of the session's fragments, and returns their size.
+    pub(super) fn fill(
+        &mut self,
+        gateway: &mut Gateway,
+        count: usize,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<usize> {
+        let mut bytes = 0;
+        for _ in 0..count {
+            let fill = |out: &mut Vec<u8>| gateway.poll_fragment(self.id, out);
+            let Some(fragment) = websocket::fragment(buffer, fill) else { break };
+            self.tls.writer().write_all(fragment)?;
+            bytes += fragment.len();
+        }
+        Ok(bytes)
+    }
+
+    /// Writes as much as the socket will take.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket) {
+                Ok(_) if !self.tls.wants_write() && matches!(self.stage, Stage::Ending) => {
+                    self.socket.shutdown(Shutdown::Write)?;
+                }
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Says goodbye, after a refusal.
+    pub(super) fn end(&mut self) -> io::Result<()> {
+        self.stage = Stage::Ending;
+        self.tls.writer().write_all(&websocket::CLOSE)?;
+        self.tls.send_close_notify();
+        self.flush()
+    }
+}

@@ -1,0 +1,275 @@
+//! The thread that runs one gateway and its sockets.
+//!
+//! Each round serves all live traffic, and then gives a bounded share of time to each kind of work
+//! that can wait: large writes, catching up, and handshakes. So none of those, in any amount,
+//! delays a small message by more than a round.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use hawser_protocol::limits::FRAME_BYTES;
+use hawser_protocol::wire::Reason;
+use hawser_sequencer::Now;
+use mio::{Events, Interest, Poll, Token, Waker};
+use rustls::{ServerConfig, ServerConnection};
+
+use super::connection::Connection;
+use crate::gateway::{Gateway, Lane};
+use crate::runtime::mailbox::Mailbox;
+use crate::runtime::shared::{Figures, GatewayMail, NodeMail, Shared, now};
+
+const WAKER: Token = Token(usize::MAX);
+/// The time in each round for each kind of work that can wait.
+const SHARE: Duration = Duration::from_micros(400);
+/// The most fragments in one write.
+const FRAGMENTS: usize = 4;
+/// The most bytes in one read.
+const READ_BYTES: usize = 64 << 10;
+/// With this many commands waiting for the node, requests are refused.
+const CONGESTION: usize = 50_000;
+/// Memory for frames that are not whole yet, from strangers and from greeted devices.
+const PARTIAL_BYTES: [usize; 2] = [32 << 20, 16 * FRAME_BYTES];
+
+/// A gateway thread's poll, and the mailbox that wakes it.
+pub(in crate::runtime) fn poll() -> io::Result<(Poll, Mailbox<GatewayMail>)> {
+    let poll = Poll::new()?;
+    let waker = Waker::new(poll.registry(), WAKER)?;
+    // If this fails, the mail waits for the gateway's next tick.
+    Ok((poll, Mailbox::new(move || drop(waker.wake()))))
+}
+
+struct Slot {
+    connection: Connection,
+    /// Whether it counts as greeted in [`Server::partial_bytes`], and for how much.
+    counted: (bool, usize),
+}
+
+pub(in crate::runtime) struct Server {
+    index: usize,
+    gateway: Gateway,
+    poll: Poll,
+    tls: Arc<ServerConfig>,
+    gather: Duration,
+    /// By the session's slot, which is also the socket's token.
+    slots: Vec<Option<Box<Slot>>>,
+    /// Slots with something to read: strangers, whose bytes are costly, and greeted devices.
+    unread: [VecDeque<usize>; 2],
+    partial_bytes: [usize; 2],
+    closed: usize,
+    input: Vec<u8>,
+    output: Vec<u8>,
+    figures: Figures,
+}
+
+impl Server {
+    pub(in crate::runtime) fn new(
+        index: u8,
+        gateway: Gateway,
+        poll: Poll,
+        tls: Arc<ServerConfig>,
+        gather: Duration,
+    ) -> Self {
+        let (slots, unread, partial_bytes, closed, output, figures) = Default::default();
+        let (index, input) = (index.into(), vec![0; READ_BYTES]);
+        Self {
+            index,
+            gateway,
+            poll,
+            tls,
+            gather,
+            slots,
+            unread,
+            partial_bytes,
+            closed,
+            input,
+            output,
+            figures,
+        }
+    }
+
+    /// Serves devices until the relay stops.
+    pub(in crate::runtime) fn run(mut self, shared: &Shared) -> io::Result<()> {
+        let post = &shared.gateways[self.index];
+        let (mut events, mut mail) = (Events::with_capacity(1024), Vec::new());
+        let mut began = Instant::now();
+        while !shared.is_stopped() {
+            self.wait(&post.mailbox, &mut events, began)?;
+            let now = now();
+            began = now.instant;
+
+            for event in events.iter().filter(|event| event.token() != WAKER) {
+                self.handle_event(now, event);
+            }
+            self.read_queued(now, true);
+            self.send_commands(now, shared);
+
+            post.mailbox.collect(&mut mail);
+            for mail in mail.drain(..) {
+                match mail {
+                    GatewayMail::Update(update) => self.gateway.handle_update(now, update),
+                    GatewayMail::Connection(socket) => self.open(now, socket),
+                }
+            }
+            for lane in Lane::ALL {
+                self.write_lane(now, lane);
+            }
+            self.read_queued(now, false);
+
+            if self.gateway.deadline() <= now.instant {
+                self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
+                post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
+            }
+            self.send_commands(now, shared);
+            post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Waits for work. After a short round it first rests, so that the next gathers more.
+    fn wait(
+        &mut self,
+        mailbox: &Mailbox<GatewayMail>,
+        events: &mut Events,
+        began: Instant,
+    ) -> io::Result<()> {
+        let busy = self.unread.iter().any(|queue| !queue.is_empty())
+            || Lane::ALL.iter().any(|lane| self.gateway.waiting(*lane) > 0);
+        if !busy {
+            std::thread::sleep(self.gather.saturating_sub(began.elapsed()));
+        }
+        let timeout = match !busy && mailbox.may_sleep() {
+            true => self.gateway.deadline().saturating_duration_since(Instant::now()),
+            false => Duration::ZERO,
+        };
+        match self.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn send_commands(&mut self, now: Now, shared: &Shared) {
+        let commands = std::iter::from_fn(|| self.gateway.poll_command(now));
+        let waiting = shared.node.post(commands.map(NodeMail::Command));
+        self.gateway.set_congested(waiting > CONGESTION);
+    }
+
+    fn open(&mut self, now: Now, socket: std::net::TcpStream) {
+        let (id, mut socket) = (self.gateway.open(now), mio::net::TcpStream::from_std(socket));
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let registered = self.poll.registry().register(&mut socket, Token(id.slot()), interest);
+        let (Ok(()), Ok(tls)) = (registered, ServerConnection::new(self.tls.clone())) else {
+            self.closed += 1;
+            return self.gateway.close(id);
+        };
+        if self.slots.len() <= id.slot() {
+            self.slots.resize_with(id.slot() + 1, || None);
+        }
+        let connection = Connection::new(id, socket, tls);
+        self.slots[id.slot()] = Some(Box::new(Slot { connection, counted: (false, 0) }));
+    }
+
+    fn close(&mut self, slot: usize) {
+        if let Some(Slot { connection, counted }) = self.slots[slot].take().as_deref() {
+            self.partial_bytes[usize::from(counted.0)] -= counted.1;
+            self.gateway.close(connection.id);
+            self.closed += 1;
+        }
+    }
+
+    fn handle_event(&mut self, now: Now, event: &mio::event::Event) {
+        let Token(slot) = event.token();
+        let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut() else { return };
+        connection.hung_up |= event.is_read_closed() || event.is_error();
+        if event.is_readable() || connection.hung_up {
+            self.queue_read(slot);
+        }
+        if event.is_writable() {
+            self.flush(now, slot);
+        }
+    }
+
+    fn queue_read(&mut self, slot: usize) {
+        if let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut()
+            && !std::mem::replace(&mut connection.unread, true)
+        {
+            self.unread[usize::from(self.gateway.is_open(connection.id))].push_back(slot);
+        }
+    }
+
+    /// Reads once from every greeted device that has sent something, or from some strangers.
+    fn read_queued(&mut self, now: Now, greeted: bool) {
+        let began = Instant::now();
+        for _ in 0..self.unread[usize::from(greeted)].len() {
+            let Some(slot) = self.unread[usize::from(greeted)].pop_front() else { break };
+            self.read(now, slot);
+            if !greeted && began.elapsed() > SHARE {
+                break;
+            }
+        }
+    }
+
+    fn read(&mut self, now: Now, slot: usize) {
+        let Some(Slot { connection, counted }) = self.slots[slot].as_deref_mut() else { return };
+        connection.unread = false;
+        let Ok(more) = connection.read(now, &mut self.gateway, &mut self.input) else {
+            return self.close(slot);
+        };
+
+        self.partial_bytes[usize::from(counted.0)] -= counted.1;
+        let greeted = self.gateway.is_open(connection.id);
+        let (held, total) =
+            (connection.held_bytes(), &mut self.partial_bytes[usize::from(greeted)]);
+        if held > 4096 && *total + held > PARTIAL_BYTES[usize::from(greeted)] {
+            let denial = Reason::Overloaded.because("too many large frames are arriving at once");
+            self.gateway.refuse(now, connection.id, denial);
+            connection.deafen();
+        }
+        *counted = (greeted, connection.held_bytes());
+        *total += counted.1;
+
+        if more {
+            self.queue_read(slot);
+        }
+        self.flush(now, slot);
+    }
+
+    fn write_lane(&mut self, now: Now, lane: Lane) {
+        let began = Instant::now();
+        while let Some(id) = self.gateway.poll_session(lane) {
+            let Some(Slot { connection, .. }) = self.slots[id.slot()].as_deref_mut() else {
+                continue;
+            };
+            connection.lent = true;
+            if connection.is_writable() {
+                match connection.fill(&mut self.gateway, FRAGMENTS, &mut self.output) {
+                    Ok(bytes) => self.figures.written_bytes += bytes as u64,
+                    Err(_) => self.close(id.slot()),
+                }
+                self.figures.writes += 1;
+                self.flush(now, id.slot());
+            }
+            if lane != Lane::Live && began.elapsed() > SHARE {
+                break;
+            }
+        }
+    }
+
+    /// Writes what is sealed, and gives the session back to the gateway once that has all gone.
+    fn flush(&mut self, now: Now, slot: usize) {
+        let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut() else { return };
+        let mut outcome = connection.flush();
+        if outcome.is_ok()
+            && connection.is_writable()
+            && std::mem::take(&mut connection.lent)
+            && !self.gateway.release(now, connection.id)
+        {
+            outcome = connection.end();
+        }
+        if outcome.is_err() {
+            self.close(slot);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! A listening socket that survives running out of descriptors.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
+
+use super::error::RelayError;
+
+/// How long a thread may take to notice that the relay has stopped.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+pub(super) struct Listener {
+    socket: Socket,
+    failing: bool,
+}
+
+impl Listener {
+    /// Listens where the config's `listen.{key}` says.
+    pub(super) fn bind(key: &'static str, address: SocketAddr) -> Result<Self, RelayError> {
+        let bind = || -> io::Result<Socket> {
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+            socket.set_reuse_address(true)?;
+            socket.set_read_timeout(Some(PATIENCE))?;
+            socket.bind(&address.into())?;
+            socket.listen(8192)?;
+            Ok(socket)
+        };
+        let socket = bind().map_err(|error| RelayError::Listen(key, address, error))?;
+        Ok(Self { socket, failing: false })
+    }
+
+    /// The next connection, if one comes soon.
+    pub(super) fn accept(&mut self) -> Option<TcpStream> {
+        use ErrorKind::{ConnectionAborted, Interrupted, WouldBlock};
+        match self.socket.accept() {
+            Ok((socket, _)) => {
+                self.failing = false;
+                return Some(socket.into());
+            }
+            Err(error) if matches!(error.kind(), WouldBlock | Interrupted | ConnectionAborted) => {}
+            Err(error) => {
+                if !std::mem::replace(&mut self.failing, true) {
+                    tracing::warn!(%error, "cannot accept connections for now");
+                }
+                std::thread::sleep(PATIENCE);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,102 @@
+//! Threads, sockets and a disk for a node and its gateways.
+//!
+//! ```text
+//! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
+//!                       gateways ◀──updates─── node ◀─results─ workers
+//!                       admin ◀────reports──── node ◀────────▶ peers, log
+//! ```
+
+mod admin;
+mod devices;
+mod error;
+mod listener;
+mod mailbox;
+mod ordering;
+mod shared;
+mod threads;
+mod tls;
+mod workers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_archive::FileDisk;
+use hawser_cluster::{Driver, Site};
+
+pub use self::error::RelayError;
+use self::listener::Listener;
+use self::mailbox::Mailbox;
+use self::shared::{NodeMail, Shared, now};
+use self::threads::Threads;
+use self::workers::Workers;
+use crate::config::Config;
+use crate::gateway::Gateway;
+use crate::node::Node;
+
+/// A running relay. Dropping it stops it without handing over.
+pub struct Relay {
+    threads: Threads,
+}
+
+/// Asks a [`Relay`] to stop, from any thread.
+#[derive(Clone)]
+pub struct Stopper(Arc<Shared>);
+
+impl Relay {
+    /// Recovers the node's data, opens its ports and starts its threads. It takes devices once it
+    /// has caught up with the cluster.
+    pub fn start(mut config: Config) -> Result<Self, RelayError> {
+        let (peers_tls, devices_tls) = tls::load(&config)?;
+        let sockets = devices::make_room(&mut config.file.limits.connections);
+        let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
+        let devices = Listener::bind("devices", listen.devices)?;
+        let admin = Listener::bind("admin", listen.admin)?;
+        let site = Site { data_dir: data_dir.join("log"), listen: listen.peers, tls: peers_tls };
+        let (driver, cluster) = Driver::open(config.cluster(), site)?;
+        let disk = FileDisk::open(data_dir.join("archive"))
+            .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
+
+        let polls = (0..config.gateways()).map(|_| devices::poll());
+        let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
+        let waker = driver.waker();
+        let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
+
+        let workers = Workers::start(config.workers(), disk, &mut threads)?;
+        let node = Node::new(now(), config.node(), cluster, rand::random());
+        threads.spawn("node", |shared| ordering::run(node, driver, workers, shared))?;
+        let gather = Duration::from_micros(config.file.threads.gather_us.into());
+        for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
+            let gateway = Gateway::new(now(), config.gateway(index), rand::random());
+            let server = devices::Server::new(index, gateway, poll, devices_tls.clone(), gather);
+            threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
+        }
+        threads.spawn("acceptor", move |shared| {
+            devices::accept(devices, sockets, shared);
+            Ok(())
+        })?;
+        let (name, gateways) = (&config.file.name, config.gateways());
+        tracing::info!(name, devices = %listen.devices, admin = %listen.admin, gateways, "started");
+        threads.spawn("admin", move |shared| {
+            admin::serve(admin, &config, shared);
+            Ok(())
+        })?;
+        Ok(Self { threads })
+    }
+
+    /// A handle by which to stop it.
+    pub fn stopper(&self) -> Stopper {
+        Stopper(self.threads.shared.clone())
+    }
+
+    /// Waits until the relay has been stopped, or until any of its threads fails.
+    pub fn wait(mut self) -> Result<(), RelayError> {
+        self.threads.join()
+    }
+}
+
+impl Stopper {
+    /// Has the relay send its devices elsewhere, hand over the shards that it leads, and stop.
+    pub fn stop(&self) {
+        self.0.node.post([NodeMail::Leave]);
+    }
+}

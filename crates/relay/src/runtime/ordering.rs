@@ -1,0 +1,84 @@
+//! The thread that runs the node: the log, the sequencer and the archive's bookkeeping.
+
+use std::time::{Duration, Instant};
+
+use hawser_archive::ShardId;
+use hawser_cluster::Driver;
+
+use super::error::RelayError;
+use super::shared::{GatewayMail, NodeMail, Report, Shared, now};
+use super::workers::Workers;
+use crate::node::Node;
+
+/// A node that is leaving stays this long, for its devices to hear of it, and at most that long.
+const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
+
+/// Runs the node until it has left the cluster, or fails.
+pub(super) fn run(
+    mut node: Node,
+    mut driver: Driver,
+    workers: Workers,
+    shared: &Shared,
+) -> Result<(), RelayError> {
+    let mut mail = Vec::new();
+    let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
+    let mut leaving_since = None;
+    while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, since)) {
+        let deadline = if shared.node.may_sleep() { node.deadline() } else { Instant::now() };
+        driver.turn(node.cluster_mut(), Some(deadline))?;
+
+        node.handle_time(now());
+        shared.node.collect(&mut mail);
+        for mail in mail.drain(..) {
+            match mail {
+                NodeMail::Command(command) => node.handle_command(command),
+                NodeMail::Done(done) => node.handle_done(*done),
+                NodeMail::Report(asker) => drop(asker.send(report(&node))),
+                NodeMail::Leave => {
+                    tracing::info!("handing over");
+                    node.cluster_mut().hand_over();
+                    leaving_since.get_or_insert_with(Instant::now);
+                }
+            }
+        }
+        node.advance()?;
+
+        while let Some(update) = node.poll_update() {
+            match update.gateway() {
+                // An answer to an earlier run of this node may name a gateway that it now lacks.
+                Some(index) => {
+                    if let Some(batch) = batches.get_mut(usize::from(index)) {
+                        batch.push(GatewayMail::Update(update));
+                    }
+                }
+                None => {
+                    batches.iter_mut().for_each(|it| it.push(GatewayMail::Update(update.clone())))
+                }
+            }
+        }
+        for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
+            if !batch.is_empty() {
+                gateway.mailbox.post(batch.drain(..));
+            }
+        }
+        while let Some(job) = node.poll_job() {
+            workers.submit(job);
+        }
+    }
+    Ok(())
+}
+
+fn has_left(node: &Node, since: Instant) -> bool {
+    let cluster = node.cluster();
+    let alone =
+        cluster.members().all(|other| other.id == cluster.id() || !cluster.is_live(other.id));
+    since.elapsed() >= LEAVING[usize::from(!alone && !cluster.has_handed_over())]
+}
+
+fn report(node: &Node) -> Report {
+    let cluster = node.cluster().status();
+    let history =
+        cluster.shards.iter().map(|it| node.archive().health(ShardId(it.shard.0))).collect();
+    let (ready, archive) = (node.is_serving(), node.archive().stats());
+    Report { ready, cluster, node: node.stats(), archive, history }
+}

@@ -1,0 +1,291 @@
+//! Records reach each device exactly as its seat allows, however it reads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_protocol::wire::{
+    Credit, Follow, Gap, Head, Message, Reason, Seat, Subject, notice::Kind,
+};
+use hawser_protocol::{GroupId, Identity};
+use hawser_relay::gateway::{Lane, Limits};
+use hawser_relay::link::{Command, Content, Page, SessionId, Update};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::rig::{GROUP, PAGE_RECORDS, PLENTY, Rig};
+
+/// A group whose record 0 seats `count` devices.
+fn group_of(count: usize) -> (Rig, Vec<Identity>) {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let members: Vec<_> = (0..count).map(|_| rig.identity()).collect();
+    rig.publish(GROUP, 0, &members.iter().map(Identity::device).collect::<Vec<_>>(), &[]);
+    rig.settle();
+    (rig, members)
+}
+
+#[test]
+fn a_returning_device_is_told_the_head_and_then_reads_on_into_live_records() {
+    let (mut rig, members) = group_of(1);
+    rig.chatter(199, 100);
+    let id = rig.follow(&members[0], 7, 0);
+    assert_eq!(rig.take(id).last(), Some(&Head { group: GROUP, next: 200 }.into()));
+    rig.send(id, Credit { bytes: PLENTY });
+    rig.settle();
+    rig.chatter(10, 100);
+    rig.settle();
+    assert_eq!(rig.numbers(id), Vec::from_iter(7..210));
+    assert_eq!(rig.gateway.stats().live_deliveries, 10);
+}
+
+#[test]
+fn records_wait_for_credit_and_only_the_last_overdraws_it() {
+    let (mut rig, members) = group_of(1);
+    let id = rig.follow(&members[0], 1, 2600);
+    rig.chatter(20, 1000);
+    rig.settle();
+    assert_eq!(rig.numbers(id), [1, 2, 3]);
+    rig.send(id, Credit { bytes: 2000 });
+    rig.settle();
+    assert_eq!(rig.numbers(id), [4, 5]);
+}
+
+#[test]
+fn a_device_that_stops_reading_is_owed_a_bounded_queue_and_loses_nothing() {
+    let (mut rig, members) = group_of(1);
+    let id = rig.follow(&members[0], 1, PLENTY);
+    rig.chatter(1, 10);
+    rig.deliver(1);
+    assert_eq!(rig.gateway.poll_session(Lane::Live), Some(id));
+    rig.chatter(2000, 10_000);
+    rig.settle();
+    let stats = rig.gateway.stats();
+    assert!(stats.live_deliveries < 110 && stats.reads == 0, "{stats:?}");
+    rig.write_and_release(id);
+    rig.settle();
+    assert_eq!(rig.numbers(id), Vec::from_iter(1..2002));
+}
+
+#[test]
+fn a_removed_device_gets_its_removal_and_nothing_after() {
+    let (mut rig, members) = group_of(3);
+    let (live, lagging) = (rig.follow(&members[0], 1, PLENTY), rig.follow(&members[1], 1, 0));
+    rig.chatter(9, 10);
+    rig.publish(GROUP, 10, &[], &members.iter().map(Identity::device).collect::<Vec<_>>());
+    rig.chatter(9, 10);
+    rig.settle();
+    rig.send(lagging, Credit { bytes: PLENTY });
+    let offline = rig.follow(&members[2], 1, PLENTY);
+    for id in [live, lagging, offline] {
+        assert_eq!(rig.numbers(id), Vec::from_iter(1..=10));
+        rig.send(id, Follow { group: GROUP, next: 11 });
+        rig.send(id, Follow { group: GROUP, next: 15 });
+        rig.settle();
+        assert_eq!(rig.take(id), [Head { group: GROUP, next: 11 }.into()]);
+    }
+}
+
+#[test]
+fn history_from_beyond_the_published_head_is_held_back() {
+    let (mut rig, members) = group_of(1);
+    rig.chatter(4, 10);
+    let id = rig.follow(&members[0], 1, 0);
+    rig.publish(GROUP, 10, &[], &[members[0].device()]);
+    rig.chatter(4, 10);
+    rig.send(id, Credit { bytes: PLENTY });
+    rig.write(Lane::Backlog, 1);
+    rig.serve();
+    let read = rig.reads.remove(0);
+    rig.updates.push_front(rig.page(read));
+    rig.settle();
+    assert_eq!(rig.numbers(id), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_cursor_ahead_of_this_node_waits_and_is_judged_when_reached() {
+    let (mut rig, members) = group_of(1);
+    let (joiner, stranger) = (rig.identity(), rig.identity());
+    let [removed, joined, lying] =
+        [&members[0], &joiner, &stranger].map(|it| rig.follow(it, 5, PLENTY));
+    rig.publish(GROUP, 10, &[], &[members[0].device()]);
+    rig.publish(GROUP, 10, &[joiner.device()], &[]);
+    rig.chatter(5, 10);
+    rig.settle();
+    assert_eq!(rig.numbers(joined), [5, 6, 7]);
+    assert_eq!(rig.numbers(removed), [0; 0]);
+    assert_eq!(rig.refusals(lying), [(Subject::Follow, Reason::NotAMember)]);
+    assert_eq!(rig.gateway.stats().live_deliveries + rig.gateway.stats().history_deliveries, 3);
+}
+
+#[test]
+fn a_connected_device_is_told_of_a_new_seat_and_sent_none_of_it_unasked() {
+    let (mut rig, members) = group_of(1);
+    let id = rig.follow(&members[0], 1, PLENTY);
+    rig.publish(GROUP, 10, &[], &[members[0].device()]);
+    rig.settle();
+    rig.take(id);
+    rig.publish(GROUP, 10, &[members[0].device()], &[]);
+    rig.chatter(2, 10);
+    rig.settle();
+    assert_eq!(rig.take(id), [Seat { group: GROUP, record: 2, epoch: 0 }.into()]);
+}
+
+#[test]
+fn expired_records_are_reported_as_a_gap_which_ends_the_subscription() {
+    let (mut rig, members) = group_of(1);
+    rig.chatter(20, 10);
+    rig.logs.get_mut(&GROUP).unwrap().first_kept = 12;
+    let id = rig.follow(&members[0], 3, PLENTY);
+    rig.chatter(1, 10);
+    rig.settle();
+    assert_eq!(rig.take(id)[2..], [Gap { group: GROUP, first_kept: 12 }.into()]);
+}
+
+#[test]
+fn devices_that_return_together_share_their_reads() {
+    let (mut rig, members) = group_of(100);
+    rig.chatter(500, 300);
+    let cursor = vec![Follow { group: GROUP, next: 1 }];
+    let ids: Vec<_> = members.iter().map(|who| rig.dial(who, cursor.clone(), PLENTY)).collect();
+    rig.settle();
+    assert!(ids.into_iter().all(|id| rig.numbers(id) == Vec::from_iter(1..501)));
+    assert_eq!(rig.gateway.stats().reads as usize, 500 / PAGE_RECORDS);
+    rig.wait(Duration::from_secs(30));
+    assert_eq!(rig.gateway.stats().cached_bytes, 0);
+}
+
+#[test]
+fn small_live_records_do_not_wait_behind_large_ones_or_history() {
+    let (mut rig, members) = group_of(20);
+    let (other, reader) = (GroupId::from_bytes([2; 16]), rig.identity());
+    rig.publish(other, 0, &[reader.device()], &[]);
+    rig.chatter(50, 10);
+    let small = rig.dial(&reader, vec![Follow { group: other, next: 1 }], PLENTY);
+    let large: Vec<_> = members[..10].iter().map(|who| rig.follow(who, 51, PLENTY)).collect();
+    let behind: Vec<_> = members[10..].iter().map(|who| rig.follow(who, 1, 0)).collect();
+    behind.iter().for_each(|id| rig.send(*id, Credit { bytes: PLENTY }));
+    rig.chatter(1, 300_000);
+    rig.publish(other, 100, &[], &[]);
+    rig.deliver(2);
+    assert_eq!(rig.write(Lane::Live, usize::MAX), [small]);
+    assert_eq!(rig.write(Lane::Bulk, 20), large.repeat(2), "large writes take turns");
+}
+
+#[test]
+fn a_canvass_names_only_followers_that_are_up_to_date() {
+    let (mut rig, members) = group_of(12);
+    rig.chatter(5, 10);
+    let live: Vec<_> = members[..8].iter().map(|who| rig.follow(who, 1, PLENTY)).collect();
+    members[8..].iter().for_each(|who| _ = rig.follow(who, 1, 0));
+    rig.updates.extend([3, 64].map(|count| Update::Canvass { asker: 2, group: GROUP, count }));
+    rig.settle();
+    assert_eq!(rig.passed_on.len(), 2);
+    for (command, count) in rig.passed_on.iter().zip([3, 8]) {
+        let Command::Present { asker: 2, callers, .. } = command else { panic!("{command:?}") };
+        assert!(callers.len() == count && callers.iter().all(|it| live.contains(&it.session)));
+    }
+}
+
+/// A device that checks every record against its cursors.
+struct Reader {
+    identity: Identity,
+    session: SessionId,
+    cursors: BTreeMap<GroupId, u64>,
+}
+
+impl Reader {
+    fn read(&mut self, rig: &mut Rig) {
+        for notice in rig.take(self.session) {
+            match notice.kind {
+                Some(Kind::Record(record)) => {
+                    let cursor = self.cursors.get_mut(&record.group).unwrap();
+                    assert_eq!(
+                        record.encode_to_vec(),
+                        rig.logs[&record.group].records[*cursor as usize]
+                    );
+                    *cursor += 1;
+                }
+                Some(Kind::Ready(_) | Kind::Head(_)) => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    fn reconnect(&mut self, rig: &mut Rig) {
+        rig.gateway.close(self.session);
+        let cursors = self.cursors.iter().map(|(&group, &next)| Follow { group, next });
+        let credit = rig.rng.random_range(0..50_000);
+        self.session = rig.dial(&self.identity, cursors.collect(), credit);
+    }
+}
+
+/// Interleaves publishing, removals, reconnections, stalls, and slow, failed and lost reads.
+fn shuffle(seed: u64) {
+    let limits = Limits {
+        page_cache_mib: seed as usize % 2,
+        handshake_s: 9999,
+        idle_s: 9999,
+        ..Limits::default()
+    };
+    let mut rig = Rig::new(limits, seed);
+    let groups = [1, 2, 3, 4, 5, 6].map(|byte| GroupId::from_bytes([byte; 16]));
+    let cursors = BTreeMap::from(groups.map(|group| (group, 0)));
+    let reader =
+        |_| Reader { identity: rig.identity(), session: SessionId(0), cursors: cursors.clone() };
+    let mut readers: Vec<_> = (0..6).map(reader).collect();
+    let devices: Vec<_> = readers.iter().map(|reader| reader.identity.device()).collect();
+    groups.iter().for_each(|group| rig.publish(*group, 0, &devices, &[]));
+    readers.iter_mut().for_each(|reader| reader.reconnect(&mut rig));
+
+    let mut stalled = Vec::new();
+    for _ in 0..4000 {
+        let (group, lane) =
+            (*groups.choose(&mut rig.rng).unwrap(), *Lane::ALL.choose(&mut rig.rng).unwrap());
+        let (reader, few) = (&mut readers[rig.rng.random_range(0..6)], rig.rng.random_range(1..8));
+        let device = reader.identity.device();
+        match rig.rng.random_range(0..200) {
+            0 if rig.logs[&group].seats[&device].1.is_none() => {
+                rig.publish(group, 9, &[], &[device])
+            }
+            1..3 => reader.reconnect(&mut rig),
+            3..6 => stalled.extend(rig.gateway.poll_session(lane)),
+            6..10 => stalled.drain(..).for_each(|id| rig.write_and_release(id)),
+            10..12 => rig.publish(group, 40_000, &[], &[]),
+            12..60 => rig.publish(group, few * 100, &[], &[]),
+            60..70 => rig.send(reader.session, Credit { bytes: few as u64 * 6000 }),
+            70..90 if !rig.reads.is_empty() => {
+                let (group, from) = rig.reads.swap_remove(few % rig.reads.len());
+                let failure = Update::Page(0, Page { group, from, content: Content::Unavailable });
+                rig.updates.extend(
+                    (few > 1).then(|| if few > 2 { rig.page((group, from)) } else { failure }),
+                );
+            }
+            90..95 => drop(rig.wait(Duration::from_secs(1))),
+            95..110 => rig.serve(),
+            110..140 => rig.deliver(few),
+            _ => drop(rig.write(lane, few)),
+        }
+        reader.read(&mut rig);
+    }
+
+    stalled.into_iter().for_each(|id| rig.write_and_release(id));
+    readers.iter().for_each(|reader| rig.send(reader.session, Credit { bytes: PLENTY }));
+    rig.settle();
+    rig.wait(Duration::from_secs(11));
+    rig.settle();
+    for reader in &mut readers {
+        reader.read(&mut rig);
+        for (group, log) in &rig.logs {
+            let end = log.seats[&reader.identity.device()]
+                .1
+                .map_or(log.records.len() as u64, |it| it + 1);
+            assert_eq!(reader.cursors[group], end, "seed {seed}");
+        }
+    }
+    let stats = rig.gateway.stats();
+    assert!(stats.live_deliveries > 0 && stats.history_deliveries > 0 && stats.fell_behind > 0);
+}
+
+#[test]
+fn in_any_interleaving_each_device_gets_exactly_its_seat_in_order() {
+    (0..200).for_each(shuffle);
+}

@@ -1,0 +1,198 @@
+//! Greeting devices, and holding them to their limits.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::Reason::{self, *};
+use hawser_protocol::wire::{
+    Ask, Challenge, Entry, Follow, Hello, Lookup, Ping, Pong, Removal, Retry, Subject, notice::Kind,
+};
+use hawser_protocol::{Authority, GroupId};
+use hawser_relay::gateway::{Lane, Limits};
+use hawser_relay::link::{Caller, Command, SessionId, Update};
+
+use crate::rig::{GROUP, PLENTY, Rig, hello};
+
+fn greeted(rig: &mut Rig) -> Caller {
+    let identity = rig.identity();
+    let session = rig.dial(&identity, Vec::new(), PLENTY);
+    assert_eq!(rig.refusals(session), []);
+    Caller { session, device: identity.device() }
+}
+
+#[track_caller]
+fn assert_dismissed(rig: &mut Rig, id: SessionId, subject: Subject, reason: Reason) {
+    assert_eq!(rig.refusals(id), [(subject, reason)]);
+    assert!(rig.ended.contains(&id));
+}
+
+#[track_caller]
+fn assert_unharmed(rig: &mut Rig, id: SessionId) {
+    rig.send(id, Ping {});
+    rig.settle();
+    assert_eq!(rig.take(id), [Pong {}.into()]);
+}
+
+#[test]
+fn a_hello_must_prove_a_certified_key_for_this_very_challenge() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let (ana, thief, (_, earlier)) = (rig.identity(), rig.identity(), rig.open());
+    rig.authority = Authority::new(SigningKey::from_seed(&[8; 32]));
+    let foreigner = rig.identity();
+    let elsewhere = |it: &Challenge| Challenge { node: "two".into(), ..it.clone() };
+    type Attempt<'a> = (&'a dyn Fn(&Challenge) -> Hello, Reason);
+    let attempts: [Attempt; 6] = [
+        (&|it| Hello { version: 2, ..hello(&ana, it) }, UnsupportedVersion),
+        (&|it| Hello { certificate: "junk".into(), ..hello(&ana, it) }, BadCredential),
+        (&|it| Hello { proof: thief.prove(it), ..hello(&ana, it) }, BadCredential),
+        (&|_| hello(&ana, &earlier), BadCredential),
+        (&|it| hello(&ana, &elsewhere(it)), BadCredential),
+        (&|it| hello(&foreigner, it), BadCredential),
+    ];
+    for (attempt, reason) in attempts {
+        let (id, challenge) = rig.open();
+        rig.send(id, attempt(&challenge));
+        assert_eq!(rig.gateway.poll_command(rig.now), None);
+        assert_dismissed(&mut rig, id, Subject::Hello, reason);
+    }
+}
+
+#[test]
+fn nothing_is_passed_on_before_ready() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    let ids = [rig.open().0, rig.dial(&ana, Vec::new(), PLENTY)];
+    ids.iter().for_each(|id| rig.send(*id, Lookup::default()));
+    for id in ids {
+        assert_dismissed(&mut rig, id, Subject::Connection, Invalid);
+    }
+    assert_eq!(rig.passed_on, []);
+}
+
+#[test]
+fn a_hello_that_the_node_has_not_answered_is_repeated() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    rig.dial(&ana, Vec::new(), PLENTY);
+    let Some(first @ Command::Request(caller, _)) = &rig.gateway.poll_command(rig.now) else {
+        panic!()
+    };
+    rig.gateway.handle_update(rig.now, Update::Notify(*caller, Box::new(Retry {}.into())));
+    assert_eq!(rig.gateway.poll_command(rig.now).as_ref(), Some(first));
+    rig.wait(Duration::from_secs(1));
+    assert_eq!(rig.gateway.poll_command(rig.now).as_ref(), Some(first));
+}
+
+#[test]
+fn a_malformed_frame_ends_its_own_session_and_no_other() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let bystander = greeted(&mut rig).session;
+    let pings = Bytes::from([0x0a, 2, 0x1a, 0].repeat(40_000));
+    let frames = [&b"\xff\xff"[..], b"\x0a\x09short", b"\x0a\x00", b"\x0a"].map(Bytes::from_static);
+    for (frame, reason) in
+        frames.map(|frame| (frame, Malformed)).into_iter().chain([(pings, TooLarge)])
+    {
+        let id = greeted(&mut rig).session;
+        rig.gateway.handle_frame(rig.now, id, frame);
+        assert_dismissed(&mut rig, id, Subject::Connection, reason);
+    }
+    assert_unharmed(&mut rig, bystander);
+}
+
+#[test]
+fn silent_connections_are_told_why_and_then_given_up() {
+    let mut rig = Rig::new(Limits { handshake_s: 5, idle_s: 60, ..Limits::default() }, 1);
+    let (stranger, idle, lively) =
+        (rig.open().0, greeted(&mut rig).session, greeted(&mut rig).session);
+    assert_eq!(rig.wait(Duration::from_secs(6)), []);
+    assert_dismissed(&mut rig, stranger, Subject::Connection, Unavailable);
+    assert_eq!(rig.wait(Duration::from_secs(50)), [stranger]);
+    assert_unharmed(&mut rig, lively);
+    assert_eq!(rig.wait(Duration::from_secs(50)), [idle]);
+    rig.now.wall_ms += 86_400_000;
+    assert_eq!(rig.wait(Duration::from_secs(5)), [lively], "its certificate has expired");
+    assert_eq!(rig.gateway.stats().sessions, 0);
+}
+
+#[test]
+fn requests_beyond_the_rate_are_refused_with_a_time_that_is_long_enough() {
+    let mut rig = Rig::new(Limits { requests_per_s: 10, burst_s: 2, ..Limits::default() }, 1);
+    let id = greeted(&mut rig).session;
+    (0..21).for_each(|id_| rig.send(id, Lookup { id: id_, ..Lookup::default() }));
+    rig.settle();
+    let notices = rig.take(id);
+    let [Some(Kind::Refusal(refusal))] = notices.iter().map(|it| &it.kind).collect::<Vec<_>>()[..]
+    else {
+        panic!("{notices:?}")
+    };
+    assert_eq!((refusal.reason(), refusal.number, rig.passed_on.len()), (Overloaded, 20, 20));
+    rig.wait(Duration::from_millis(refusal.retry_after_ms.into()));
+    rig.send(id, Lookup::default());
+    assert_eq!((rig.refusals(id), rig.passed_on.len()), (vec![], 21));
+}
+
+#[test]
+fn a_congested_node_is_sent_only_removals() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let id = greeted(&mut rig).session;
+    rig.gateway.set_congested(true);
+    rig.send(id, Ask { removals: vec![Removal::default()], ..Ask::default() });
+    rig.send(id, Lookup::default());
+    assert_eq!((rig.refusals(id), rig.passed_on.len()), (vec![(Subject::Lookup, Overloaded)], 1));
+}
+
+#[test]
+fn subscriptions_and_connections_are_limited() {
+    let limits =
+        Limits { subscriptions: 2, connections: 3, connections_per_device: 2, ..Limits::default() };
+    let mut rig = Rig::new(limits, 1);
+    let ana = rig.identity();
+    let cursors =
+        [1, 2, 1, 3].map(|byte| Follow { group: GroupId::from_bytes([byte; 16]), next: 0 });
+    let first = rig.dial(&ana, cursors.into(), PLENTY);
+    assert_eq!(rig.refusals(first), [(Subject::Follow, TooLarge)]);
+    let others = [rig.follow(&ana, 0, PLENTY), rig.follow(&ana, 0, PLENTY)];
+    assert_dismissed(&mut rig, first, Subject::Connection, Overloaded);
+    let fourth = rig.follow(&ana, 0, PLENTY);
+    assert_dismissed(&mut rig, fourth, Subject::Hello, Overloaded);
+    assert!(others.into_iter().all(|id| rig.refusals(id).is_empty()));
+}
+
+#[test]
+fn a_device_that_asks_without_reading_cannot_pile_up_answers() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let caller = greeted(&mut rig);
+    let entry = Entry { group: GROUP, tree: vec![1; 4 << 20].into(), ..Entry::default() };
+    rig.updates.extend(vec![Update::Notify(caller, Box::new(entry.into())); 3]);
+    assert_eq!(rig.refusals(caller.session), [(Subject::Enter, Overloaded); 2]);
+    (0..40_000).for_each(|_| rig.send(caller.session, Ping {}));
+    assert_dismissed(&mut rig, caller.session, Subject::Connection, Overloaded);
+}
+
+#[test]
+fn a_notice_for_an_old_session_or_another_device_is_dropped() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let old = greeted(&mut rig);
+    rig.gateway.close(old.session);
+    let new = greeted(&mut rig);
+    assert_eq!(old.session.slot(), new.session.slot());
+    for caller in [Caller { device: new.device, ..old }, Caller { device: old.device, ..new }] {
+        rig.updates.push_back(Update::Notify(caller, Box::new(Retry {}.into())));
+    }
+    assert_unharmed(&mut rig, new.session);
+}
+
+#[test]
+fn revocation_cuts_off_one_device_and_losing_the_cluster_cuts_off_all() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let (lost, other) = (greeted(&mut rig), greeted(&mut rig));
+    rig.updates.push_back(Update::Revoked(lost.device));
+    assert_dismissed(&mut rig, lost.session, Subject::Connection, Revoked);
+    assert_unharmed(&mut rig, other.session);
+    rig.updates.push_back(Update::Serving(false));
+    assert_dismissed(&mut rig, other.session, Subject::Connection, Unavailable);
+    let late = rig.gateway.open(rig.now);
+    rig.write(Lane::Live, 1);
+    assert!(matches!(&rig.take(late)[..], [only] if matches!(only.kind, Some(Kind::Refusal(_)))));
+}
