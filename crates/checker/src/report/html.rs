@@ -164,7 +164,7 @@ fn waits(figures: &Figures) -> String {
 }
 
 fn commits(figures: &Figures) -> String {
-    let one = |(group, name, size): &(GroupId, String, usize)| {
+    let one = |(group, name, size): &(GroupId, String, usize), width| {
         let commits = figures.commits(*group);
         let levels = (*size as f64).log2().ceil();
         let costs = commits.clone().map(|commit| f64::from(commit.encryptions));
@@ -172,7 +172,7 @@ fn commits(figures: &Figures) -> String {
             costs.clone().fold(levels / 2.0, f64::min),
             costs.fold(levels + 1.0, f64::max),
         );
-        let mut chart = chart(figures, HALF, &axis);
+        let mut chart = chart(figures, width, &axis);
         chart.rule(levels, "ideal");
         for &CommitCost { at, epoch, encryptions, bytes: size, repair, .. } in commits.clone() {
             let note = format!("epoch {epoch}: {encryptions} encryptions, {}", bytes(size.into()));
@@ -192,10 +192,13 @@ fn commits(figures: &Figures) -> String {
             )
         };
         let ideal = key("faint", &format!("log₂ {}", grouped(*size as u64)));
-        let note = [sum(false, "asked for"), sum(true, "repairs"), ideal].concat();
+        let keys = [sum(false, "asked for"), sum(true, "in repair"), ideal].concat();
+        let note = format!(r#"<span class="keys">{keys}</span>"#);
         card(&format!("Encryptions per commit: {}", escape(name)), &note, &chart.finish())
     };
-    pair(&figures.run.named.iter().map(one).collect::<String>())
+    let (odd, even) = figures.run.named.split_at(figures.run.named.len() % 2);
+    let cards = |groups: &[_], width| groups.iter().map(|g| one(g, width)).collect::<String>();
+    cards(odd, WIDE) + &pair(&cards(even, HALF))
 }
 
 fn promises(figures: &Figures) -> String {

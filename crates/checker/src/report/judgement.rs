@@ -58,7 +58,10 @@ pub(super) fn evidence(summary: &Summary, promise: Promise) -> Option<String> {
     let some = |count: u64, what: &str| (count > 0).then(|| format!("{} {what}", grouped(count)));
     match promise {
         Promise::Saved => some(counts.messages + counts.commits, "records acknowledged"),
-        Promise::AnyMinority => some(lost_for_good(faults) as u64, "nodes lost for good"),
+        Promise::AnyMinority => some(
+            lost_for_good(faults) as u64,
+            &format!("of {} nodes lost for good", summary.run.nodes),
+        ),
         Promise::OneCommit => some(counts.commits, "commits"),
         Promise::SameSequence => some(counts.entries, "entries into epochs"),
         Promise::SameSecrets => some(counts.entries, "exported hashes"),

@@ -94,6 +94,20 @@ fn a_sound_run_breaks_no_promise() {
 }
 
 #[test]
+fn a_summary_stays_small_however_widely_waits_vary() {
+    let mut run = Run::sound(&["duration_s=40", "cluster.rtt_ms=[70,80,150]"]);
+    let scattered = |at: Time, device: DeviceId| {
+        let luck = (at.0.unsigned_abs() / 1000 + u64::from(device.0) * 7919) % 9973;
+        Duration::from_micros(20_000_000 / (luck + 3))
+    };
+    run.lines = model::play(&run.plan, &scattered);
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("summary");
+    Summary::merge(run.summaries(3)).unwrap().save(&file).unwrap();
+    assert!(std::fs::metadata(file).unwrap().len() < 40_000);
+}
+
+#[test]
 fn a_merge_needs_every_part_of_one_workload_once() {
     let parts = Run::sound(&[]).summaries(2);
     let foreign = Run::sound(&["seed=2"]).summaries(2);
