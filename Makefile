@@ -1,4 +1,4 @@
-.PHONY: test lint
+.PHONY: wasm-check test lint
 
 ## test: formatting, lints and every test
 test: lint
@@ -8,3 +8,7 @@ test: lint
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+## wasm-check: the MLS engine builds for browsers
+wasm-check:
+	scripts/wasm-check

@@ -3,20 +3,6 @@
 use super::case::cases;
 use crate::*;
 
-/// The vectors give different clients the same credential.
-pub(super) struct NamedByKey;
-
-impl CredentialCheck for NamedByKey {
-    fn identify(
-        &self,
-        _: &[u8],
-        key: &SignaturePublicKey,
-        _: Option<UnixTime>,
-    ) -> Option<MemberId> {
-        key.as_bytes().first_chunk().copied().map(MemberId)
-    }
-}
-
 fn follow(file: &str) {
     for case in cases(file) {
         let psks: Vec<_> = (case.list("external_psks").iter())
@@ -28,7 +14,7 @@ fn follow(file: &str) {
         let tree = case.part("ratchet_tree").hex();
         let tree = tree.as_deref().map_or(TreeSource::InWelcome, TreeSource::Bytes);
         let (mut group, _) =
-            Group::join(&welcome, &package, key, tree, &psks, &NamedByKey).unwrap();
+            Group::join(&welcome, &package, key, tree, &psks, &AnyCredential).unwrap();
         case.expect("initial_epoch_authenticator", group.epoch_authenticator());
 
         // All of a case's key packages were made at about the same time.
@@ -38,7 +24,7 @@ fn follow(file: &str) {
             let cited: Vec<_> =
                 epoch.list("proposals").iter().map(|one| one.hex().unwrap()).collect();
             let commit =
-                group.public().validate_commit(&epoch.bytes("commit"), &cited, now, &NamedByKey);
+                group.public().validate_commit(&epoch.bytes("commit"), &cited, now, &AnyCredential);
             assert!(
                 group.apply(&commit.unwrap(), Held { psks: &psks, ..Held::default() }).unwrap()
             );

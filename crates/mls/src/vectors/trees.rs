@@ -1,9 +1,9 @@
 //! The vectors for the ratchet tree.
 
 use super::case::{Case, cases, rng};
-use super::passive_client::NamedByKey;
+
 use crate::codec::{Decode, Encode};
-use crate::member::{Member, MemberId};
+use crate::member::{AnyCredential, Member, MemberId};
 use crate::public::Judge;
 use crate::secrets::{OwnPath, PathKeys, node_key_pair};
 use crate::suite::{HpkePrivateKey, Secret, SigningKey};
@@ -12,7 +12,7 @@ use crate::wire::{
     HpkeCiphertext, LeafFields, LeafIndex, LeafNode, LeafSource, Proposal, UpdatePath,
 };
 
-const JUDGE: Judge<'_> = Judge { check: &NamedByKey, now: None };
+const JUDGE: Judge<'_> = Judge { check: &AnyCredential, now: None };
 
 fn verified_tree(bytes: &[u8], group_id: &[u8]) -> Tree {
     let tree = Tree::import(bytes, |leaf, node| JUDGE.resident(node, group_id, leaf)).unwrap();
