@@ -8,6 +8,10 @@ use crate::error::Malformed;
 /// The most bytes that a vector can hold.
 pub const MAX_LENGTH: usize = (1 << 30) - 1;
 
+/// The most items that a decoded list can hold: one for each leaf of the widest tree. An item may
+/// take a hundred times more memory than wire, so this bounds what a list of tiny ones can cost.
+pub const MAX_ITEMS: usize = 1 << 16;
+
 /// A value with an encoding.
 pub trait Encode {
     /// Appends the encoding. Panics on a vector of more than [`MAX_LENGTH`] bytes.
@@ -196,6 +200,9 @@ impl<T: Decode> Decode for Vec<T> {
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (mut body, mut items) = (Reader(reader.opaque()?), Vec::new());
         while !body.is_empty() {
+            if items.len() == MAX_ITEMS {
+                return Err(Malformed::TooLarge);
+            }
             items.push(body.read()?);
         }
         Ok(items)

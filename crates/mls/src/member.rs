@@ -30,7 +30,8 @@ pub trait CredentialCheck {
         true
     }
 
-    /// The longest lifetime that a key package may have, in seconds (§7.2).
+    /// The longest lifetime that a key package may have, in seconds (§7.2). Joiners hold the
+    /// leaves already in a tree to it as well, so it must never be lowered.
     fn max_lifetime_seconds(&self) -> u64 {
         u64::MAX
     }

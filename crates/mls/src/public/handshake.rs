@@ -1,6 +1,9 @@
 //! A proposal or a commit in a public message, and the checks of who sent it (§6.1, §6.2).
 
+use std::sync::Arc;
+
 use super::changes::Proposer;
+use super::context::Context;
 use super::group::PublicGroup;
 use crate::codec::Encode;
 use crate::error::{Error, Unreadable, Violation};
@@ -42,12 +45,17 @@ impl Handshake {
         let (sender, key) = self.sender(group)?;
         let context =
             if content.sender.signs_context() { &group.context().encoded[..] } else { &[] };
-        let mut signed = content_to_sign(WireFormat::PublicMessage, &self.content, context);
+        let signed = content_to_sign(WireFormat::PublicMessage, &self.content, context);
         if !key.verify(CONTENT_LABEL, &signed, &auth.signature) {
             return Err(Violation::MessageSignature.into());
         }
-        auth.encode(&mut signed);
-        Ok((sender, membership_tag.clone().map(|tag| MembershipTag { covered: signed, tag })))
+        let keep = |tag| MembershipTag {
+            content: self.content.clone(),
+            context: group.context().clone(),
+            auth: auth.encoded(),
+            tag,
+        };
+        Ok((sender, membership_tag.clone().map(keep)))
     }
 
     fn sender(&self, group: &PublicGroup) -> Result<(Proposer, SignaturePublicKey), Error> {
@@ -74,16 +82,21 @@ impl Handshake {
     }
 }
 
-/// A membership tag and the bytes that it covers.
+/// A membership tag and what it covers. The context is shared, since a commit may cite thousands.
 #[derive(Clone, Debug)]
 pub(crate) struct MembershipTag {
-    covered: Vec<u8>,
+    content: Vec<u8>,
+    context: Arc<Context>,
+    auth: Vec<u8>,
     tag: Vec<u8>,
 }
 
 impl MembershipTag {
     pub(crate) fn verify(&self, membership_key: &Secret) -> Result<(), Unreadable> {
-        let valid = membership_key.verify_mac(&self.covered, &self.tag);
+        let mut covered =
+            content_to_sign(WireFormat::PublicMessage, &self.content, &self.context.encoded);
+        covered.extend(&self.auth);
+        let valid = membership_key.verify_mac(&covered, &self.tag);
         if valid { Ok(()) } else { Err(Unreadable::MembershipTag) }
     }
 }

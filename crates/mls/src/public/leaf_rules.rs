@@ -6,7 +6,7 @@ use crate::member::{CredentialCheck, Member, MemberId};
 use crate::suite::{CIPHER_SUITE, HpkePublicKey, SignaturePublicKey};
 use crate::wire::{
     BASIC_CREDENTIAL, Extension, Extensions, ExternalSender, KeyPackage, LeafIndex, LeafNode,
-    LeafSource, Proposal, RequiredCapabilities, UnixTime,
+    LeafSource, Lifetime, MLS_10, Proposal, RequiredCapabilities, UnixTime,
 };
 
 /// The application's check of credentials, and the time if leaves are entering the group.
@@ -24,6 +24,9 @@ impl Judge<'_> {
         group_id: &[u8],
         leaf: LeafIndex,
     ) -> Result<Member, Error> {
+        if let LeafSource::KeyPackage(lifetime) = node.fields().source {
+            self.check_span(lifetime)?;
+        }
         let key = check_form(&node, group_id, leaf)?;
         Ok(Member::new(leaf, self.identify(node.credential(), &key)?, node)?)
     }
@@ -64,9 +67,7 @@ impl Judge<'_> {
         if self.now.is_some_and(|now| !lifetime.contains(now)) {
             return Err(Violation::Lifetime.into());
         }
-        if lifetime.seconds() > self.check.max_lifetime_seconds() {
-            return Err(Violation::LifetimeTooLong.into());
-        }
+        self.check_span(lifetime)?;
         HpkePublicKey::parse(&package.init_key).ok_or(Violation::PublicKey)?;
         if package.init_key == node.encryption_key() {
             return Err(Violation::InitKeyReused.into());
@@ -77,6 +78,11 @@ impl Judge<'_> {
             return Err(Violation::KeyPackageSignature.into());
         }
         Ok(self.identify(node.credential(), &key)?)
+    }
+
+    fn check_span(self, lifetime: Lifetime) -> Result<(), Violation> {
+        let too_long = lifetime.seconds() > self.check.max_lifetime_seconds();
+        if too_long { Err(Violation::LifetimeTooLong) } else { Ok(()) }
     }
 
     pub(crate) fn identify(
@@ -110,7 +116,11 @@ fn check_form(
     {
         return Err(Violation::CredentialType.into());
     }
-    if !fields.capabilities.extensions.includes(node.extensions().custom_types()) {
+    let has = fields.capabilities;
+    if !has.versions.includes([MLS_10]) || !has.cipher_suites.includes([CIPHER_SUITE]) {
+        return Err(Violation::MissingCapability.into());
+    }
+    if !has.extensions.includes(node.extensions().custom_types()) {
         return Err(Violation::UnlistedExtension.into());
     }
     if !node.is_signed_by(&key, group_id, leaf) {

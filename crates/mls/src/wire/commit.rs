@@ -2,8 +2,8 @@
 
 use super::leaf_node::LeafNode;
 use super::proposal::Proposal;
-use crate::codec::{wire_enum, wire_struct};
-use crate::error::Violation;
+use crate::codec::{Decode, Encode, Reader, wire_enum, wire_struct};
+use crate::error::{Malformed, Violation};
 use crate::suite::HpkePublicKey;
 
 wire_struct! {
@@ -51,10 +51,25 @@ wire_struct! {
     }
 }
 
-wire_struct! {
-    #[derive(Clone, Debug, PartialEq, Eq)]
-    pub struct HpkeCiphertext {
-        pub kem_output: Vec<u8>,
-        pub ciphertext: Vec<u8>,
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HpkeCiphertext {
+    pub kem_output: Vec<u8>,
+    pub ciphertext: Vec<u8>,
+}
+
+/// Every AEAD that MLS uses has a tag of this length.
+const TAG_LEN: usize = 16;
+
+impl Encode for HpkeCiphertext {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (&self.kem_output, &self.ciphertext).encode(out);
+    }
+}
+
+/// Refuses one too short to hold a tag, or lists of them would cost far more memory than wire.
+impl Decode for HpkeCiphertext {
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let sealed = Self { kem_output: reader.read()?, ciphertext: reader.read()? };
+        if sealed.ciphertext.len() < TAG_LEN { Err(Malformed::Length) } else { Ok(sealed) }
     }
 }
