@@ -1,0 +1,42 @@
+//! What the owner of a device may choose. None of it is saved.
+
+use std::sync::Arc;
+
+use crate::shared::Shared;
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// How a [`Device`](crate::Device) behaves. The defaults suit a phone.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The region whose relays are tried first, as an index into the federation's regions.
+    pub region: u32,
+    /// Whether the device has a store. If not, it yields no [`Batch`](crate::Batch), encodes
+    /// nothing, and holds nothing back.
+    pub persistent: bool,
+    /// How many bytes the relay may send ahead of what has been processed and saved.
+    pub credit_bytes: u64,
+    /// How long a connection may be silent, with nothing awaited, before it is pinged.
+    pub idle_ping_ms: u64,
+    /// How many one-time key packages to keep on the relay, besides the last resort. `None`
+    /// publishes nothing, so the device cannot be added to a group.
+    pub key_packages: Option<u32>,
+    /// The mean time between the key rotations that the device makes unbidden, in each group.
+    pub rotate_every_ms: Option<u64>,
+    /// Public work that is shared with other devices in this process.
+    pub shared: Option<Arc<Shared>>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            region: 0,
+            persistent: true,
+            credit_bytes: 1 << 20,
+            idle_ping_ms: 20_000,
+            key_packages: Some(16),
+            rotate_every_ms: Some(7 * DAY_MS),
+            shared: None,
+        }
+    }
+}

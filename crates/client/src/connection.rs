@@ -1,0 +1,312 @@
+//! Keeping one good link to some relay.
+//!
+//! A link is given up only when it breaks or when another has answered, so suspecting a relay
+//! wrongly costs a dial and interrupts nothing. Dials race up to the Challenge. Only the winner
+//! is sent a Hello, so the cluster never has two opinions of where the device is.
+
+mod pulse;
+mod route;
+mod search;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Request};
+
+use crate::chance::Chance;
+use pulse::Pulse;
+use route::Routes;
+use search::Search;
+
+const DIAL_MS: u64 = 15_000;
+/// The devices of a relay that has died come back over this span, unless they are in a hurry.
+const SCATTER_MS: u64 = 500;
+/// The mean time that a device stays abroad before it tries its own region again.
+const ABROAD_MS: u64 = 30_000;
+/// Requests are packed into a frame until it is this large.
+const FRAME_BYTES: usize = 64 << 10;
+
+/// Names one attempt to connect, and the connection that it becomes. Never reused by a device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u32);
+
+/// Something for the driver to do on the network. Several links may be open at once.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Open a WebSocket over TLS. Success needs no report, as the relay speaks first.
+    Dial {
+        /// The new link.
+        link: LinkId,
+        /// An index into the federation's relays.
+        relay: usize,
+    },
+    /// Send one binary message.
+    Send {
+        /// Where.
+        link: LinkId,
+        /// What.
+        frame: Bytes,
+    },
+    /// Drop the link or the dial. No farewell is needed.
+    Close {
+        /// Which.
+        link: LinkId,
+    },
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Link {
+    id: LinkId,
+    relay: usize,
+    dialled_ms: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    federation: Arc<Federation>,
+    idle_ping_ms: u64,
+    routes: Routes,
+    pulse: Pulse,
+    /// The link that was sent a Hello.
+    current: Option<Link>,
+    /// Whether the current link has answered it.
+    ready: bool,
+    dials: Vec<Link>,
+    /// Goes on from the loss or silence of a link until a Ready or a sign of life.
+    search: Option<Search>,
+    /// When to try the device's own region again.
+    homing_ms: Option<u64>,
+    links_made: u32,
+    actions: VecDeque<Action>,
+}
+
+impl Connection {
+    pub(crate) fn new(federation: Arc<Federation>, home: u32, idle_ping_ms: u64) -> Self {
+        Self {
+            federation,
+            idle_ping_ms,
+            routes: Routes::new(home),
+            pulse: Pulse::default(),
+            current: None,
+            ready: false,
+            dials: Vec::new(),
+            search: None,
+            homing_ms: None,
+            links_made: 0,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// The relay that has accepted the device.
+    pub(crate) fn relay(&self) -> Option<usize> {
+        self.current.filter(|_| self.ready).map(|link| link.relay)
+    }
+
+    pub(crate) fn is_current(&self, link: LinkId) -> bool {
+        self.current.is_some_and(|current| current.id == link)
+    }
+
+    /// The relay that this link is dialling.
+    pub(crate) fn dialling(&self, link: LinkId) -> Option<usize> {
+        self.dials.iter().find(|dial| dial.id == link).map(|dial| dial.relay)
+    }
+
+    pub(crate) fn start(&mut self) {
+        if self.current.is_none() {
+            self.search = Some(Search::default());
+        }
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.close_all();
+        self.search = None;
+    }
+
+    /// Says whether the device is waiting for the relay.
+    pub(crate) fn set_waiting(&mut self, waiting: bool, now_ms: u64) {
+        self.pulse.set_waiting(waiting, now_ms);
+    }
+
+    /// The user has just asked for something.
+    pub(crate) fn hurry(&mut self, now_ms: u64) {
+        self.pulse.hurry(now_ms);
+    }
+
+    /// A dial has won the race, and becomes the current link in place of all others.
+    pub(crate) fn challenged(&mut self, link: LinkId, now_ms: u64) {
+        let Some(index) = self.dials.iter().position(|dial| dial.id == link) else { return };
+        let winner = self.dials.remove(index);
+        let silent = self.current.filter(|_| self.search.is_some());
+        for outrun in self.dials[..index].iter().chain(&silent) {
+            self.routes.shun(outrun.relay, now_ms);
+        }
+        self.close_all();
+        self.current = Some(winner);
+        self.pulse.restart(now_ms.saturating_sub(winner.dialled_ms), now_ms);
+    }
+
+    /// The current link has answered the Hello.
+    pub(crate) fn accepted(&mut self, chance: &mut Chance, now_ms: u64) {
+        self.ready = true;
+        self.heard(now_ms);
+        let relays = &self.federation.relays;
+        let abroad = self.current.is_some_and(|link| !self.routes.is_home(&relays[link.relay]));
+        self.homing_ms = abroad.then(|| now_ms + chance.around(ABROAD_MS));
+    }
+
+    /// The current link has shown a sign of life.
+    pub(crate) fn heard(&mut self, now_ms: u64) {
+        if self.ready {
+            self.pulse.hear(now_ms);
+            if self.search.take().is_some() {
+                self.close_dials();
+            }
+        }
+    }
+
+    /// Gives up a link that has misbehaved or turned the device away.
+    pub(crate) fn abandon(&mut self, link: LinkId, wait_ms: u64, chance: &mut Chance, now_ms: u64) {
+        if !self.is_current(link) && self.dialling(link).is_none() {
+            return;
+        }
+        self.actions.push_back(Action::Close { link });
+        self.closed(link, chance, now_ms);
+        if let Some(search) = self.search.as_mut().filter(|_| wait_ms > 0) {
+            search.bar_until(now_ms + wait_ms + chance.below(wait_ms));
+        }
+    }
+
+    /// Gives up the current link.
+    pub(crate) fn move_on(&mut self, chance: &mut Chance, now_ms: u64) {
+        if let Some(link) = self.current {
+            self.abandon(link.id, 0, chance, now_ms);
+        }
+    }
+
+    pub(crate) fn closed(&mut self, link: LinkId, chance: &mut Chance, now_ms: u64) {
+        let relay = if let Some(lost) = self.current.take_if(|current| current.id == link) {
+            (self.ready, self.homing_ms) = (false, None);
+            let scatter = || Search::starting_by(now_ms + chance.below(SCATTER_MS));
+            self.search.get_or_insert_with(scatter);
+            lost.relay
+        } else if let Some(relay) = self.dialling(link) {
+            self.dials.retain(|dial| dial.id != link);
+            relay
+        } else {
+            return;
+        };
+        self.routes.shun(relay, now_ms);
+        let hopeful = self.free_relays().any(|relay| !self.routes.is_shunned(relay, now_ms));
+        if let Some(search) = self.search.as_mut().filter(|_| hopeful) {
+            search.skip_head_start();
+        }
+    }
+
+    /// Sends requests on the current link, in as few frames as is reasonable.
+    pub(crate) fn send(&mut self, requests: impl IntoIterator<Item = Request>) {
+        let Some(Link { id: link, .. }) = self.current else { return };
+        let mut requests = requests.into_iter().peekable();
+        while requests.peek().is_some() {
+            let (mut frame, mut bytes) = (DeviceFrame::default(), 0);
+            while let Some(request) = requests.next_if(|_| bytes < FRAME_BYTES) {
+                bytes += request.encoded_len();
+                frame.requests.push(request);
+            }
+            self.actions.push_back(Action::Send { link, frame: frame.encode_to_vec().into() });
+        }
+    }
+
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub(crate) fn deadline(&self) -> Option<u64> {
+        let oldest_dial = self.dials.first().map(|dial| dial.dialled_ms + DIAL_MS);
+        [self.pulse_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Does whatever is due.
+    pub(crate) fn tend(&mut self, chance: &mut Chance, now_ms: u64) {
+        let due = |deadline: Option<u64>| deadline.is_some_and(|time_ms| time_ms <= now_ms);
+        while let Some(dial) = self.dials.first().filter(|d| d.dialled_ms + DIAL_MS <= now_ms) {
+            self.abandon(dial.id, 0, chance, now_ms);
+        }
+        if due(self.pulse_ms()) {
+            self.take_pulse(now_ms);
+        }
+        if due(self.next_dial_ms()) {
+            let relay = self.choose(self.free_relays(), chance, now_ms);
+            if let Some(search) = &mut self.search {
+                search.dialled(relay, 80 + chance.below(40), now_ms);
+            }
+            self.dial(relay, now_ms);
+        }
+        if due(self.homing_ms) {
+            self.homing_ms = Some(now_ms + chance.around(ABROAD_MS));
+            let at_home = |relay: &usize| self.routes.is_home(&self.federation.relays[*relay]);
+            let relay = self.choose(self.free_relays().filter(at_home), chance, now_ms);
+            self.dial(relay, now_ms);
+        }
+    }
+
+    fn take_pulse(&mut self, now_ms: u64) {
+        if self.pulse.is_probing() {
+            self.pulse.suspect(now_ms);
+            let search = self.search.get_or_insert_default();
+            search.tried.extend(self.current.map(|link| link.relay));
+        } else {
+            self.pulse.probe(now_ms);
+            self.send([Ping {}.into()]);
+        }
+    }
+
+    fn pulse_ms(&self) -> Option<u64> {
+        let watched = self.current.is_some() && !self.pulse.is_overdue();
+        watched.then(|| self.pulse.deadline(self.ready, self.idle_ping_ms))
+    }
+
+    fn next_dial_ms(&self) -> Option<u64> {
+        let search =
+            self.search.as_ref().filter(|_| self.current.is_none() || self.pulse.is_overdue());
+        search.map(|search| search.next_dial_ms(self.pulse.is_waiting()))
+    }
+
+    /// Relays that no dial is waiting for. The current one counts only if there is no other.
+    fn free_relays(&self) -> impl Iterator<Item = usize> {
+        let count = self.federation.relays.len();
+        let current = self.current.filter(|_| count > 1);
+        (0..count).filter(move |relay| self.dials.iter().chain(&current).all(|l| l.relay != *relay))
+    }
+
+    fn choose(
+        &self,
+        candidates: impl Iterator<Item = usize>,
+        chance: &mut Chance,
+        now_ms: u64,
+    ) -> Option<usize> {
+        let tried = self.search.as_ref().map_or(&[][..], |search| &search.tried);
+        self.routes.choose(&self.federation.relays, candidates, tried, chance, now_ms)
+    }
+
+    fn dial(&mut self, relay: Option<usize>, now_ms: u64) {
+        let Some(relay) = relay else { return };
+        let link = LinkId(self.links_made);
+        self.links_made = self.links_made.wrapping_add(1);
+        self.dials.push(Link { id: link, relay, dialled_ms: now_ms });
+        self.actions.push_back(Action::Dial { link, relay });
+    }
+
+    fn close_dials(&mut self) {
+        self.actions.extend(self.dials.drain(..).map(|dial| Action::Close { link: dial.id }));
+    }
+
+    fn close_all(&mut self) {
+        self.close_dials();
+        self.actions.extend(self.current.take().map(|link| Action::Close { link: link.id }));
+        (self.ready, self.homing_ms) = (false, None);
+    }
+}

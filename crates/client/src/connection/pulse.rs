@@ -1,0 +1,102 @@
+//! Telling a silent relay from a quiet, a slow or a busy one.
+//!
+//! Any sign of life answers a probe. Suspicion costs a dial, so each one doubles the patience for
+//! the next: a relay that is merely overloaded, or a frame that takes long to arrive, meets a few
+//! dials and then none.
+
+/// How long an awaited answer may take before a ping. Longer than a send to the farthest region.
+const PING_AFTER_MS: u64 = 400;
+/// The least time that a ping is given.
+const PONG_MS: u64 = 500;
+/// The least time that a Hello is given. It may have to wait for the log.
+const READY_MS: u64 = 1500;
+const MOST_DOUBLINGS: u32 = 6;
+/// One doubling is forgotten after each such span without suspicion.
+const FORGIVE_MS: u64 = 20_000;
+
+/// The signs of life on the current link.
+#[derive(Debug, Default)]
+pub(super) struct Pulse {
+    heard_ms: u64,
+    /// When the device began to wait for what it is waiting for.
+    awaited_ms: Option<u64>,
+    /// When the unanswered ping or Hello was sent.
+    probed_ms: Option<u64>,
+    /// Whether that probe has run out of time.
+    overdue: bool,
+    round_trip_ms: u64,
+    doublings: u32,
+    suspected_ms: u64,
+}
+
+impl Pulse {
+    /// Starts on a new link, whose handshake took this long.
+    pub(super) fn restart(&mut self, handshake_ms: u64, now_ms: u64) {
+        // TCP, TLS and the WebSocket upgrade take a round trip each.
+        self.round_trip_ms = handshake_ms / 3;
+        self.heard_ms = now_ms;
+        self.awaited_ms = self.awaited_ms.map(|_| now_ms);
+        self.probed_ms = Some(now_ms);
+        self.overdue = false;
+    }
+
+    pub(super) fn hear(&mut self, now_ms: u64) {
+        self.heard_ms = now_ms;
+        self.probed_ms = None;
+        self.overdue = false;
+    }
+
+    pub(super) fn probe(&mut self, now_ms: u64) {
+        self.probed_ms = Some(now_ms);
+    }
+
+    pub(super) fn is_probing(&self) -> bool {
+        self.probed_ms.is_some()
+    }
+
+    pub(super) fn is_overdue(&self) -> bool {
+        self.overdue
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        self.awaited_ms.is_some()
+    }
+
+    pub(super) fn set_waiting(&mut self, waiting: bool, now_ms: u64) {
+        self.awaited_ms = waiting.then(|| self.awaited_ms.unwrap_or(now_ms));
+    }
+
+    /// The user has asked for something new, so a long wait is as urgent as a fresh one.
+    pub(super) fn hurry(&mut self, now_ms: u64) {
+        let stale = |since_ms: &u64| since_ms + 4 * PING_AFTER_MS < self.heard_ms;
+        if self.awaited_ms.as_ref().is_some_and(stale) {
+            self.awaited_ms = Some(now_ms);
+        }
+    }
+
+    pub(super) fn suspect(&mut self, now_ms: u64) {
+        self.doublings = (self.doublings_at(now_ms) + 1).min(MOST_DOUBLINGS);
+        self.suspected_ms = now_ms;
+        self.overdue = true;
+    }
+
+    /// When to suspect the relay if it is being probed, or else when to probe it.
+    pub(super) fn deadline(&self, ready: bool, idle_ping_ms: u64) -> u64 {
+        if let Some(probed_ms) = self.probed_ms {
+            let least_ms = if ready { PONG_MS } else { READY_MS };
+            let patience_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
+            return probed_ms + (patience_ms << self.doublings_at(probed_ms));
+        }
+        let idle_ms = self.heard_ms.saturating_add(idle_ping_ms);
+        // The longer a live relay has kept us waiting, the less its silence means.
+        self.awaited_ms.map_or(idle_ms, |since_ms| {
+            let gap_ms = PING_AFTER_MS.max(self.heard_ms.saturating_sub(since_ms) / 4);
+            idle_ms.min(self.heard_ms.max(since_ms) + gap_ms)
+        })
+    }
+
+    fn doublings_at(&self, now_ms: u64) -> u32 {
+        let forgiven = now_ms.saturating_sub(self.suspected_ms) / FORGIVE_MS;
+        self.doublings.saturating_sub(u32::try_from(forgiven).unwrap_or(u32::MAX))
+    }
+}

@@ -1,0 +1,57 @@
+//! Which relay to dial next.
+//!
+//! The device's own region comes first, then each other region, then its own again; a relay that
+//! failed lately comes after all that did not.
+
+use hawser_protocol::wire::Relay;
+
+use crate::chance::Chance;
+
+/// How long a failure counts against a relay.
+const SHUN_MS: u64 = 30_000;
+
+/// A device's opinion of the relays.
+#[derive(Debug)]
+pub(super) struct Routes {
+    home: u32,
+    /// Relays that failed, and when.
+    failed: Vec<(usize, u64)>,
+}
+
+impl Routes {
+    pub(super) fn new(home: u32) -> Self {
+        Self { home, failed: Vec::new() }
+    }
+
+    pub(super) fn is_home(&self, relay: &Relay) -> bool {
+        relay.region == self.home
+    }
+
+    pub(super) fn shun(&mut self, relay: usize, now_ms: u64) {
+        self.failed.retain(|&(other, at_ms)| other != relay && now_ms < at_ms + SHUN_MS);
+        self.failed.push((relay, now_ms));
+    }
+
+    pub(super) fn is_shunned(&self, relay: usize, now_ms: u64) -> bool {
+        self.failed.iter().any(|&(other, at_ms)| other == relay && now_ms < at_ms + SHUN_MS)
+    }
+
+    /// The best of `candidates`, given the relays that this search has `tried`.
+    pub(super) fn choose(
+        &self,
+        relays: &[Relay],
+        candidates: impl Iterator<Item = usize>,
+        tried: &[usize],
+        chance: &mut Chance,
+        now_ms: u64,
+    ) -> Option<usize> {
+        candidates.min_by_key(|&index| {
+            let relay = &relays[index];
+            let in_region = tried.iter().filter(|&&other| relays[other].region == relay.region);
+            // Home gets two tries before the first abroad: one failure is only a node's.
+            let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
+            let repeats = tried.iter().filter(|&&other| other == index).count();
+            (self.is_shunned(index, now_ms), repeats, rank, chance.number())
+        })
+    }
+}

@@ -1,0 +1,61 @@
+//! When to dial next, while looking for a relay.
+
+/// How many dials follow each other at a steady pace before the search backs off.
+const BRISK_DIALS: usize = 6;
+/// The head start of each dial while the user waits, and while nobody does. An idle device is
+/// slow to race so that a crowd arriving at once does not multiply its own handshakes.
+const URGENT_GAP_MS: u64 = 300;
+const IDLE_GAP_MS: u64 = 1500;
+const MOST_DOUBLINGS: usize = 4;
+/// Only this many dials are remembered in choosing the next.
+const REMEMBERED: usize = 64;
+
+/// A run of dials, each racing those before it, that ends when a relay accepts the device.
+#[derive(Debug, Default)]
+pub(super) struct Search {
+    /// The relays dialled, or found silent.
+    pub(super) tried: Vec<usize>,
+    /// When the last dial began. `None` if the next need not wait for it.
+    dialled_ms: Option<u64>,
+    /// Stretches the gap after the last dial, in hundredths.
+    stretch: u64,
+    /// An idle device waits until this time, so that a relay's devices do not return as one.
+    idle_until_ms: u64,
+    /// An overloaded cluster has asked for no dial before this time.
+    barred_until_ms: u64,
+}
+
+impl Search {
+    pub(super) fn starting_by(idle_until_ms: u64) -> Self {
+        Self { idle_until_ms, ..Self::default() }
+    }
+
+    pub(super) fn next_dial_ms(&self, urgent: bool) -> u64 {
+        let (gap_ms, start_ms) =
+            if urgent { (URGENT_GAP_MS, 0) } else { (IDLE_GAP_MS, self.idle_until_ms) };
+        let doublings = self.tried.len().saturating_sub(BRISK_DIALS).min(MOST_DOUBLINGS);
+        let after = |dialled_ms| dialled_ms + (gap_ms << doublings) * self.stretch / 100;
+        self.dialled_ms.map_or(start_ms, after).max(self.barred_until_ms)
+    }
+
+    /// Notes a dial, or that there was nothing left to dial.
+    pub(super) fn dialled(&mut self, relay: Option<usize>, stretch: u64, now_ms: u64) {
+        if self.tried.len() == REMEMBERED {
+            self.tried.remove(0);
+        }
+        self.tried.extend(relay);
+        self.dialled_ms = Some(now_ms);
+        self.stretch = stretch;
+    }
+
+    /// A dial has failed outright, and there is a relay left that has not.
+    pub(super) fn skip_head_start(&mut self) {
+        if self.tried.len() < BRISK_DIALS {
+            self.dialled_ms = None;
+        }
+    }
+
+    pub(super) fn bar_until(&mut self, time_ms: u64) {
+        self.barred_until_ms = time_ms;
+    }
+}

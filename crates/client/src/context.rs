@@ -1,0 +1,98 @@
+//! What every part of a device works with: who it is, the time, chance, and the way out.
+
+use std::sync::Arc;
+
+use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request};
+use hawser_protocol::{Denial, DeviceId, GroupId, Identity, Trust};
+
+use crate::chance::Chance;
+use crate::config::Config;
+use crate::event::{Event, GroupEvent, Lie};
+use crate::outlet::Outlet;
+use crate::repeat::Repeat;
+use crate::roster::{Roster, Verdict};
+use crate::store::{Key, Part};
+
+pub(crate) struct Context {
+    pub(crate) id: DeviceId,
+    pub(crate) identity: Identity,
+    pub(crate) trust: Trust,
+    pub(crate) config: Config,
+    pub(crate) chance: Chance,
+    pub(crate) outlet: Outlet,
+    pub(crate) now_ms: u64,
+    /// How far the relays' clock is ahead of the device's.
+    pub(crate) skew_ms: i64,
+    /// Whether a relay has accepted the device. If not, there is no point in making requests.
+    pub(crate) connected: bool,
+}
+
+impl Context {
+    pub(crate) fn scope(&mut self, group: GroupId) -> Scope<'_> {
+        Scope { group, device: self }
+    }
+
+    /// The time by the relays' clock, which is what lifetimes are judged by.
+    pub(crate) fn log_ms(&self) -> u64 {
+        self.now_ms.saturating_add_signed(self.skew_ms)
+    }
+
+    /// Makes a request, and starts the timer for repeating it.
+    pub(crate) fn request(&mut self, request: impl Into<Request>, repeat: &mut Repeat) {
+        self.outlet.request(request.into());
+        self.arm(repeat);
+    }
+
+    pub(crate) fn arm(&mut self, repeat: &mut Repeat) {
+        repeat.arm(&mut self.chance, self.now_ms);
+    }
+
+    /// Takes a "not now".
+    pub(crate) fn put_off(&mut self, refusal: &Refusal, repeat: &mut Repeat) {
+        repeat.refused(refusal, &mut self.chance, self.now_ms);
+    }
+}
+
+/// The context, while working on one group.
+pub(crate) struct Scope<'a> {
+    pub(crate) group: GroupId,
+    pub(crate) device: &'a mut Context,
+}
+
+impl Scope<'_> {
+    pub(crate) fn touch(&mut self, part: Part) {
+        self.device.outlet.touch(Key::Group(self.group, part));
+    }
+
+    pub(crate) fn event(&mut self, event: GroupEvent) {
+        self.device.outlet.event(Event::Group(self.group, event));
+    }
+
+    /// [`Roster::judge`], shared if the device shares.
+    pub(crate) fn judge(
+        &self,
+        roster: &Roster,
+        body: &CommitBody,
+        time_ms: u64,
+    ) -> Result<Arc<Verdict>, Denial> {
+        let trust = &self.device.trust;
+        match &self.device.config.shared {
+            Some(shared) => shared.judge(self.group, roster, body, time_ms, trust),
+            None => roster.judge(body, time_ms, trust).map(Arc::new),
+        }
+    }
+
+    /// [`Roster::import`], shared if the device shares.
+    pub(crate) fn import(&self, entry: &Entry) -> Result<Roster, Denial> {
+        match &self.device.config.shared {
+            Some(shared) => shared.import(entry, &self.device.trust),
+            None => Roster::import(entry, &self.device.trust),
+        }
+    }
+
+    /// Exposes the relay. This always makes a batch, so that the driver can keep the evidence.
+    pub(crate) fn alarm(&mut self, record: u64, lie: Lie) {
+        self.touch(Part::Header);
+        self.event(GroupEvent::Alarm { record, lie });
+    }
+}

@@ -1,0 +1,278 @@
+//! The device as its driver sees it.
+
+mod commands;
+mod notices;
+mod saved;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::{Credit, Federation, Invitation};
+use hawser_protocol::{BadCredential, GroupId, Identity, Trust};
+
+use crate::chance::Chance;
+use crate::config::Config;
+use crate::connection::{Action, Connection, LinkId};
+use crate::context::{Context, Scope};
+use crate::directory::Directory;
+use crate::event::Event;
+use crate::group::Group;
+use crate::outlet::Outlet;
+use crate::shelf::Shelf;
+use crate::store::Key;
+pub use commands::PAYLOAD_BYTES;
+
+/// A relay that answers pings, but has ignored this many repeats of one request, is left.
+const SILENCES: u8 = 4;
+
+/// One device: an identity, its groups, and its connection to the relays.
+///
+/// # Driving it
+///
+/// After any call that takes `&mut self`, or after a run of them:
+///
+/// 1. If [`poll_batch`](Self::poll_batch) yields a batch, save it in one transaction and call
+///    [`handle_saved`](Self::handle_saved). Other calls may be made meanwhile, and their changes
+///    go into the next batch. If saving fails, drop the device and [load](Self::load) it again.
+/// 2. Carry out every [`poll_action`](Self::poll_action), and take every
+///    [`poll_event`](Self::poll_event). Neither yields what depends on unsaved changes.
+/// 3. Arrange to call [`handle_timeout`](Self::handle_timeout) at
+///    [`poll_timeout`](Self::poll_timeout).
+///
+/// `now_ms` is milliseconds since 1970, and should not jump: read the wall clock once, and add a
+/// monotonic one. It need not be right, as every rule goes by the log's time.
+///
+/// A `seed` is all the randomness that the device will have. It must be secret and new every
+/// time, on loading too. Given the same seed and inputs, a device gives the same outputs.
+pub struct Device {
+    cx: Context,
+    federation: Arc<Federation>,
+    connection: Connection,
+    groups: BTreeMap<GroupId, Box<Group>>,
+    shelf: Shelf,
+    directory: Directory,
+    /// The groups that the current call has changed.
+    stirred: Vec<GroupId>,
+    /// The groups that need something from the relay, and those in which the user is waiting.
+    unsettled: BTreeSet<GroupId>,
+    errands: BTreeSet<GroupId>,
+    /// Bytes received and not yet given back as credit.
+    debt_bytes: u64,
+    /// A Hello spends the invitation, so nothing is dialled until the key is safe.
+    identity_saved: bool,
+    online: bool,
+    /// No later than the earliest deadline.
+    wake_ms: Option<u64>,
+}
+
+impl Device {
+    /// A new device, which the first relay that it reaches will enrol. It starts offline.
+    pub fn enrol(
+        invitation: &Invitation,
+        config: Config,
+        seed: [u8; 32],
+    ) -> Result<Self, BadCredential> {
+        let mut chance = Chance::new(seed);
+        let identity = Identity::enrol(invitation, SigningKey::generate(chance.rng()))?;
+        Ok(Self::born(identity, Arc::new(invitation.federation.clone()), config, chance))
+    }
+
+    /// Like [`Self::enrol`], for an identity that was made elsewhere and has never been used.
+    pub fn new(
+        identity: Identity,
+        federation: Arc<Federation>,
+        config: Config,
+        seed: [u8; 32],
+    ) -> Self {
+        Self::born(identity, federation, config, Chance::new(seed))
+    }
+
+    fn born(
+        identity: Identity,
+        federation: Arc<Federation>,
+        config: Config,
+        chance: Chance,
+    ) -> Self {
+        let mut device = Self::assemble(identity, federation, config, chance);
+        device.cx.outlet.touch(Key::Format);
+        device.cx.outlet.touch(Key::Identity);
+        device.identity_saved = device.cx.outlet.is_saved();
+        device
+    }
+
+    fn assemble(
+        identity: Identity,
+        federation: Arc<Federation>,
+        config: Config,
+        chance: Chance,
+    ) -> Self {
+        Self {
+            connection: Connection::new(
+                Arc::clone(&federation),
+                config.region,
+                config.idle_ping_ms,
+            ),
+            cx: Context {
+                id: identity.device(),
+                identity,
+                trust: Trust::from(&*federation),
+                outlet: Outlet::new(config.persistent),
+                config,
+                chance,
+                now_ms: 0,
+                skew_ms: 0,
+                connected: false,
+            },
+            federation,
+            groups: BTreeMap::new(),
+            shelf: Shelf::default(),
+            directory: Directory::default(),
+            stirred: Vec::new(),
+            unsettled: BTreeSet::new(),
+            errands: BTreeSet::new(),
+            debt_bytes: 0,
+            identity_saved: true,
+            online: false,
+            wake_ms: None,
+        }
+    }
+
+    /// Connects, and stays connected by whatever means until told otherwise.
+    pub fn go_online(&mut self, now_ms: u64) {
+        self.set_time(now_ms);
+        if !std::mem::replace(&mut self.online, true) && self.identity_saved {
+            self.connection.start();
+        }
+        self.settle();
+    }
+
+    /// Closes every link. Commands still work, and wait for the next connection.
+    pub fn go_offline(&mut self) {
+        self.online = false;
+        self.connection.stop();
+        self.settle();
+    }
+
+    /// The next thing to do on the network.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.connection.poll_action()
+    }
+
+    /// The next thing that has happened.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.outlet.poll_event()
+    }
+
+    /// When to call [`Self::handle_timeout`], in O(1). Only that call moves this later, so a
+    /// timer rarely needs resetting, and sometimes fires with nothing to do.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.wake_ms
+    }
+
+    /// Does whatever is due. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now_ms: u64) {
+        self.set_time(now_ms);
+        self.wake_ms = None;
+        if self.cx.connected {
+            let now_ms = self.cx.now_ms;
+            if self.shelf.repeat.expire(now_ms) {
+                self.shelf.rewind();
+            }
+            if self.directory.repeat.expire(now_ms) {
+                self.directory.rewind();
+            }
+            let silences = self.groups.values_mut().map(|group| group.expire(now_ms)).max();
+            if silences >= Some(SILENCES) {
+                self.connection.move_on(&mut self.cx.chance, now_ms);
+            }
+            self.stirred.extend(self.groups.keys());
+        }
+        self.settle();
+    }
+
+    /// Part of a frame has moved on this link. Saying so is optional, and keeps a long transfer
+    /// from looking like silence.
+    pub fn handle_activity(&mut self, link: LinkId, now_ms: u64) {
+        self.set_time(now_ms);
+        if self.connection.is_current(link) {
+            self.connection.heard(self.cx.now_ms);
+            self.settle();
+        }
+    }
+
+    /// A dial has failed, or a connection has ended.
+    pub fn handle_closed(&mut self, link: LinkId, now_ms: u64) {
+        self.set_time(now_ms);
+        self.connection.closed(link, &mut self.cx.chance, self.cx.now_ms);
+        self.settle();
+    }
+
+    fn set_time(&mut self, now_ms: u64) {
+        self.cx.now_ms = self.cx.now_ms.max(now_ms);
+    }
+
+    /// Works on a group, which is advanced when the current call ends.
+    fn stir(&mut self, id: GroupId) -> Option<(&mut Group, Scope<'_>)> {
+        let group = self.groups.get_mut(&id)?;
+        if self.stirred.last() != Some(&id) {
+            self.stirred.push(id);
+        }
+        Some((group, self.cx.scope(id)))
+    }
+
+    /// Ends every call: sends what has become necessary, and works out when to wake.
+    fn settle(&mut self) {
+        self.notice_disconnection();
+        self.stirred.sort_unstable();
+        self.stirred.dedup();
+        while let Some(id) = self.stirred.pop() {
+            self.advance_group(id);
+        }
+        if self.cx.connected {
+            self.shelf.advance(&mut self.cx);
+            self.directory.advance(&mut self.cx);
+            self.wake_by(self.shelf.repeat.deadline());
+            self.wake_by(self.directory.repeat.deadline());
+            // Credit waits for the disk like any request, so a slow disk slows the relay.
+            if self.debt_bytes > self.cx.config.credit_bytes / 4 {
+                let bytes = std::mem::take(&mut self.debt_bytes);
+                self.cx.outlet.request(Credit { bytes }.into());
+            }
+        }
+        self.connection.send(self.cx.outlet.take_requests());
+        let groups = if self.cx.connected { &self.unsettled } else { &self.errands };
+        let waiting = !groups.is_empty() || self.directory.is_waiting();
+        self.connection.set_waiting(waiting, self.cx.now_ms);
+        self.connection.tend(&mut self.cx.chance, self.cx.now_ms);
+        self.wake_by(self.connection.deadline());
+    }
+
+    fn advance_group(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        group.advance(&mut self.cx.scope(id));
+        for (set, member) in
+            [(&mut self.unsettled, !group.is_settled()), (&mut self.errands, group.has_errands())]
+        {
+            if member {
+                set.insert(id)
+            } else {
+                set.remove(&id)
+            };
+        }
+        let deadline = group.deadline(self.cx.now_ms).filter(|_| self.cx.connected);
+        self.wake_by(deadline);
+    }
+
+    fn notice_disconnection(&mut self) {
+        if self.cx.connected && self.connection.relay().is_none() {
+            self.cx.connected = false;
+            self.cx.outlet.drop_requests();
+            self.cx.outlet.event(Event::Disconnected);
+        }
+    }
+
+    fn wake_by(&mut self, deadline: Option<u64>) {
+        self.wake_ms = self.wake_ms.into_iter().chain(deadline).min();
+    }
+}

@@ -1,0 +1,214 @@
+//! The device as its owner sees it: what it can be told to do, and asked.
+//!
+//! Every command works offline. One that returns an id is durable once the next batch is saved,
+//! and ends in an event that bears the id.
+
+use bytes::Bytes;
+use hawser_protocol::limits::MESSAGE_BYTES;
+use hawser_protocol::rules::judge_group;
+use hawser_protocol::wire::{Federation, Invitation, Policy, Reason};
+use hawser_protocol::{Denial, DeviceId, GroupId};
+
+use super::Device;
+use crate::context::Scope;
+use crate::error::CommandError;
+use crate::event::{LookupId, MessageId};
+use crate::group::{Content, Group, GroupView, NAME_BYTES};
+use crate::roster::Roster;
+use crate::wish::{Wish, WishId};
+
+/// The longest payload. The rest of the relay's limit is for the envelope.
+pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
+
+impl Device {
+    /// Makes a group of one, ordered from the device's region. It can be used at once, and is
+    /// [entered](crate::GroupEvent::Entered) when the relay has saved it.
+    pub fn create_group(
+        &mut self,
+        name: &str,
+        policy: Policy,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        check_length(name.len(), NAME_BYTES)?;
+        let cx = &mut self.cx;
+        let id =
+            GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.chance.rng());
+        let (extensions, me) = (policy.to_extensions(), cx.identity.mls());
+        let keys =
+            hawser_mls::Group::create(&id.to_bytes(), extensions, &me, &cx.trust, cx.chance.rng());
+        self.take_group(name, keys.map_err(Denial::from)?, true, now_ms)
+    }
+
+    /// Puts on the relay a group whose keys were made elsewhere, with whatever members it has.
+    /// Each of the others must [adopt](Self::adopt) it.
+    pub fn found(&mut self, keys: hawser_mls::Group, now_ms: u64) -> Result<GroupId, CommandError> {
+        self.take_group("", keys, true, now_ms)
+    }
+
+    /// Takes a seat in a group that another member [founds](Self::found), in the same epoch.
+    pub fn adopt(&mut self, keys: hawser_mls::Group, now_ms: u64) -> Result<GroupId, CommandError> {
+        self.take_group("", keys, false, now_ms)
+    }
+
+    /// Queues a message. It ends in [`Saved`](crate::GroupEvent::Saved) or
+    /// [`Failed`](crate::GroupEvent::Failed), and messages end in the order that they were sent.
+    pub fn send(
+        &mut self,
+        group: GroupId,
+        payload: Bytes,
+        now_ms: u64,
+    ) -> Result<MessageId, CommandError> {
+        check_length(payload.len(), PAYLOAD_BYTES)?;
+        self.command(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
+    }
+
+    /// Queues a message that renames the group. Only an admin may, if the group has any.
+    pub fn rename(
+        &mut self,
+        group: GroupId,
+        name: &str,
+        now_ms: u64,
+    ) -> Result<MessageId, CommandError> {
+        check_length(name.len(), NAME_BYTES)?;
+        self.command(group, now_ms, |group, cx| {
+            if !group.may_rename(cx.device.id) {
+                return Err(Reason::Forbidden.because("only admins may rename the group").into());
+            }
+            group.send(Content::Name(name.into()), cx)
+        })
+    }
+
+    /// Asks for a change. It ends in [`Ended`](crate::GroupEvent::Ended).
+    pub fn wish(
+        &mut self,
+        group: GroupId,
+        wish: Wish,
+        now_ms: u64,
+    ) -> Result<WishId, CommandError> {
+        match &wish {
+            Wish::SetPolicy(policy) => drop(Policy::of(&policy.to_extensions())?),
+            Wish::Remove(devices) if devices.contains(&self.cx.id) => {
+                return Err(Reason::Invalid
+                    .because("a device cannot remove itself, but it can leave")
+                    .into());
+            }
+            _ => {}
+        }
+        self.command(group, now_ms, |group, cx| group.wish(wish, cx))
+    }
+
+    /// Searches the directory for a person, or for all whose names begin so. It ends in
+    /// [`Found`](crate::Event::Found), and is not saved.
+    pub fn lookup(&mut self, person: &str, prefix: bool, now_ms: u64) -> LookupId {
+        self.set_time(now_ms);
+        let id = self.directory.look_up(person, prefix, &mut self.cx);
+        self.hurry();
+        id
+    }
+
+    /// Ends one of this person's devices for good, and has it removed from all its groups. It
+    /// ends in [`Revoked`](crate::Event::Revoked).
+    pub fn revoke(&mut self, device: DeviceId, now_ms: u64) {
+        self.set_time(now_ms);
+        self.directory.revoke(device, &mut self.cx);
+        self.hurry();
+    }
+
+    /// An invitation for another device of this person, to be used within this time. Once that
+    /// has enrolled, this device may add it to any of its groups.
+    pub fn sponsor(&mut self, valid_for_ms: u64, now_ms: u64) -> Result<Invitation, CommandError> {
+        self.set_time(now_ms);
+        let (federation, by_ms) =
+            ((*self.federation).clone(), self.cx.log_ms().saturating_add(valid_for_ms));
+        Ok(self
+            .cx
+            .identity
+            .sponsor(federation, by_ms, self.cx.chance.rng())
+            .map_err(Denial::from)?)
+    }
+
+    /// Its id.
+    pub fn id(&self) -> DeviceId {
+        self.cx.id
+    }
+
+    /// Whose it is.
+    pub fn person(&self) -> &str {
+        self.cx.identity.person()
+    }
+
+    /// The federation that it belongs to.
+    pub fn federation(&self) -> &Federation {
+        &self.federation
+    }
+
+    /// The relay that it is connected to, as an index into the federation's.
+    pub fn relay(&self) -> Option<usize> {
+        self.connection.relay()
+    }
+
+    /// Whether it is connected and up to date, waits for nothing, and has nothing unsaved.
+    pub fn is_settled(&self) -> bool {
+        self.cx.connected
+            && self.unsettled.is_empty()
+            && !self.shelf.is_stocking()
+            && !self.directory.is_waiting()
+            && self.cx.outlet.is_saved()
+    }
+
+    /// Every group that it knows, including those that it is no longer in.
+    pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
+        self.groups.iter().map(|(id, group)| group.view(*id))
+    }
+
+    /// One group.
+    pub fn group(&self, id: GroupId) -> Option<GroupView<'_>> {
+        self.groups.get(&id).map(|group| group.view(id))
+    }
+
+    fn take_group(
+        &mut self,
+        name: &str,
+        keys: hawser_mls::Group,
+        creating: bool,
+        now_ms: u64,
+    ) -> Result<GroupId, CommandError> {
+        self.set_time(now_ms);
+        let (id, _) = judge_group(keys.public())?;
+        if DeviceId::from(keys.own_member().id()) != self.cx.id {
+            return Err(Reason::Invalid.because("these are another device's keys").into());
+        }
+        if self.groups.get(&id).is_some_and(|group| !group.is_blank()) {
+            return Err(Reason::GroupExists.because("this device has that group already").into());
+        }
+        let roster = Roster::new(keys.public().clone())?;
+        self.cx.config.shared.iter().for_each(|shared| shared.offer(id, &roster));
+        let group = Group::found(name, keys, roster, creating, &mut self.cx.scope(id));
+        self.groups.insert(id, Box::new(group));
+        self.stirred.push(id);
+        self.hurry();
+        Ok(id)
+    }
+
+    fn command<T>(
+        &mut self,
+        id: GroupId,
+        now_ms: u64,
+        run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
+    ) -> Result<T, CommandError> {
+        self.set_time(now_ms);
+        let (group, mut cx) = self.stir(id).ok_or(CommandError::UnknownGroup)?;
+        let result = run(group, &mut cx);
+        self.hurry();
+        result
+    }
+
+    fn hurry(&mut self) {
+        self.connection.hurry(self.cx.now_ms);
+        self.settle();
+    }
+}
+
+fn check_length(length: usize, limit: usize) -> Result<(), CommandError> {
+    if length <= limit { Ok(()) } else { Err(CommandError::TooLarge { limit }) }
+}

@@ -1,0 +1,174 @@
+//! Frames from the relay, and who each notice is for.
+
+use bytes::Bytes;
+use hawser_protocol::limits::FRAME_BYTES;
+use hawser_protocol::wire::{
+    Challenge, Hello, Message, Ready, Reason, Refusal, RelayFrame, Subject, notice::Kind,
+};
+use hawser_protocol::{GroupId, VERSION};
+
+use super::Device;
+use crate::connection::LinkId;
+use crate::context::Scope;
+use crate::event::Event;
+use crate::group::Group;
+
+impl Device {
+    /// Takes one binary message. Frames on a link that the device has closed are ignored.
+    pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
+        self.set_time(now_ms);
+        let bytes = frame.len();
+        match RelayFrame::decode(frame).ok().filter(|_| bytes <= FRAME_BYTES) {
+            Some(frame) => {
+                for kind in frame.notices.into_iter().filter_map(|notice| notice.kind) {
+                    self.handle_notice(link, kind);
+                }
+            }
+            None => self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms),
+        }
+        if self.connection.is_current(link) {
+            self.debt_bytes += bytes as u64;
+            self.connection.heard(self.cx.now_ms);
+        }
+        self.settle();
+    }
+
+    fn handle_notice(&mut self, link: LinkId, kind: Kind) {
+        let current = self.connection.is_current(link);
+        match kind {
+            Kind::Challenge(challenge) => self.handle_challenge(link, &challenge),
+            Kind::Refusal(refusal)
+                if matches!(refusal.subject(), Subject::Connection | Subject::Hello) =>
+            {
+                self.handle_rebuff(link, &refusal);
+            }
+            Kind::Ready(ready) if current && !self.cx.connected => self.handle_ready(ready),
+            kind if current && self.cx.connected => self.dispatch(kind),
+            _ => {}
+        }
+    }
+
+    fn dispatch(&mut self, kind: Kind) {
+        match kind {
+            Kind::Record(record) => {
+                self.tell(record.group, |group, cx| group.handle_record(&record, cx))
+            }
+            Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),
+            Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
+            Kind::Seat(seat) => {
+                self.groups.entry(seat.group).or_default();
+                self.tell(seat.group, |group, _| group.handle_seat(&seat));
+            }
+            Kind::Entry(entry) => {
+                if let Some(group) = self.groups.get_mut(&entry.group) {
+                    group.handle_entry(&entry, &mut self.shelf, &mut self.cx.scope(entry.group));
+                    self.stirred.push(entry.group);
+                }
+            }
+            Kind::Collect(call) => {
+                self.tell(call.group, |group, _| group.handle_collect(call.epoch))
+            }
+            Kind::Turn(turn) => self.tell(turn.group, |group, _| group.handle_turn(turn)),
+            Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),
+            Kind::Claimed(claimed) => {
+                if let Some(id) = self.asker(claimed.id) {
+                    self.tell(id, |group, cx| group.handle_claimed(&claimed, cx));
+                }
+            }
+            Kind::Found(found) => match self.asker(found.id) {
+                Some(id) => self.tell(id, |group, cx| group.handle_found(&found, cx)),
+                None => self.directory.handle_found(&found, &mut self.cx),
+            },
+            Kind::Revoked(revoked) => {
+                self.directory.handle_revoked(revoked.device, Ok(()), &mut self.cx)
+            }
+            Kind::Retry(_) => {
+                self.shelf.rewind();
+                self.directory.rewind();
+                self.groups.values_mut().for_each(|group| group.rewind());
+                self.stirred.extend(&self.unsettled);
+            }
+            Kind::Refusal(refusal) => self.handle_refusal(&refusal),
+            Kind::Pong(_) | Kind::Challenge(_) | Kind::Ready(_) => {}
+        }
+    }
+
+    fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
+        let Some(relay) = self.connection.dialling(link) else { return };
+        // A proof for another node's name would let this one pose as the device there.
+        if challenge.node != self.federation.relays[relay].name {
+            return self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms);
+        }
+        self.connection.challenged(link, self.cx.now_ms);
+        self.notice_disconnection();
+        self.debt_bytes = 0;
+        self.shelf.rewind();
+        self.shelf.repeat.reset();
+        self.directory.rewind();
+        self.directory.repeat.reset();
+        let cursors =
+            self.groups.iter_mut().filter_map(|(id, group)| group.greet(&self.cx.scope(*id)));
+        let hello = Hello {
+            cursors: cursors.collect(),
+            version: VERSION,
+            certificate: self.cx.identity.encoded().clone(),
+            proof: self.cx.identity.prove(challenge),
+            credit: self.cx.config.credit_bytes,
+        };
+        self.connection.send([hello.into()]);
+    }
+
+    fn handle_ready(&mut self, ready: Ready) {
+        self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
+        self.cx.connected = true;
+        self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
+        if let Some(relay) = self.connection.relay() {
+            self.cx.outlet.event(Event::Connected { relay });
+        }
+        self.shelf.handle_shelf(ready.shelf, &mut self.cx);
+        self.stirred.extend(self.groups.keys());
+    }
+
+    /// The relay is closing the link, and says why.
+    fn handle_rebuff(&mut self, link: LinkId, refusal: &Refusal) {
+        let reason = refusal.reason();
+        let of_device = refusal.subject() == Subject::Hello
+            || matches!(reason, Reason::Revoked | Reason::Expired);
+        if reason.is_final() && of_device && self.connection.is_current(link) {
+            self.online = false;
+            self.connection.stop();
+            self.notice_disconnection();
+            self.cx.outlet.event(Event::Rejected(reason.because(&refusal.detail)));
+        } else {
+            // One node's being cut off is no reason to keep away from the others.
+            let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
+            self.connection.abandon(link, wait_ms.into(), &mut self.cx.chance, self.cx.now_ms);
+        }
+    }
+
+    fn handle_refusal(&mut self, refusal: &Refusal) {
+        let group = match refusal.subject() {
+            Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
+            Subject::Claim | Subject::Lookup => self.asker(refusal.number),
+            Subject::Revoke => None,
+            _ => Some(refusal.group),
+        };
+        match group {
+            Some(id) => self.tell(id, |group, cx| group.handle_refusal(refusal, cx)),
+            None => self.directory.handle_refusal(refusal, &mut self.cx),
+        }
+    }
+
+    fn tell(&mut self, id: GroupId, handle: impl FnOnce(&mut Group, &mut Scope)) {
+        if let Some((group, mut cx)) = self.stir(id) {
+            handle(group, &mut cx);
+        }
+    }
+
+    /// The group that sent the Claim or Lookup with this id.
+    fn asker(&self, id: u64) -> Option<GroupId> {
+        let asked =
+            |group: &GroupId| self.groups.get(group).is_some_and(|group| group.is_asking(id));
+        self.errands.iter().copied().find(asked)
+    }
+}

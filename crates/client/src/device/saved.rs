@@ -1,0 +1,114 @@
+//! The whole device, to and from the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::{Federation, Message};
+use hawser_protocol::{GroupId, Identity};
+use zeroize::Zeroizing;
+
+use super::Device;
+use crate::chance::Chance;
+use crate::config::Config;
+use crate::group::Group;
+use crate::store::{Batch, FORMAT, Key, LoadError, Part, decode, encode};
+
+impl Device {
+    /// The device whose batches left these pairs, in any order. It starts offline.
+    pub fn load(
+        pairs: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
+        config: Config,
+        seed: [u8; 32],
+    ) -> Result<Self, LoadError> {
+        let pairs: Vec<_> =
+            pairs.into_iter().map(|(key, value)| (key, Zeroizing::new(value))).collect();
+        check_format(&pairs)?;
+        let values = pairs.iter().map(|(key, value)| Ok((decode(key)?, &value[..])));
+        let values: BTreeMap<Key, &[u8]> = values.collect::<Result<_, LoadError>>()?;
+        let (identity, federation) =
+            load_identity(values.get(&Key::Identity).ok_or(LoadError::Damaged)?)?;
+        let mut device = Self::assemble(identity, Arc::new(federation), config, Chance::new(seed));
+        let mut groups: BTreeMap<GroupId, Vec<(Part, &[u8])>> = BTreeMap::new();
+        for (key, value) in values {
+            match key {
+                Key::Format | Key::Identity => {}
+                Key::Shelf => device.shelf.ledger = decode(value)?,
+                Key::Package(number) => device.shelf.load_package(number, value)?,
+                Key::Revocations => device.directory.revocations = decode(value)?,
+                Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
+            }
+        }
+        for (id, parts) in groups {
+            device.groups.insert(id, Box::new(Group::load(&parts, &mut device.cx.scope(id))?));
+            device.stirred.push(id);
+        }
+        Ok(device)
+    }
+
+    /// All that has changed since the last batch, unless that one is still being saved. The later
+    /// this is called, the more it covers for the same cost.
+    pub fn poll_batch(&mut self) -> Option<Batch> {
+        let (keys, events) = self.cx.outlet.begin_batch()?;
+        let mut changes = Vec::with_capacity(keys.len());
+        let mut last_group = None;
+        for key in keys {
+            changes.push((encode(&key), self.save(&key)));
+            if let Key::Group(id, _) = key
+                && last_group.replace(id) != Some(id)
+                && let Some(group) = self.groups.get_mut(&id)
+            {
+                changes.extend(
+                    group.save_keys().map(|(part, value)| (encode(&Key::Group(id, part)), value)),
+                );
+            }
+        }
+        Some(Batch { changes, events })
+    }
+
+    /// The last batch is durable.
+    pub fn handle_saved(&mut self) {
+        if self.cx.outlet.end_batch()
+            && !std::mem::replace(&mut self.identity_saved, true)
+            && self.online
+        {
+            self.connection.start();
+        }
+        self.settle();
+    }
+
+    fn save(&self, key: &Key) -> Option<Vec<u8>> {
+        match key {
+            Key::Format => Some(encode(&FORMAT)),
+            Key::Identity => {
+                let identity = &self.cx.identity;
+                let seed = identity.key().to_bytes();
+                Some(encode(&(&seed[..], identity.encoded(), self.federation.encode_to_vec())))
+            }
+            Key::Shelf => Some(encode(&self.shelf.ledger)),
+            Key::Package(number) => self.shelf.save_package(*number),
+            Key::Revocations => Some(encode(&self.directory.revocations)),
+            Key::Group(id, part) => self.groups.get(id)?.save(part),
+        }
+    }
+}
+
+fn check_format(pairs: &[(Vec<u8>, Zeroizing<Vec<u8>>)]) -> Result<(), LoadError> {
+    let format_key = encode(&Key::Format);
+    match pairs.iter().find(|(key, _)| *key == format_key) {
+        Some((_, value)) => match decode(value)? {
+            FORMAT => Ok(()),
+            other => Err(LoadError::Format(other)),
+        },
+        None if pairs.is_empty() => Err(LoadError::Empty),
+        None => Err(LoadError::Damaged),
+    }
+}
+
+fn load_identity(value: &[u8]) -> Result<(Identity, Federation), LoadError> {
+    let (seed, certificate, federation): (&[u8], Bytes, &[u8]) = decode(value)?;
+    let key = SigningKey::from_bytes(seed).ok_or(LoadError::Damaged)?;
+    let identity = Identity::new(key, certificate).map_err(|_| LoadError::Damaged)?;
+    Ok((identity, Federation::decode(federation).map_err(|_| LoadError::Damaged)?))
+}

@@ -1,0 +1,26 @@
+//! Commands that a device turns down on the spot.
+
+use hawser_protocol::Denial;
+
+/// Why a command had no effect.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CommandError {
+    /// The device has never heard of the group.
+    #[error("this device knows no such group")]
+    UnknownGroup,
+    /// The device has left the group, or been removed.
+    #[error("this device is no longer in the group")]
+    NotAMember,
+    /// A message or name is too long.
+    #[error("this is too long; the most is {limit} bytes")]
+    TooLarge {
+        /// The most that is allowed.
+        limit: usize,
+    },
+    /// Too many messages or wishes are waiting for the relay.
+    #[error("too much is waiting to be sent to this group; try again once some has gone")]
+    OutboxFull,
+    /// The command makes no sense, or breaks a rule that no change in the group could lift.
+    #[error(transparent)]
+    Invalid(#[from] Denial),
+}

@@ -1,0 +1,319 @@
+//! What a device tells its owner.
+//!
+//! Events come in the order in which things happened, and only once their cause is saved.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::wire::Policy;
+use hawser_protocol::{Denial, DeviceId, GroupId};
+
+use crate::wish::{Outcome, WishId};
+
+/// Counts a device's messages to one group from 1, across all its seats there.
+pub type MessageId = u64;
+
+/// Names a directory lookup.
+pub type LookupId = u64;
+
+/// Something that happened to a device.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Event {
+    /// Something happened in a group.
+    Group(GroupId, GroupEvent),
+    /// A relay accepted the device. The first time, this means that it is enrolled.
+    Connected {
+        /// An index into the federation's relays.
+        relay: usize,
+    },
+    /// The connection is gone. Unless it was told to go offline, the device is making another.
+    Disconnected,
+    /// A relay will not have this device, which has therefore gone offline.
+    Rejected(Denial),
+    /// The relay holds this device's key packages, so others can add it.
+    Stocked,
+    /// The answer to a lookup.
+    Found {
+        /// Which.
+        id: LookupId,
+        /// What the directory holds, or why it would not say.
+        result: Result<Listing, Denial>,
+    },
+    /// The end of an attempt to revoke a device.
+    Revoked {
+        /// Which.
+        device: DeviceId,
+        /// `Ok` once the revocation is saved.
+        result: Result<(), Denial>,
+    },
+}
+
+/// Something that happened in one group.
+#[derive(Debug, Clone, PartialEq)]
+pub enum GroupEvent {
+    /// Another member's message.
+    Received(Received),
+    /// A message of this device is in the log.
+    Saved {
+        /// Which.
+        id: MessageId,
+        /// The epoch that it was encrypted for.
+        epoch: u64,
+        /// Its place in the log. `None` if that lies in a [`GroupEvent::Gap`].
+        record: Option<u64>,
+        /// The log's time.
+        time_ms: u64,
+    },
+    /// A message of this device will never be sent.
+    Failed {
+        /// Which.
+        id: MessageId,
+        /// Why.
+        failure: Failure,
+    },
+    /// The device has entered an epoch as a member. This includes the first of each seat.
+    Entered(Entered),
+    /// The device has lost its seat.
+    Removed {
+        /// The first epoch that it is no part of.
+        epoch: u64,
+        /// Who committed the removal. `None` if every member left at once, or if the removal has
+        /// expired, in which case `epoch` is only the first that the device knows nothing of.
+        by: Option<DeviceId>,
+    },
+    /// A wish has ended.
+    Ended {
+        /// Which.
+        wish: WishId,
+        /// How.
+        outcome: Outcome,
+    },
+    /// A member has given the group a new name.
+    Renamed {
+        /// Who.
+        by: DeviceId,
+        /// The name.
+        name: String,
+    },
+    /// How far the device has come through what it missed. One comes after each frame of a
+    /// backlog, and on every connection the last has `done == total`, even with no backlog.
+    Progress {
+        /// Records processed.
+        done: u64,
+        /// Records that were waiting.
+        total: u64,
+    },
+    /// A message could not be decrypted, and was skipped.
+    Undecryptable {
+        /// Its place in the log.
+        record: u64,
+        /// Who sent it, according to the relay.
+        sender: DeviceId,
+    },
+    /// The device cannot follow the group's keys, and is rejoining. It misses every message from
+    /// this record until the next [`GroupEvent::Entered`].
+    Gap {
+        /// The first record missed.
+        from: u64,
+        /// Why.
+        cause: GapCause,
+    },
+    /// The relay served what no honest relay would. The user should be told.
+    Alarm {
+        /// The place in the log.
+        record: u64,
+        /// What was wrong.
+        lie: Lie,
+    },
+    /// The device sent a commit or proposals, whether for the first time or again.
+    Uploaded(Upload),
+    /// The relay refused a commit for good.
+    CommitRefused {
+        /// The epoch that it would have begun.
+        epoch: u64,
+        /// Its hash, unless the device had offered several and cannot tell which is meant.
+        commit: Option<[u8; 32]>,
+        /// Why.
+        denial: Denial,
+    },
+    /// The relay would not create the group, so the device is no longer in it.
+    NotCreated(Denial),
+}
+
+/// A message, decrypted and authenticated.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Received {
+    /// Its place in the log.
+    pub record: u64,
+    /// The log's time.
+    pub time_ms: u64,
+    /// Who sent it.
+    pub sender: DeviceId,
+    /// Counts the messages of the sender's seat from 1.
+    pub sequence: u64,
+    /// The epoch that it was encrypted for.
+    pub epoch: u64,
+    /// What it says.
+    pub payload: Bytes,
+}
+
+/// The start of an epoch.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Entered {
+    /// The epoch.
+    pub epoch: u64,
+    /// The record that began it.
+    pub record: u64,
+    /// The log's time.
+    pub time_ms: u64,
+    /// Names the commit that began it, and all before: a hash of the group's context and its
+    /// transcript, which joiners and founders know too.
+    pub commit: [u8; 32],
+    /// Exported from the epoch's secret. Members agree on the keys just when they agree on this.
+    pub agreement: [u8; 32],
+    /// How the device got here.
+    pub via: Via,
+}
+
+/// The ways into an epoch.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Via {
+    /// It created the group, or adopted it.
+    Founding,
+    /// It was added.
+    Welcome,
+    /// By a commit, its own or another's.
+    Commit(Arc<Change>),
+    /// By its own external commit, which ends a [`GroupEvent::Gap`].
+    Rejoining(Arc<Change>),
+}
+
+/// What a commit did.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Change {
+    /// Who made it.
+    pub committer: DeviceId,
+    /// Devices that it gave a seat.
+    pub added: Vec<DeviceId>,
+    /// Devices whose seat it ended.
+    pub removed: Vec<DeviceId>,
+    /// Members whose leaf key it replaced, the committer included.
+    pub updated: Vec<DeviceId>,
+    /// The new policy, if it set one.
+    pub policy: Option<Policy>,
+    /// How many members the group has after it.
+    pub members: usize,
+    /// How many path secrets it encrypts.
+    pub encryptions: usize,
+    /// Its size, with the proposals that it cites.
+    pub bytes: usize,
+    /// Whether the relay invited it only to repair the tree.
+    pub repair: bool,
+}
+
+/// One upload of a commit or of proposals.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Upload {
+    /// The epoch that it would begin.
+    pub epoch: u64,
+    /// The commit's hash, as in [`Entered::commit`]. `None` for proposals.
+    pub commit: Option<[u8; 32]>,
+    /// The device's own wishes that it carries.
+    pub wishes: Vec<WishId>,
+    /// Whether it answers an invitation to repair the tree.
+    pub repair: bool,
+}
+
+/// Why a message will never be sent.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The device lost its seat first.
+    #[error("this device is no longer in the group")]
+    Moot,
+    /// The group's policy or the relay will not have it.
+    #[error(transparent)]
+    Refused(Denial),
+    /// The seat ended inside a [`GroupEvent::Gap`], so the message may or may not be in the log.
+    #[error("this device is no longer in the group, and cannot tell whether the message was sent")]
+    Unknown,
+}
+
+/// Why a device has to rejoin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum GapCause {
+    /// It was away for longer than records are kept.
+    #[error("the messages have expired")]
+    Expired,
+    /// The log holds something from this device that it has no memory of.
+    #[error("this device was restored from an old backup")]
+    Restored,
+    /// The secret parts of a commit or Welcome were unsound.
+    #[error("a member's key change could not be read")]
+    Unreadable,
+}
+
+/// What a relay was caught doing.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Lie {
+    /// The device stays in its epoch and sends nothing until it is shown a valid record instead.
+    #[error("the relay served an invalid commit: {0}")]
+    BadCommit(Denial),
+    /// The device does not join until it is shown a valid one.
+    #[error("the relay served an invalid group: {0}")]
+    BadEntry(Denial),
+    /// The device asks again for what was left out.
+    #[error("the relay skipped from record {expected}")]
+    SkippedRecords {
+        /// The record that was due.
+        expected: u64,
+    },
+    /// The message is dropped.
+    #[error("a message's sender, number or epoch is not what the relay says")]
+    WrongSender,
+    /// The message is dropped.
+    #[error("message {sequence} of {sender} came again, or late")]
+    Replayed {
+        /// Whose.
+        sender: DeviceId,
+        /// Its number.
+        sequence: u64,
+    },
+    /// The message that shows this is delivered.
+    #[error("{missing} messages of {sender} are missing")]
+    SkippedMessages {
+        /// Whose.
+        sender: DeviceId,
+        /// How many.
+        missing: u64,
+    },
+    /// The message is dropped.
+    #[error("the relay let through a message of {sender} that the group's rules forbid")]
+    Forbidden {
+        /// Whose.
+        sender: DeviceId,
+    },
+    /// The device is not added.
+    #[error("the relay offered a key package that is not a valid one of {device}")]
+    WrongKeyPackage {
+        /// Whose was asked for.
+        device: DeviceId,
+    },
+}
+
+/// A device whose certificate has been checked.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Peer {
+    /// The device.
+    pub device: DeviceId,
+    /// Whose it is.
+    pub person: String,
+}
+
+/// What the directory holds for a search.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listing {
+    /// In order of person.
+    pub devices: Vec<Peer>,
+    /// Whether there were too many to list.
+    pub more: bool,
+}

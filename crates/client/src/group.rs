@@ -1,0 +1,304 @@
+//! A device's part in one group.
+//!
+//! Notices and commands only change state. [`Group::advance`] then compares that state with what
+//! the relay has been told, and sends the difference. So a retry, a reconnection and a restart
+//! are all the same thing: forgetting what was told.
+
+mod agenda;
+mod claims;
+mod content;
+mod feed;
+mod log;
+mod offers;
+mod outbox;
+mod refusals;
+mod saved;
+mod seat;
+mod senders;
+mod turns;
+mod view;
+mod wishes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_mls::{Padding, Write};
+use hawser_protocol::wire::{Create, Enter, Follow, Reason};
+use hawser_protocol::{DeviceId, Window, sequence_data};
+
+use crate::context::Scope;
+use crate::error::CommandError;
+use crate::event::{Failure, MessageId};
+use crate::repeat::Repeat;
+use crate::roster::Roster;
+use crate::wish::{Wish, WishId};
+use claims::Claims;
+pub(crate) use content::Content;
+pub use content::NAME_BYTES;
+use feed::Feed;
+use offers::Offers;
+use outbox::Outbox;
+use senders::Senders;
+use turns::Turns;
+pub use view::{GroupView, Status};
+use wishes::Wishes;
+
+/// Hides the exact length of short messages, at 16 bytes each on average.
+const PADDING: Padding = Padding::Block(32);
+
+#[derive(Default)]
+pub(crate) struct Group {
+    name: String,
+    standing: Standing,
+    feed: Feed,
+    /// The time of the last record that was read.
+    read_ms: u64,
+    /// Seats that the relay has offered: the record that begins each, and its epoch.
+    seats: BTreeMap<u64, u64>,
+    /// Whether the Create or Enter that is needed has been sent on this connection.
+    knocked: bool,
+    /// Devices that the log says are to be removed.
+    departing: BTreeSet<DeviceId>,
+    senders: Senders,
+    outbox: Outbox,
+    wishes: Wishes,
+    claims: Claims,
+    turns: Turns,
+    offers: Offers,
+    /// Deletions for the keys of a seat that has ended, until the next batch.
+    erased: Vec<Write>,
+}
+
+#[derive(Default)]
+enum Standing {
+    /// It has been offered its first seat.
+    #[default]
+    Invited,
+    Member(Box<Member>),
+    /// It has a seat but no keys, and follows the commits until it can rejoin. While `blind`, it
+    /// has skipped records, and so does not know its own next sequence number.
+    Watching {
+        roster: Roster,
+        blind: bool,
+    },
+    /// Its cursor has expired, and it needs the current tree before it can watch. It last knew of
+    /// this epoch.
+    Lost {
+        epoch: u64,
+    },
+    Removed,
+}
+
+struct Member {
+    keys: hawser_mls::Group,
+    roster: Roster,
+    window: Window,
+    /// The first epoch that it has keys for.
+    since: u64,
+    /// The group is this device's own, and not in the log yet.
+    creating: bool,
+    /// When its leaf key was last replaced, and when it is next to be.
+    rotated_ms: u64,
+    rotate_ms: Option<u64>,
+}
+
+impl Group {
+    pub(crate) fn send(
+        &mut self,
+        content: Content,
+        cx: &mut Scope,
+    ) -> Result<MessageId, CommandError> {
+        self.check_open(self.outbox.is_full())?;
+        Ok(self.outbox.push(content, self.wishes.last_id, cx))
+    }
+
+    pub(crate) fn wish(&mut self, wish: Wish, cx: &mut Scope) -> Result<WishId, CommandError> {
+        self.check_open(self.wishes.is_full())?;
+        Ok(self.wishes.push(wish, self.outbox.counters.last_id, cx))
+    }
+
+    fn check_open(&self, full: bool) -> Result<(), CommandError> {
+        if self.status() == Status::Removed {
+            return Err(CommandError::NotAMember);
+        }
+        if full { Err(CommandError::OutboxFull) } else { Ok(()) }
+    }
+
+    /// The cursor for a Hello. It tells the relay which seats are done with, too.
+    pub(crate) fn greet(&mut self, cx: &Scope) -> Option<Follow> {
+        self.feed.restart();
+        self.rewind();
+        self.repeats().into_iter().for_each(Repeat::reset);
+        match &self.standing {
+            Standing::Member(member) if member.creating => None,
+            Standing::Member(_) | Standing::Watching { .. } | Standing::Removed => {
+                Some(self.feed.follow(cx))
+            }
+            Standing::Invited | Standing::Lost { .. } => None,
+        }
+    }
+
+    /// Forgets which requests have been sent, so that the unanswered ones are sent again.
+    pub(crate) fn rewind(&mut self) {
+        if !self.feed.has_head() {
+            self.feed.restart();
+        }
+        self.knocked = false;
+        self.outbox.rewind();
+        self.claims.rewind();
+        self.turns.rewind();
+    }
+
+    /// Sends whatever is now needed and has not been sent.
+    pub(crate) fn advance(&mut self, cx: &mut Scope) {
+        self.feed.report(cx);
+        if !cx.device.connected {
+            return;
+        }
+        self.seek_seat(cx);
+        if !self.is_caught_up() {
+            return;
+        }
+        if let Standing::Member(member) = &mut self.standing {
+            let keyed_epoch = member.roster.epoch() + u64::from(!self.offers.is_empty());
+            self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);
+            self.claims.advance(&self.wishes, cx);
+            let waiting = self.outbox.first();
+            member.post(&mut self.outbox, self.wishes.first_removal(), cx);
+            if self.outbox.first() != waiting {
+                // Letters have failed, and a leave may have been waiting for them.
+                return self.advance(cx);
+            }
+        }
+        self.take_turns(cx);
+    }
+
+    /// Sends the Create, Enter and Follow that it takes to be reading the log.
+    fn seek_seat(&mut self, cx: &mut Scope) {
+        let (group, cursor) = (cx.group, self.feed.cursor);
+        self.seats.retain(|record, _| *record >= cursor);
+        if let (Standing::Lost { epoch }, false) = (&self.standing, self.seats.is_empty()) {
+            // A new seat shows that the old one ended, somewhere in what has expired.
+            self.unseat(epoch + 1, None, cx);
+        }
+        let enter = match (&self.standing, self.seats.first_key_value()) {
+            (Standing::Member(member), _) if member.creating && !self.knocked => {
+                self.knocked = true;
+                let group_info = member.keys.group_info().to_bytes().into();
+                let tree = member.keys.public().export_tree().into();
+                cx.device.outlet.request(Create { group, group_info, tree }.into());
+                return self.feed.advance(cx);
+            }
+            (Standing::Member(member), _) if member.creating => {
+                self.feed.advance(cx);
+                return cx.device.arm(&mut self.feed.repeat);
+            }
+            (Standing::Member(_) | Standing::Watching { .. }, _) => return self.feed.advance(cx),
+            (Standing::Lost { .. }, _) => Enter { group, epoch: 0, rejoin: true },
+            (_, Some((_, &epoch))) => Enter { group, epoch, rejoin: false },
+            (_, None) => return self.feed.repeat.reset(),
+        };
+        if !std::mem::replace(&mut self.knocked, true) {
+            cx.device.request(enter, &mut self.feed.repeat);
+        }
+    }
+
+    /// Whether the device is reading the log, and has all that it held on connecting.
+    fn is_caught_up(&self) -> bool {
+        match &self.standing {
+            Standing::Member(member) => !member.creating && self.feed.is_caught_up(),
+            Standing::Watching { .. } => self.feed.is_caught_up(),
+            Standing::Invited | Standing::Lost { .. } | Standing::Removed => false,
+        }
+    }
+
+    /// Whether the device has only heard of the group, and has nothing of its own in it.
+    pub(crate) fn is_blank(&self) -> bool {
+        matches!(self.standing, Standing::Invited) && !self.has_errands()
+    }
+
+    /// Whether the user is waiting for something here.
+    pub(crate) fn has_errands(&self) -> bool {
+        self.outbox.first().is_some()
+            || !self.wishes.pending.is_empty()
+            || matches!(&self.standing, Standing::Member(member) if member.creating)
+    }
+
+    /// Whether nothing is needed from the relay.
+    pub(crate) fn is_settled(&self) -> bool {
+        !self.has_errands()
+            && match self.standing {
+                Standing::Member(_) => self.is_caught_up() && !self.turns.is_asking(),
+                Standing::Invited | Standing::Removed => self.seats.is_empty(),
+                Standing::Watching { .. } | Standing::Lost { .. } => false,
+            }
+    }
+
+    /// When [`Self::expire`] next has something to do.
+    pub(crate) fn deadline(&mut self, now_ms: u64) -> Option<u64> {
+        let rotate_ms = match &self.standing {
+            Standing::Member(member) => member.rotate_ms.filter(|time_ms| *time_ms > now_ms),
+            _ => None,
+        };
+        self.repeats().into_iter().filter_map(|repeat| repeat.deadline()).chain(rotate_ms).min()
+    }
+
+    /// Forgets the requests that have waited too long. Returns the most repeats in a row that
+    /// the relay has now ignored.
+    pub(crate) fn expire(&mut self, now_ms: u64) -> u8 {
+        let mut silences = 0;
+        if self.feed.repeat.expire(now_ms) {
+            self.feed.restart();
+            self.knocked = false;
+            silences = self.feed.repeat.silences();
+        }
+        if self.outbox.repeat.expire(now_ms) {
+            self.outbox.rewind();
+            silences = silences.max(self.outbox.repeat.silences());
+        }
+        if self.claims.repeat.expire(now_ms) {
+            self.claims.rewind();
+        }
+        if self.turns.repeat.expire(now_ms) {
+            self.turns.rewind();
+        }
+        silences
+    }
+
+    fn repeats(&mut self) -> [&mut Repeat; 4] {
+        let Self { feed, outbox, claims, turns, .. } = self;
+        [&mut feed.repeat, &mut outbox.repeat, &mut claims.repeat, &mut turns.repeat]
+    }
+
+    fn roster(&self) -> Option<&Roster> {
+        match &self.standing {
+            Standing::Member(member) => Some(&member.roster),
+            Standing::Watching { roster, .. } => Some(roster),
+            Standing::Invited | Standing::Lost { .. } | Standing::Removed => None,
+        }
+    }
+}
+
+impl Member {
+    fn post(&mut self, outbox: &mut Outbox, held_by: Option<WishId>, cx: &mut Scope) {
+        if outbox.first().is_none() {
+            return;
+        }
+        if !self.roster.policy().may_post(cx.device.identity.person()) {
+            // The commit that set this policy closed the window, so no earlier copy can get in.
+            let failure = Failure::Refused(Reason::Forbidden.because("only admins may post"));
+            return outbox.fail_all(&failure, &failure, cx);
+        }
+        let seal = |sequence, plaintext: &[u8], cx: &mut Scope| {
+            let (data, rng) = (sequence_data(sequence), cx.device.chance.rng());
+            self.keys.encrypt(plaintext, &data, PADDING, rng).ok().map(Into::into)
+        };
+        outbox.post(self.roster.epoch(), held_by, seal, cx);
+    }
+
+    /// Notes that the leaf key was replaced at this time.
+    fn rotated(&mut self, time_ms: u64, cx: &mut Scope) {
+        let every_ms = cx.device.config.rotate_every_ms;
+        self.rotated_ms = time_ms;
+        self.rotate_ms = every_ms.map(|ms| time_ms.saturating_add(cx.device.chance.around(ms)));
+    }
+}

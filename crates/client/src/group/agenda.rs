@@ -1,0 +1,71 @@
+//! What this device wants of a group's next epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_mls::KeyPackage;
+use hawser_protocol::DeviceId;
+use hawser_protocol::limits::DEVICE_PROPOSALS;
+use hawser_protocol::wire::{Need, Policy};
+
+use super::claims::Claims;
+use super::wishes::{Aim, Pending, Wishes};
+use crate::wish::WishId;
+
+#[derive(Debug, Default)]
+pub(super) struct Agenda<'a> {
+    pub(super) rotate: bool,
+    pub(super) add: BTreeMap<DeviceId, &'a KeyPackage>,
+    /// A device that is leaving names itself.
+    pub(super) remove: BTreeSet<DeviceId>,
+    pub(super) policy: Option<&'a Policy>,
+    /// The wishes behind all this, and those behind the removals alone.
+    pub(super) wishes: Vec<WishId>,
+    pub(super) removals: Vec<WishId>,
+    /// A commit that carried one of them was refused, so the next carries nothing else.
+    pub(super) alone: bool,
+}
+
+impl<'a> Agenda<'a> {
+    pub(super) fn new(me: DeviceId, wishes: &'a Wishes, claims: &'a Claims, rotate: bool) -> Self {
+        let mut agenda = Self { rotate, ..Self::default() };
+        for wish in wishes.begun().filter(|wish| wish.strikes > 0) {
+            agenda.alone = agenda.alone || agenda.take_on(me, wish, claims);
+        }
+        if !agenda.alone {
+            for wish in wishes.begun() {
+                agenda.take_on(me, wish, claims);
+            }
+        }
+        agenda
+    }
+
+    /// Returns whether the wish is ready.
+    fn take_on(&mut self, me: DeviceId, wish: &'a Pending, claims: &'a Claims) -> bool {
+        match &wish.aim {
+            Aim::Add(targets) => match claims.packages(targets) {
+                Some(packages) => self.add.extend(packages),
+                None => return false,
+            },
+            Aim::Remove(targets) => self.remove.extend(&targets.devices),
+            Aim::Leave => self.remove.extend([me]),
+            Aim::Rotate => self.rotate = true,
+            Aim::Policy(policy) => self.policy = Some(policy),
+        }
+        if matches!(wish.aim, Aim::Remove(_) | Aim::Leave) {
+            self.removals.push(wish.id);
+        }
+        self.wishes.push(wish.id);
+        true
+    }
+
+    /// What to ask for, removals apart.
+    pub(super) fn need(&self) -> Need {
+        if self.policy.is_none() && self.add.is_empty() && !self.rotate {
+            Need::Nothing
+        } else if self.policy.is_some() || self.add.len() >= DEVICE_PROPOSALS || self.alone {
+            Need::Turn
+        } else {
+            Need::Proposal
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Finding the devices that are to be added, and a key package for each.
+//!
+//! None of this is saved: after a crash the claims are made again, which only wastes packages.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_mls::KeyPackage;
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::{Claim, Lookup};
+
+use super::wishes::{Targets, Wishes};
+use crate::context::Scope;
+use crate::repeat::Repeat;
+
+/// The most questions that are unanswered at once.
+const OPEN: usize = 128;
+
+/// What a Claim or a Lookup asks.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Question {
+    Package(DeviceId),
+    Devices(String),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Claims {
+    /// By the id of its request.
+    open: BTreeMap<u64, Question>,
+    packages: BTreeMap<DeviceId, KeyPackage>,
+    /// Whether the open questions have been put on this connection.
+    sent: bool,
+    pub(super) repeat: Repeat,
+}
+
+impl Claims {
+    /// Asks for what the wishes lack.
+    pub(super) fn advance(&mut self, wishes: &Wishes, cx: &mut Scope) {
+        if wishes.additions().next().is_none() {
+            *self = Self::default();
+            return;
+        }
+        let asked: BTreeSet<&Question> = self.open.values().collect();
+        let lacking = wishes.additions().flat_map(|Targets { devices, people }| {
+            let unclaimed = devices.iter().filter(|device| !self.packages.contains_key(device));
+            let people = people.iter().cloned().map(Question::Devices);
+            people.chain(unclaimed.copied().map(Question::Package))
+        });
+        let fresh = lacking.filter(|question| !asked.contains(question));
+        let fresh: BTreeSet<Question> = fresh.take(OPEN - self.open.len()).collect();
+        if !std::mem::replace(&mut self.sent, true) {
+            self.open.iter().for_each(|(id, question)| put(*id, question, cx));
+        }
+        for question in fresh {
+            let id = cx.device.chance.number();
+            put(id, &question, cx);
+            self.open.insert(id, question);
+        }
+        if !self.open.is_empty() {
+            cx.device.arm(&mut self.repeat);
+        }
+    }
+
+    pub(super) fn rewind(&mut self) {
+        self.sent = false;
+    }
+
+    pub(super) fn is_open(&self, id: u64) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    /// Takes the question that an answer belongs to.
+    pub(super) fn answered(&mut self, id: u64) -> Option<Question> {
+        self.open.remove(&id).inspect(|_| self.repeat.reset())
+    }
+
+    pub(super) fn hold(&mut self, device: DeviceId, package: KeyPackage) {
+        self.packages.insert(device, package);
+    }
+
+    /// These devices' packages may have been used, so they must not be used again.
+    pub(super) fn spend(&mut self, devices: &[DeviceId]) {
+        if !self.packages.is_empty() {
+            devices.iter().for_each(|device| drop(self.packages.remove(device)));
+        }
+    }
+
+    /// A package for each of the targets, once there is one for all.
+    pub(super) fn packages<'a>(
+        &'a self,
+        targets: &'a Targets,
+    ) -> Option<impl Iterator<Item = (DeviceId, &'a KeyPackage)>> {
+        let held = |device: &DeviceId| Some((*device, self.packages.get(device)?));
+        let whole = targets.people.is_empty() && targets.devices.iter().all(|d| held(d).is_some());
+        whole.then(|| targets.devices.iter().filter_map(held))
+    }
+}
+
+fn put(id: u64, question: &Question, cx: &mut Scope) {
+    cx.device.outlet.request(match question {
+        Question::Package(device) => Claim { id, device: *device }.into(),
+        Question::Devices(person) => Lookup { id, person: person.clone(), prefix: false }.into(),
+    });
+}

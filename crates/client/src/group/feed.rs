@@ -1,0 +1,99 @@
+//! Following one group's log on the current connection.
+
+use hawser_protocol::wire::Follow;
+
+use crate::context::Scope;
+use crate::event::{GroupEvent, Lie};
+use crate::repeat::Repeat;
+
+#[derive(Debug, Default)]
+pub(super) struct Feed {
+    /// The next record to process. This alone is saved.
+    pub(super) cursor: u64,
+    /// Whether the relay has been given the cursor.
+    following: bool,
+    /// How far the log reached at that moment.
+    head: Option<u64>,
+    /// Where the backlog began, and how far it was last reported to be done.
+    backlog: Option<(u64, Option<u64>)>,
+    /// The cursor at which the relay last served something that could not be taken.
+    balked: Option<u64>,
+    pub(super) repeat: Repeat,
+}
+
+impl Feed {
+    pub(super) fn at(cursor: u64) -> Self {
+        Self { cursor, ..Self::default() }
+    }
+
+    /// Whether the device has all that the log held when it began to follow.
+    pub(super) fn is_caught_up(&self) -> bool {
+        self.head.is_some_and(|head| head <= self.cursor) && !self.is_balked()
+    }
+
+    pub(super) fn has_head(&self) -> bool {
+        self.head.is_some()
+    }
+
+    /// Forgets all that the relay has said, so that it is asked again.
+    pub(super) fn restart(&mut self) {
+        (self.following, self.head, self.backlog) = (false, None, None);
+    }
+
+    /// The cursor, for a request that is about to be sent.
+    pub(super) fn follow(&mut self, cx: &Scope) -> Follow {
+        self.following = true;
+        Follow { group: cx.group, next: self.cursor }
+    }
+
+    /// Sends the cursor if the relay lacks it.
+    pub(super) fn advance(&mut self, cx: &mut Scope) {
+        if !self.following {
+            let follow = self.follow(cx);
+            cx.device.outlet.request(follow.into());
+        }
+        if self.head.is_none() || self.is_balked() {
+            cx.device.arm(&mut self.repeat);
+        } else {
+            self.repeat.reset();
+        }
+    }
+
+    pub(super) fn handle_head(&mut self, next: u64) {
+        if self.following && self.head.is_none() {
+            self.head = Some(next);
+            self.backlog = Some((self.cursor, None));
+        }
+    }
+
+    /// Reports how much of the backlog is done, if that has changed.
+    pub(super) fn report(&mut self, cx: &mut Scope) {
+        let (Some(head), Some((start, reported))) = (self.head, self.backlog) else { return };
+        let total = head.saturating_sub(start);
+        let done = self.cursor.saturating_sub(start).min(total);
+        if reported != Some(done) {
+            cx.event(GroupEvent::Progress { done, total });
+        }
+        self.backlog = (done < total).then_some((start, Some(done)));
+    }
+
+    /// The seat has ended, and so has its backlog.
+    pub(super) fn finish(&mut self, cx: &mut Scope) {
+        if let (Some(head), Some((start, _))) = (self.head, self.backlog.take()) {
+            let total = head.saturating_sub(start);
+            cx.event(GroupEvent::Progress { done: total, total });
+        }
+    }
+
+    /// What was served at the cursor cannot be taken. It will be asked for again, in the end
+    /// from another relay, but the user is told only once.
+    pub(super) fn balk(&mut self, record: u64, lie: Lie, cx: &mut Scope) {
+        if self.balked.replace(self.cursor) != Some(self.cursor) {
+            cx.alarm(record, lie);
+        }
+    }
+
+    fn is_balked(&self) -> bool {
+        self.balked == Some(self.cursor)
+    }
+}

@@ -1,0 +1,197 @@
+//! Reading a group's log: each record once, in order, and checked as if the relay were a liar.
+
+use std::sync::Arc;
+
+use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
+use hawser_protocol::wire::{Certificate, MessageBody, Record, Warrants, Who, record::Body};
+use hawser_protocol::{DeviceId, sequence_in};
+
+use super::content::Content;
+use super::senders::Senders;
+use super::{Group, Member, Standing};
+use crate::context::Scope;
+use crate::event::{GapCause, GroupEvent, Lie, Received, Via};
+use crate::roster::Verdict;
+use crate::store::Part;
+
+impl Group {
+    pub(crate) fn handle_record(&mut self, record: &Record, cx: &mut Scope) {
+        let expected = self.feed.cursor;
+        let Some(roster) = self.roster().filter(|_| record.number >= expected) else { return };
+        if record.number > expected {
+            // Before the Head, this is only what an earlier Follow left in flight.
+            if self.feed.has_head() {
+                self.feed.balk(record.number, Lie::SkippedRecords { expected }, cx);
+            }
+            return;
+        }
+        match &record.body {
+            Some(Body::Message(message)) => self.take_message(record, message, cx),
+            Some(Body::Commit(commit)) => match cx.judge(roster, commit, record.time_ms) {
+                Ok(verdict) => self.take_commit(record, &verdict, cx),
+                Err(denial) => return self.feed.balk(record.number, Lie::BadCommit(denial), cx),
+            },
+            Some(Body::Departure(warrants)) => self.take_departure(warrants, cx),
+            Some(Body::Creation(_)) => self.take_creation(record, cx),
+            None => {}
+        }
+        self.feed.cursor += 1;
+        self.read_ms = record.time_ms;
+        cx.touch(Part::Header);
+        if let Standing::Member(member) = &mut self.standing {
+            member.keys.forget_epochs_before(Epoch(member.window.oldest(record.time_ms)));
+        }
+    }
+
+    fn take_creation(&mut self, record: &Record, cx: &mut Scope) {
+        if let Standing::Member(member) = &mut self.standing
+            && std::mem::take(&mut member.creating)
+        {
+            member.announce(record.number, record.time_ms, Via::Founding, cx);
+        }
+    }
+
+    fn take_message(&mut self, record: &Record, message: &MessageBody, cx: &mut Scope) {
+        let content = if message.sender == cx.device.id {
+            let content = self.outbox.acknowledge(record, message, cx);
+            match &mut self.standing {
+                Standing::Watching { blind, .. } => *blind = false,
+                Standing::Member(member) if content.is_none() => {
+                    // Another copy of this device has used keys that this one would use again.
+                    let roster = member.roster.clone();
+                    self.watch(roster, record.number, GapCause::Restored, cx);
+                }
+                _ => {}
+            }
+            content.filter(|content| matches!(content, Content::Name(_)))
+        } else if let Standing::Member(member) = &mut self.standing {
+            member.read(record, message, &mut self.senders, cx)
+        } else {
+            None
+        };
+        let MessageBody { sender, sequence, epoch, .. } = *message;
+        match content {
+            Some(Content::Payload(payload)) => {
+                let Record { number: record, time_ms, .. } = *record;
+                let received = Received { record, time_ms, sender, sequence, epoch, payload };
+                cx.event(GroupEvent::Received(received));
+            }
+            Some(Content::Name(name)) if self.may_rename(sender) => {
+                self.name.clone_from(&name);
+                cx.event(GroupEvent::Renamed { by: sender, name });
+            }
+            _ => {}
+        }
+    }
+
+    /// Admins name a group, or anyone if it has none.
+    pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
+        self.roster().is_none_or(|roster| {
+            let policy = roster.policy();
+            policy.admins.is_empty()
+                || roster.peer(device).is_some_and(|peer| policy.is_admin(&peer.person))
+        })
+    }
+
+    fn take_commit(&mut self, record: &Record, verdict: &Verdict, cx: &mut Scope) {
+        let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
+        self.wishes.note(change, epoch, cx);
+        if change.removed.binary_search(&me).is_ok() {
+            return self.unseat(epoch, Some(change.committer), cx);
+        }
+        self.claims.spend(&change.added);
+        self.departing.retain(|device| verdict.next.contains(*device));
+        match &mut self.standing {
+            Standing::Member(member) => {
+                match member.keys.apply(&verdict.commit, self.offers.held()) {
+                    Ok(true) => {
+                        member.roster = verdict.next.clone();
+                        member.window.advance(record.time_ms, verdict.closes_window);
+                        if change.updated.contains(&me) {
+                            member.rotated(cx.device.now_ms, cx);
+                        }
+                        self.senders.note(change, cx);
+                        self.outbox.rewind_before(member.window.oldest(record.time_ms));
+                        member.announce(
+                            record.number,
+                            record.time_ms,
+                            Via::Commit(Arc::clone(change)),
+                            cx,
+                        );
+                    }
+                    // It replaces this device's key with one that this device never made.
+                    Ok(false) | Err(Error::Missing(_)) => {
+                        self.watch(verdict.next.clone(), record.number, GapCause::Restored, cx);
+                    }
+                    Err(_) => {
+                        self.watch(verdict.next.clone(), record.number, GapCause::Unreadable, cx)
+                    }
+                }
+            }
+            _ => self.watch_commit(record, verdict, cx),
+        }
+        self.offers.clear(cx);
+        self.turns.next_epoch();
+    }
+
+    /// When every member is to be removed, nobody is left to commit that, and the group is over.
+    fn take_departure(&mut self, warrants: &Warrants, cx: &mut Scope) {
+        let Some(roster) = self.roster().cloned() else { return };
+        let asked = warrants.removals.iter().flat_map(|removal| &removal.targets);
+        let revoked = warrants.revocations.iter().map(|revocation| &revocation.device);
+        self.departing.extend(asked.chain(revoked).filter(|device| roster.contains(**device)));
+        if self.departing.len() == roster.public().member_count() {
+            self.unseat(roster.epoch() + 1, None, cx);
+        }
+    }
+}
+
+impl Member {
+    /// Decrypts another's message, and holds the record to what the sender signed.
+    fn read(
+        &mut self,
+        record: &Record,
+        message: &MessageBody,
+        senders: &mut Senders,
+        cx: &mut Scope,
+    ) -> Option<Content> {
+        let MessageBody { sender, sequence, epoch, .. } = *message;
+        if epoch < self.since {
+            senders.pass_over(sender, sequence, cx);
+            return None;
+        }
+        if let Some(lie) = senders.replay(sender, sequence) {
+            cx.alarm(record.number, lie);
+            return None;
+        }
+        if !self.window.admits(epoch, record.time_ms) {
+            cx.alarm(record.number, Lie::Forbidden { sender });
+            return None;
+        }
+        let cache = cx.device.config.shared.as_deref().map(|shared| shared as &dyn SignatureCache);
+        let Ok(opened) = self.keys.decrypt_with(&message.ciphertext, cache) else {
+            senders.pass_over(sender, sequence, cx);
+            cx.event(GroupEvent::Undecryptable { record: record.number, sender });
+            return None;
+        };
+        if let Some(lie) = self.find_fault(message, &opened) {
+            cx.alarm(record.number, lie);
+            return None;
+        }
+        if let Some(lie) = senders.hear(sender, sequence, cx) {
+            cx.alarm(record.number, lie);
+        }
+        Some(Content::from_plaintext(opened.plaintext.into()))
+    }
+
+    fn find_fault(&self, message: &MessageBody, opened: &Decrypted) -> Option<Lie> {
+        let (sender, policy) = (DeviceId::from(opened.sender.id()), self.roster.policy());
+        let signed = (sender, sequence_in(&opened.authenticated_data), opened.epoch.0);
+        if signed != (message.sender, Some(message.sequence), message.epoch) {
+            return Some(Lie::WrongSender);
+        }
+        let may_post = policy.post() == Who::Anyone
+            || policy.may_post(Certificate::of(&opened.sender).person());
+        (!may_post).then_some(Lie::Forbidden { sender })
+    }
+}

@@ -1,0 +1,265 @@
+//! A group's unacknowledged messages: each enters the log once, in order, or visibly fails.
+//!
+//! A letter's sequence number is its place in the queue, and the gate takes each number once.
+//! So any ciphertext may be repeated or made again at will, on one condition: a number passes
+//! to another letter only when no copy made for it can still be taken. Letters therefore leave
+//! from the front, by the log's word, or all together when a commit has closed the window.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use hawser_protocol::wire::{MessageBody, Post, Reason, Record, Refusal};
+use hawser_protocol::{Denial, Window};
+use serde::{Deserialize, Serialize};
+
+use super::content::Content;
+use crate::context::Scope;
+use crate::event::{Failure, GroupEvent, MessageId};
+use crate::repeat::Repeat;
+use crate::store::Part;
+use crate::wish::WishId;
+
+/// The most letters that wait, and the most that are in flight with their bytes.
+const LETTERS: usize = 65_536;
+const FLIGHT_LETTERS: usize = 128;
+const FLIGHT_BYTES: usize = 512 << 10;
+/// A letter remembers this many of its ciphertexts, which is more than a window has epochs.
+const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
+
+type Fingerprint = [u8; 16];
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Letter {
+    pub(super) id: MessageId,
+    pub(super) content: Content,
+    /// It waits for the removals among the wishes up to this one.
+    after: WishId,
+    /// Its newest ciphertext, with that one's epoch.
+    sealed: Option<(u64, Bytes)>,
+    /// By these it knows itself in the log. `true` marks a blank.
+    fingerprints: Vec<(Fingerprint, bool)>,
+    /// Set once the relay has refused it for good. A blank then goes in its place.
+    #[serde(with = "crate::store::denial")]
+    refused: Option<Denial>,
+}
+
+/// The outbox's share of the group's header.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Counters {
+    /// The newest letter.
+    pub(super) last_id: MessageId,
+    /// How many of this seat's numbers the log has taken.
+    taken: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    pub(super) counters: Counters,
+    pub(super) letters: VecDeque<Letter>,
+    /// How many letters, from the front, have been posted on this connection.
+    posted: usize,
+    pub(super) repeat: Repeat,
+}
+
+impl Outbox {
+    pub(super) fn is_full(&self) -> bool {
+        self.letters.len() >= LETTERS
+    }
+
+    pub(super) fn first(&self) -> Option<MessageId> {
+        self.letters.front().map(|letter| letter.id)
+    }
+
+    pub(super) fn letter(&self, id: MessageId) -> Option<&Letter> {
+        let index = self.letters.binary_search_by_key(&id, |letter| letter.id).ok()?;
+        self.letters.get(index)
+    }
+
+    pub(super) fn push(&mut self, content: Content, after: WishId, cx: &mut Scope) -> MessageId {
+        self.counters.last_id += 1;
+        let id = self.counters.last_id;
+        let (sealed, fingerprints, refused) = Default::default();
+        self.letters.push_back(Letter { id, content, after, sealed, fingerprints, refused });
+        cx.touch(Part::Header);
+        cx.touch(Part::Letter(id));
+        id
+    }
+
+    /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`.
+    /// `seal` encrypts for `epoch`, given a sequence number and a plaintext.
+    pub(super) fn post(
+        &mut self,
+        epoch: u64,
+        held_by: Option<WishId>,
+        mut seal: impl FnMut(u64, &[u8], &mut Scope) -> Option<Bytes>,
+        cx: &mut Scope,
+    ) {
+        let size = |letter: &Letter| letter.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        let mut bytes: usize = self.letters.iter().take(self.posted).map(size).sum();
+        while self.posted < FLIGHT_LETTERS && bytes < FLIGHT_BYTES {
+            let Some(letter) = self.letters.get_mut(self.posted) else { break };
+            if held_by.is_some_and(|wish| wish <= letter.after) {
+                break;
+            }
+            let sequence = self.counters.taken + 1 + self.posted as u64;
+            let Some(ciphertext) = letter.seal(epoch, sequence, &mut seal, cx) else { break };
+            bytes += ciphertext.len();
+            cx.device.request(Post { group: cx.group, ciphertext }, &mut self.repeat);
+            self.posted += 1;
+        }
+        if self.posted > 0 {
+            cx.device.arm(&mut self.repeat);
+        }
+    }
+
+    /// Posts everything again.
+    pub(super) fn rewind(&mut self) {
+        self.posted = 0;
+    }
+
+    /// Posts everything again if a letter's epoch is before `oldest`.
+    pub(super) fn rewind_before(&mut self, oldest: u64) {
+        let stale = |letter: &Letter| letter.epoch().is_some_and(|epoch| epoch < oldest);
+        if self.letters.iter().take(self.posted).any(stale) {
+            self.rewind();
+            self.repeat.reset();
+        }
+    }
+
+    /// Takes a record that bears this device's name. Returns what it said, or `None` if this
+    /// device has no memory of sending it.
+    pub(super) fn acknowledge(
+        &mut self,
+        record: &Record,
+        message: &MessageBody,
+        cx: &mut Scope,
+    ) -> Option<Content> {
+        let print = fingerprint(&message.ciphertext);
+        let mut sent = self.letters.iter().take(FLIGHT_LETTERS).enumerate();
+        let found = sent.find_map(|(index, letter)| Some((index, letter.find(print)?)));
+        let Some((index, blank)) = found else {
+            self.renumber(message.sequence, cx);
+            return None;
+        };
+        let letter = self.letters.remove(index)?;
+        if index > 0 && self.counters.taken + 1 + index as u64 == message.sequence {
+            self.taken_unseen(message.sequence - 1, record.time_ms, cx);
+        }
+        let (id, epoch) = (letter.id, message.epoch);
+        let (event, content) = match letter.refused.filter(|_| blank) {
+            Some(denial) => {
+                (GroupEvent::Failed { id, failure: Failure::Refused(denial) }, Content::Blank)
+            }
+            None => {
+                let Record { number, time_ms, .. } = *record;
+                (GroupEvent::Saved { id, epoch, record: Some(number), time_ms }, letter.content)
+            }
+        };
+        cx.touch(Part::Letter(id));
+        cx.event(event);
+        self.counters.taken = message.sequence;
+        self.posted = self.posted.saturating_sub(1);
+        self.repeat.reset();
+        if self.letters.is_empty() {
+            self.letters.shrink_to(0);
+        }
+        Some(content)
+    }
+
+    /// The log has taken the numbers up to `taken`, in records that this device will never see.
+    pub(super) fn taken_unseen(&mut self, taken: u64, time_ms: u64, cx: &mut Scope) {
+        while self.counters.taken < taken {
+            let Some(letter) = self.letters.pop_front_if(|letter| letter.sealed.is_some()) else {
+                return self.renumber(taken, cx);
+            };
+            let (id, epoch) = (letter.id, letter.epoch().unwrap_or_default());
+            cx.touch(Part::Letter(id));
+            cx.event(match letter.refused {
+                Some(denial) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
+                None => GroupEvent::Saved { id, epoch, record: None, time_ms },
+            });
+            self.counters.taken += 1;
+        }
+        if self.counters.taken > taken {
+            self.renumber(taken, cx);
+        }
+        cx.touch(Part::Header);
+    }
+
+    pub(super) fn refused(&mut self, refusal: &Refusal, epoch: u64, cx: &mut Scope) {
+        let index = refusal.number.checked_sub(self.counters.taken + 1);
+        let posted = index.and_then(|i| usize::try_from(i).ok()).filter(|i| *i < self.posted);
+        let Some(letter) = posted.and_then(|index| self.letters.get_mut(index)) else { return };
+        match refusal.reason() {
+            Reason::WrongEpoch if letter.epoch() < Some(epoch) => self.rewind(),
+            // The commit that explains these is on its way, and the timer is there if it is not.
+            Reason::WrongEpoch | Reason::Forbidden => {}
+            reason if reason.is_final() && letter.refused.is_none() => {
+                (letter.refused, letter.sealed) = (Some(reason.because(&refusal.detail)), None);
+                cx.touch(Part::Letter(letter.id));
+                self.rewind();
+            }
+            _ => cx.device.put_off(refusal, &mut self.repeat),
+        }
+    }
+
+    /// Fails every letter. No ciphertext of theirs may be able to enter the log any more.
+    pub(super) fn fail_all(&mut self, sent: &Failure, unsent: &Failure, cx: &mut Scope) {
+        for Letter { id, fingerprints, .. } in std::mem::take(&mut self.letters) {
+            let failure = if fingerprints.is_empty() { unsent } else { sent }.clone();
+            cx.touch(Part::Letter(id));
+            cx.event(GroupEvent::Failed { id, failure });
+        }
+        self.posted = 0;
+        self.repeat.reset();
+    }
+
+    /// Goes on from another number, which no ciphertext made so far fits.
+    pub(super) fn renumber(&mut self, taken: u64, cx: &mut Scope) {
+        for letter in &mut self.letters {
+            if letter.sealed.take().is_some() {
+                cx.touch(Part::Letter(letter.id));
+            }
+        }
+        self.counters.taken = taken;
+        self.posted = 0;
+        cx.touch(Part::Header);
+    }
+}
+
+impl Letter {
+    fn epoch(&self) -> Option<u64> {
+        self.sealed.as_ref().map(|(epoch, _)| *epoch)
+    }
+
+    fn find(&self, print: Fingerprint) -> Option<bool> {
+        self.fingerprints.iter().find(|(other, _)| *other == print).map(|(_, blank)| *blank)
+    }
+
+    /// The ciphertext for this epoch, made only if there is none yet.
+    fn seal(
+        &mut self,
+        epoch: u64,
+        sequence: u64,
+        seal: &mut impl FnMut(u64, &[u8], &mut Scope) -> Option<Bytes>,
+        cx: &mut Scope,
+    ) -> Option<Bytes> {
+        if self.epoch() != Some(epoch) {
+            let blank = self.refused.is_some();
+            let plaintext = if blank { &Content::Blank } else { &self.content }.to_plaintext();
+            let ciphertext = seal(sequence, &plaintext, cx)?;
+            if self.fingerprints.len() == FINGERPRINTS {
+                self.fingerprints.remove(0);
+            }
+            self.fingerprints.push((fingerprint(&ciphertext), blank));
+            self.sealed = Some((epoch, ciphertext));
+            cx.touch(Part::Letter(self.id));
+        }
+        self.sealed.as_ref().map(|(_, ciphertext)| ciphertext.clone())
+    }
+}
+
+fn fingerprint(ciphertext: &[u8]) -> Fingerprint {
+    let digest = hawser_mls::hash(&[ciphertext]);
+    std::array::from_fn(|index| digest[index])
+}

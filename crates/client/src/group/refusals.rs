@@ -1,0 +1,159 @@
+//! What a group does with the relay's answers that are not in the log.
+//!
+//! They are hints. One may hasten a repeat or end a wish, but none ends a seat whose log can
+//! still be read, and none makes the device forget the secret of something that it has sent.
+
+use hawser_mls::KeyPackage;
+use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::wire::{Certificate, Claimed, Found, Reason, Refusal, Subject};
+use hawser_protocol::{Denial, DeviceId};
+
+use super::agenda::Agenda;
+use super::claims::{Claims, Question};
+use super::{Group, Standing};
+use crate::context::Scope;
+use crate::directory;
+use crate::event::{Failure, GroupEvent, Lie};
+use crate::roster::Roster;
+
+/// A node that denies a seat may only be behind, but not for this many repeats.
+const DENIALS: u8 = 12;
+
+impl Group {
+    /// Whether the Claim or Lookup with this id is this group's.
+    pub(crate) fn is_asking(&self, id: u64) -> bool {
+        self.claims.is_open(id)
+    }
+
+    pub(crate) fn handle_claimed(&mut self, claimed: &Claimed, cx: &mut Scope) {
+        let Some(Question::Package(device)) = self.claims.answered(claimed.id) else { return };
+        match self.check_package(device, &claimed.key_package, cx) {
+            Ok(package) => self.claims.hold(device, package),
+            Err(denial) => self.wishes.give_up(device, &denial, cx),
+        }
+    }
+
+    /// Checks whose package this claims to be. Its signatures are checked when it is committed.
+    fn check_package(
+        &self,
+        device: DeviceId,
+        bytes: &[u8],
+        cx: &mut Scope,
+    ) -> Result<KeyPackage, Denial> {
+        let named = |package: KeyPackage| {
+            let certificate =
+                Certificate::parse(package.leaf_node.credential().to_vec().into()).ok()?;
+            (certificate.device() == device).then_some((package, certificate))
+        };
+        let Some((package, certificate)) = KeyPackage::from_bytes(bytes).ok().and_then(named)
+        else {
+            cx.alarm(self.feed.cursor, Lie::WrongKeyPackage { device });
+            return Err(Reason::BadCredential.because("the relay offered another's key package"));
+        };
+        let allowed = |roster: &Roster| {
+            roster.policy().may_add(cx.device.identity.person(), certificate.person())
+        };
+        if self.roster().is_some_and(allowed) {
+            Ok(package)
+        } else {
+            Err(Reason::Forbidden.because("only admins may add other people"))
+        }
+    }
+
+    pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
+        let Some(Question::Devices(person)) = self.claims.answered(found.id) else { return };
+        let peers = directory::peers(found, &person, false, &cx.device.trust);
+        let unknown = || Reason::UnknownDevice.because(format!("{person} has no device"));
+        let result = if peers.is_empty() { Err(unknown()) } else { Ok(peers) };
+        if let Standing::Member(member) = &self.standing {
+            self.wishes.resolve(&person, &result, &member.roster, cx);
+        }
+    }
+
+    pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
+        let denial = refusal.reason().because(&refusal.detail);
+        let epoch = self.roster().map(Roster::epoch);
+        match (refusal.subject(), denial.reason.is_final()) {
+            (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),
+            (Subject::Follow | Subject::Enter | Subject::Create, _) => {
+                self.seat_refused(refusal, denial, cx);
+            }
+            (Subject::Claim | Subject::Lookup, true) => {
+                self.question_refused(refusal.number, denial, cx)
+            }
+            (Subject::Claim | Subject::Lookup, false) => {
+                cx.device.put_off(refusal, &mut self.claims.repeat)
+            }
+            (Subject::Commit | Subject::Propose, true) if epoch == Some(refusal.number) => {
+                self.offer_refused(refusal, denial, cx);
+            }
+            // The relay sees a newer policy than the device does, or the wish would have ended.
+            (Subject::Ask, true) if denial.reason != Reason::Forbidden => {
+                let carried = Agenda::new(cx.device.id, &self.wishes, &self.claims, false).removals;
+                self.wishes.strike(&carried, &denial, cx);
+            }
+            // A Turn or a commit is on its way.
+            _ if matches!(denial.reason, Reason::Queued | Reason::WrongEpoch) => {}
+            _ => cx.device.put_off(refusal, &mut self.turns.repeat),
+        }
+    }
+
+    fn seat_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
+        let denied = denial.reason == Reason::NotAMember && self.feed.repeat.tries() >= DENIALS;
+        match (refusal.subject(), &self.standing) {
+            // If it is this device's own group that exists, its first record will come.
+            (Subject::Create, Standing::Member(member))
+                if member.creating
+                    && denial.reason.is_final()
+                    && denial.reason != Reason::GroupExists =>
+            {
+                cx.event(GroupEvent::NotCreated(denial));
+                self.close(0, &Failure::Moot, cx);
+            }
+            (Subject::Enter, &Standing::Lost { epoch }) if denied => {
+                self.unseat(epoch + 1, None, cx)
+            }
+            (Subject::Enter, Standing::Invited | Standing::Removed) if denied => {
+                self.seats.pop_first();
+                self.knocked = false;
+            }
+            (Subject::Enter, Standing::Invited | Standing::Removed)
+                if denial.reason == Reason::Expired =>
+            {
+                self.welcome_expired(refusal.number, cx);
+            }
+            // A seat is forgotten along with the records that ended it.
+            (Subject::Follow, _) if denied && self.read_ms + RETENTION_MS < cx.device.log_ms() => {
+                self.lose(self.feed.cursor, cx);
+            }
+            _ => cx.device.put_off(refusal, &mut self.feed.repeat),
+        }
+    }
+
+    fn question_refused(&mut self, id: u64, denial: Denial, cx: &mut Scope) {
+        match (self.claims.answered(id), &self.standing) {
+            (Some(Question::Package(device)), _) => self.wishes.give_up(device, &denial, cx),
+            (Some(Question::Devices(person)), Standing::Member(member)) => {
+                self.wishes.resolve(&person, &Err(denial), &member.roster, cx);
+            }
+            _ => {}
+        }
+    }
+
+    fn offer_refused(&mut self, refusal: &Refusal, denial: Denial, cx: &mut Scope) {
+        let only = self.offers.held().commits.len() == 1;
+        let offer = match refusal.subject() {
+            Subject::Commit => self.offers.commit.take(),
+            _ => self.offers.proposals.take(),
+        };
+        let Some(upload) = offer.map(|offer| offer.upload) else { return };
+        if let Some(commit) = upload.commit {
+            let (epoch, commit) = (upload.epoch, only.then_some(commit));
+            cx.event(GroupEvent::CommitRefused { epoch, commit, denial: denial.clone() });
+        }
+        // Claiming again shows which device, if any, can no longer be added.
+        self.claims = Claims::default();
+        self.wishes.strike(&upload.wishes, &denial, cx);
+        cx.device.put_off(refusal, &mut self.turns.repeat);
+    }
+}

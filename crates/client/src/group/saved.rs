@@ -1,0 +1,130 @@
+//! A group's parts, to and from the store.
+
+use std::collections::BTreeSet;
+
+use hawser_mls::{PublicGroup, Write};
+use hawser_protocol::{DeviceId, Window};
+use serde::{Deserialize, Serialize};
+
+use super::feed::Feed;
+use super::offers::Offers;
+use super::outbox::Counters;
+use super::{Group, Member, Standing};
+use crate::context::Scope;
+use crate::roster::Roster;
+use crate::store::{LoadError, Part, decode, encode};
+use crate::wish::WishId;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    name: String,
+    cursor: u64,
+    read_ms: u64,
+    counters: Counters,
+    last_wish: WishId,
+    departing: BTreeSet<DeviceId>,
+    standing: SavedStanding,
+}
+
+#[derive(Serialize, Deserialize)]
+enum SavedStanding {
+    Invited,
+    Member { window: Window, since: u64, creating: bool, rotated_ms: u64 },
+    Watching { blind: bool },
+    Lost { epoch: u64 },
+    Removed,
+}
+
+impl Group {
+    /// The value of a part, or `None` if there is no longer such a part.
+    pub(crate) fn save(&self, part: &Part) -> Option<Vec<u8>> {
+        match (part, &self.standing) {
+            (Part::Header, _) => Some(encode(&self.header())),
+            (Part::Watched, Standing::Watching { roster, .. }) => {
+                Some(roster.public().to_checkpoint())
+            }
+            (Part::Watched | Part::Keys(_), _) => None,
+            (Part::Offers, _) => self.offers.save(),
+            (Part::Letter(id), _) => self.outbox.letter(*id).map(encode),
+            (Part::Wish(id), _) => {
+                self.wishes.pending.iter().find(|wish| wish.id == *id).map(encode)
+            }
+            (Part::Sender(device), _) => self.senders.0.get(device).map(encode),
+        }
+    }
+
+    /// What has changed in the keys since the last call. The engine keeps track of this itself.
+    pub(crate) fn save_keys(&mut self) -> impl Iterator<Item = (Part, Option<Vec<u8>>)> + use<> {
+        let mut writes = std::mem::take(&mut self.erased);
+        if let Standing::Member(member) = &mut self.standing {
+            writes.extend(member.keys.drain_writes());
+        }
+        writes.into_iter().map(|write| match write {
+            Write::Put(key, value) => (Part::Keys(key), Some(value.to_vec())),
+            Write::Delete(key) => (Part::Keys(key), None),
+        })
+    }
+
+    /// The group with these parts, which must be in order.
+    pub(crate) fn load(parts: &[(Part, &[u8])], cx: &mut Scope) -> Result<Self, LoadError> {
+        let [(Part::Header, header), parts @ ..] = parts else { return Err(LoadError::Damaged) };
+        let Header { name, cursor, read_ms, counters, last_wish, departing, standing } =
+            decode(header)?;
+        let mut group =
+            Self { name, feed: Feed::at(cursor), read_ms, departing, ..Self::default() };
+        (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
+        let (mut keys, mut watched) = (Vec::new(), &[][..]);
+        for (part, value) in parts {
+            match part {
+                Part::Header => return Err(LoadError::Damaged),
+                Part::Keys(key) => keys.push((key, value)),
+                Part::Watched => watched = value,
+                Part::Offers => group.offers = Offers::load(value)?,
+                Part::Letter(_) => group.outbox.letters.push_back(decode(value)?),
+                Part::Wish(_) => group.wishes.pending.push(decode(value)?),
+                Part::Sender(device) => drop(group.senders.0.insert(*device, decode(value)?)),
+            }
+        }
+        let roster = |public| Roster::new(public).map_err(|_| LoadError::Damaged);
+        group.standing = match standing {
+            SavedStanding::Invited => Standing::Invited,
+            SavedStanding::Member { window, since, creating, rotated_ms } => {
+                let keys = hawser_mls::Group::load(cx.device.identity.key().clone(), keys)?;
+                let (roster, rotate_ms) = (roster(keys.public().clone())?, None);
+                let mut member =
+                    Member { keys, roster, window, since, creating, rotated_ms, rotate_ms };
+                member.rotated(rotated_ms, cx);
+                Standing::Member(Box::new(member))
+            }
+            SavedStanding::Watching { blind } => Standing::Watching {
+                roster: roster(PublicGroup::from_checkpoint(watched)?)?,
+                blind,
+            },
+            SavedStanding::Lost { epoch } => Standing::Lost { epoch },
+            SavedStanding::Removed => Standing::Removed,
+        };
+        Ok(group)
+    }
+
+    fn header(&self) -> Header {
+        let standing = match self.standing {
+            Standing::Invited => SavedStanding::Invited,
+            Standing::Member(ref member) => {
+                let Member { ref window, since, creating, rotated_ms, .. } = **member;
+                SavedStanding::Member { window: window.clone(), since, creating, rotated_ms }
+            }
+            Standing::Watching { blind, .. } => SavedStanding::Watching { blind },
+            Standing::Lost { epoch } => SavedStanding::Lost { epoch },
+            Standing::Removed => SavedStanding::Removed,
+        };
+        Header {
+            name: self.name.clone(),
+            cursor: self.feed.cursor,
+            read_ms: self.read_ms,
+            counters: self.outbox.counters,
+            last_wish: self.wishes.last_id,
+            departing: self.departing.clone(),
+            standing,
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Gaining a seat, losing it, and getting back into one whose keys were lost.
+
+use std::sync::Arc;
+
+use hawser_mls::{TreeSource, Welcome};
+use hawser_protocol::wire::{Entry, Gap, Head, Record, Seat};
+use hawser_protocol::{DeviceId, Window};
+
+use super::content::{NAME_EXTENSION, name_in};
+use super::{Group, Member, Standing};
+use crate::context::Scope;
+use crate::event::{Entered, Failure, GapCause, GroupEvent, Lie, Via};
+use crate::roster::{Roster, Verdict};
+use crate::shelf::Shelf;
+use crate::store::Part;
+
+impl Group {
+    /// A group whose first keys the device was not sent. If `creating`, the relay lacks it.
+    pub(crate) fn found(
+        name: &str,
+        keys: hawser_mls::Group,
+        roster: Roster,
+        creating: bool,
+        cx: &mut Scope,
+    ) -> Self {
+        let member = Member { creating, ..Member::new(keys, roster, cx) };
+        if !creating {
+            member.announce(0, cx.device.log_ms(), Via::Founding, cx);
+        }
+        cx.touch(Part::Header);
+        let (standing, read_ms) = (Standing::Member(Box::new(member)), cx.device.log_ms());
+        Self { name: name.into(), standing, read_ms, ..Self::default() }
+    }
+
+    pub(crate) fn handle_head(&mut self, head: &Head) {
+        if self.roster().is_some() {
+            self.feed.handle_head(head.next);
+        }
+    }
+
+    pub(crate) fn handle_seat(&mut self, seat: &Seat) {
+        if seat.record == 0 && self.roster().is_some() {
+            // The group exists now, which it may not have when it was followed.
+            if !self.feed.has_head() {
+                self.feed.restart();
+            }
+        } else if seat.record >= self.feed.cursor {
+            let first = self.seats.first_key_value().is_none_or(|(first, _)| seat.record < *first);
+            self.knocked &= !first || self.roster().is_some();
+            self.seats.insert(seat.record, seat.epoch);
+        }
+    }
+
+    pub(crate) fn handle_gap(&mut self, gap: &Gap, cx: &mut Scope) {
+        if gap.first_kept > self.feed.cursor {
+            self.lose(gap.first_kept, cx);
+        }
+    }
+
+    /// The records before this one have expired unread.
+    pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
+        if let Some(epoch) = self.roster().map(Roster::epoch) {
+            self.stand_lost(epoch, self.feed.cursor, first_kept, cx);
+        }
+    }
+
+    /// The Welcome into this epoch has expired, but the seat may still be there.
+    pub(super) fn welcome_expired(&mut self, epoch: u64, cx: &mut Scope) {
+        if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
+            let (record, _) = seat.remove_entry();
+            self.outbox.renumber(0, cx);
+            self.stand_lost(epoch, record, record.saturating_add(1), cx);
+        }
+    }
+
+    fn stand_lost(&mut self, epoch: u64, from: u64, cursor: u64, cx: &mut Scope) {
+        self.stand(Standing::Lost { epoch }, cx);
+        self.offers.clear(cx);
+        self.departing.clear();
+        self.restart_at(cursor);
+        cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
+    }
+
+    pub(crate) fn handle_entry(&mut self, entry: &Entry, shelf: &mut Shelf, cx: &mut Scope) {
+        let lost = matches!(self.standing, Standing::Lost { epoch } if epoch <= entry.epoch);
+        let outside = matches!(self.standing, Standing::Invited | Standing::Removed);
+        let offered = self.seats.first_key_value() == Some((&entry.record, &entry.epoch));
+        if !(lost || (outside && offered)) {
+            return;
+        }
+        let roster = match cx.import(entry) {
+            Ok(roster) => roster,
+            Err(denial) => return self.feed.balk(entry.record, Lie::BadEntry(denial), cx),
+        };
+        self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
+        self.read_ms = entry.time_ms;
+        if lost {
+            return self.stand(Standing::Watching { roster, blind: true }, cx);
+        }
+        self.outbox.renumber(0, cx);
+        let Some((keys, name)) = open_welcome(entry, &roster, shelf, cx) else {
+            return self.watch(roster, entry.record, GapCause::Unreadable, cx);
+        };
+        let member = Member::new(keys, roster, cx);
+        member.announce(entry.record, entry.time_ms, Via::Welcome, cx);
+        self.name = name;
+        self.stand(Standing::Member(Box::new(member)), cx);
+    }
+
+    /// The keys are of no more use from this record on, so the device will rejoin.
+    pub(super) fn watch(&mut self, roster: Roster, from: u64, cause: GapCause, cx: &mut Scope) {
+        self.stand(Standing::Watching { roster, blind: false }, cx);
+        cx.event(GroupEvent::Gap { from, cause });
+    }
+
+    /// Follows a commit without keys, unless it is the one by which this device gets them.
+    pub(super) fn watch_commit(&mut self, record: &Record, verdict: &Verdict, cx: &mut Scope) {
+        let (roster, key) = (verdict.next.clone(), cx.device.identity.key());
+        let join = |own| hawser_mls::Group::join_by_commit(&verdict.commit, own, key.clone()).ok();
+        let standing = match self.offers.held().commits.iter().find_map(join) {
+            Some(keys) => {
+                let member = Member::new(keys, roster, cx);
+                let via = Via::Rejoining(Arc::clone(&verdict.change));
+                member.announce(record.number, record.time_ms, via, cx);
+                Standing::Member(Box::new(member))
+            }
+            None => Standing::Watching { roster, blind: self.is_blind() },
+        };
+        self.stand(standing, cx);
+    }
+
+    /// The seat has ended. The cursor stays, so that the relay does not offer it again.
+    pub(super) fn unseat(&mut self, epoch: u64, by: Option<DeviceId>, cx: &mut Scope) {
+        let sent = if self.is_blind() { Failure::Unknown } else { Failure::Moot };
+        cx.event(GroupEvent::Removed { epoch, by });
+        self.close(epoch, &sent, cx);
+    }
+
+    /// Ends everything that was waiting, and wipes the keys.
+    pub(super) fn close(&mut self, epoch: u64, sent: &Failure, cx: &mut Scope) {
+        self.outbox.fail_all(sent, &Failure::Moot, cx);
+        self.wishes.end_all(epoch, cx);
+        self.offers.clear(cx);
+        self.departing.clear();
+        self.stand(Standing::Removed, cx);
+        self.feed.finish(cx);
+        self.restart_at(self.feed.cursor);
+    }
+
+    fn is_blind(&self) -> bool {
+        matches!(self.standing, Standing::Lost { .. } | Standing::Watching { blind: true, .. })
+    }
+
+    fn restart_at(&mut self, cursor: u64) {
+        self.feed = super::Feed::at(cursor);
+        self.knocked = false;
+    }
+
+    /// Drops all that belonged to the old standing.
+    fn stand(&mut self, standing: Standing, cx: &mut Scope) {
+        if let Standing::Member(member) = std::mem::replace(&mut self.standing, standing) {
+            self.erased.extend(member.keys.erase());
+        }
+        self.senders.clear(cx);
+        self.claims = super::Claims::default();
+        self.turns.next_epoch();
+        self.outbox.rewind();
+        self.outbox.repeat.reset();
+        cx.touch(Part::Header);
+        cx.touch(Part::Watched);
+    }
+}
+
+impl Member {
+    fn new(keys: hawser_mls::Group, roster: Roster, cx: &mut Scope) -> Self {
+        let (since, (creating, rotated_ms, rotate_ms)) = (roster.epoch(), Default::default());
+        let window = Window::new(since);
+        let mut member = Self { keys, roster, window, since, creating, rotated_ms, rotate_ms };
+        member.rotated(cx.device.now_ms, cx);
+        member
+    }
+
+    /// Says that the current epoch has been entered.
+    pub(super) fn announce(&self, record: u64, time_ms: u64, via: Via, cx: &mut Scope) {
+        cx.event(GroupEvent::Entered(Entered {
+            epoch: self.roster.epoch(),
+            record,
+            time_ms,
+            commit: self.roster.public().state_hash(),
+            agreement: self.keys.agreement_hash(),
+            via,
+        }));
+    }
+}
+
+/// The keys and the name that an Entry's Welcome holds for one of the device's packages.
+fn open_welcome(
+    entry: &Entry,
+    roster: &Roster,
+    shelf: &mut Shelf,
+    cx: &mut Scope,
+) -> Option<(hawser_mls::Group, String)> {
+    let welcome = Welcome::from_bytes(&entry.welcome).ok()?;
+    let (key, tree) = (cx.device.identity.key(), TreeSource::Shared(roster.public()));
+    let (number, (keys, info)) = shelf.secrets().find_map(|(number, package)| {
+        let joined =
+            hawser_mls::Group::join(&welcome, package, key.clone(), tree, &[], &cx.device.trust);
+        Some((number, joined.ok()?))
+    })?;
+    shelf.spend(number, cx.device);
+    Some((keys, info.extensions.get(NAME_EXTENSION).and_then(name_in).unwrap_or_default()))
+}

@@ -1,0 +1,128 @@
+//! What a device's owner may ask about a group.
+
+use bytes::Bytes;
+use hawser_protocol::wire::Policy;
+use hawser_protocol::{DeviceId, GroupId};
+
+use super::content::Content;
+use super::{Group, Standing};
+use crate::event::{MessageId, Peer};
+use crate::roster::Roster;
+use crate::wish::WishId;
+
+/// Where a device stands in a group. It can queue messages and wishes unless it is removed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Status {
+    /// It has made the group, and the relay has not saved that yet.
+    Creating,
+    /// It has been added, and is fetching its keys.
+    Joining,
+    /// It holds the keys.
+    Member,
+    /// It has a seat but has lost the keys, and is getting new ones.
+    Rejoining,
+    /// It has left, or been removed.
+    Removed,
+}
+
+/// A group as the device knows it now, which can be ahead of the events that it has released.
+#[derive(Clone, Copy)]
+pub struct GroupView<'a> {
+    id: GroupId,
+    group: &'a Group,
+}
+
+impl Group {
+    pub(crate) fn view(&self, id: GroupId) -> GroupView<'_> {
+        GroupView { id, group: self }
+    }
+
+    pub(super) fn status(&self) -> Status {
+        match &self.standing {
+            Standing::Member(member) if member.creating => Status::Creating,
+            Standing::Member(_) => Status::Member,
+            Standing::Watching { .. } | Standing::Lost { .. } => Status::Rejoining,
+            Standing::Removed if self.seats.is_empty() => Status::Removed,
+            Standing::Removed | Standing::Invited => Status::Joining,
+        }
+    }
+}
+
+impl<'a> GroupView<'a> {
+    /// Its id.
+    pub fn id(&self) -> GroupId {
+        self.id
+    }
+
+    /// Its name, which the relay does not know. Empty until the device has joined.
+    pub fn name(&self) -> &'a str {
+        &self.group.name
+    }
+
+    /// Where the device stands.
+    pub fn status(&self) -> Status {
+        self.group.status()
+    }
+
+    /// The number of the next record to read.
+    pub fn cursor(&self) -> u64 {
+        self.group.feed.cursor
+    }
+
+    /// Whether the device has read all that the log held when it last connected.
+    pub fn is_caught_up(&self) -> bool {
+        self.group.is_caught_up()
+    }
+
+    /// The current epoch, while the device follows the group.
+    pub fn epoch(&self) -> Option<u64> {
+        self.group.roster().map(Roster::epoch)
+    }
+
+    /// The hash by which members check that they hold the same keys for the current epoch.
+    pub fn agreement(&self) -> Option<[u8; 32]> {
+        self.keys().map(hawser_mls::Group::agreement_hash)
+    }
+
+    /// Who may do what.
+    pub fn policy(&self) -> Option<&'a Policy> {
+        self.group.roster().map(Roster::policy)
+    }
+
+    /// How many devices are members, in O(1).
+    pub fn member_count(&self) -> usize {
+        self.group.roster().map_or(0, |roster| roster.public().member_count())
+    }
+
+    /// Every member, this device included, in the order of the tree.
+    pub fn members(&self) -> Vec<Peer> {
+        self.group.roster().into_iter().flat_map(Roster::peers).collect()
+    }
+
+    /// One member, in O(log n).
+    pub fn member(&self, device: DeviceId) -> Option<Peer> {
+        self.group.roster()?.peer(device)
+    }
+
+    /// The messages that are neither saved nor failed yet, in order.
+    pub fn unsent(&self) -> impl Iterator<Item = (MessageId, &'a Bytes)> + use<'a> {
+        self.group.outbox.letters.iter().filter_map(|letter| match &letter.content {
+            Content::Payload(payload) => Some((letter.id, payload)),
+            Content::Blank | Content::Name(_) => None,
+        })
+    }
+
+    /// The wishes that have not ended, in order.
+    pub fn wishes(&self) -> impl Iterator<Item = WishId> + use<'a> {
+        self.group.wishes.pending.iter().map(|wish| wish.id)
+    }
+
+    /// The device's keys, for exporting secrets or for a test that plays an attacker. A copy must
+    /// never be used to encrypt.
+    pub fn keys(&self) -> Option<&'a hawser_mls::Group> {
+        match &self.group.standing {
+            Standing::Member(member) => Some(&member.keys),
+            _ => None,
+        }
+    }
+}

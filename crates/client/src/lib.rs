@@ -1,0 +1,39 @@
+//! A Hawser device: its groups, its keys and its outbox.
+//!
+//! [`Device`] is the whole of a client's logic, and does no I/O. A driver gives it the time and
+//! what the network brings, and takes from it frames to send, changes to save and [`Event`]s.
+//! The same code thus runs on a phone, in a browser, by the ten thousand in a load generator,
+//! and in a seeded simulator. Its doc comment is the contract for a driver.
+//!
+//! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
+//! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
+
+mod chance;
+mod config;
+mod connection;
+mod context;
+mod device;
+mod directory;
+mod error;
+mod event;
+mod group;
+mod outlet;
+mod repeat;
+mod roster;
+mod shared;
+mod shelf;
+mod store;
+mod wish;
+
+pub use config::Config;
+pub use connection::{Action, LinkId};
+pub use device::{Device, PAYLOAD_BYTES};
+pub use error::CommandError;
+pub use event::{
+    Change, Entered, Event, Failure, GapCause, GroupEvent, Lie, Listing, LookupId, MessageId, Peer,
+    Received, Upload, Via,
+};
+pub use group::{GroupView, NAME_BYTES, Status};
+pub use shared::Shared;
+pub use store::{Batch, LoadError};
+pub use wish::{Outcome, Wish, WishId};

@@ -1,0 +1,74 @@
+//! When to repeat a request that has had no effect.
+
+use hawser_protocol::wire::Refusal;
+
+use crate::chance::Chance;
+
+/// The first wait for an answer. A relay that knows of a loss says Retry, so this is a last resort.
+const SILENCE_MS: u64 = 1200;
+/// The first wait after a "not now".
+const REFUSED_MS: u64 = 60;
+const LONGEST_MS: u64 = 10_000;
+/// Refusals are cheap and end abruptly, as when a leader is elected, so they back off less.
+const LONGEST_REFUSED_MS: u64 = 500;
+
+/// A timer that backs off until there is progress.
+#[derive(Debug, Default)]
+pub(crate) struct Repeat {
+    due_ms: Option<u64>,
+    /// How often it has run out since there was progress, and since the relay last refused.
+    tries: u8,
+    silences: u8,
+}
+
+impl Repeat {
+    pub(crate) fn deadline(&self) -> Option<u64> {
+        self.due_ms
+    }
+
+    /// How many repeats there have been since the last progress.
+    pub(crate) fn tries(&self) -> u8 {
+        self.tries
+    }
+
+    /// How many repeats in a row the relay has ignored.
+    pub(crate) fn silences(&self) -> u8 {
+        self.silences
+    }
+
+    /// A request has gone out. An earlier one's time keeps running.
+    pub(crate) fn arm(&mut self, chance: &mut Chance, now_ms: u64) {
+        let wait_ms = (SILENCE_MS << self.silences.min(8)).min(LONGEST_MS);
+        self.due_ms.get_or_insert_with(|| now_ms + chance.around(wait_ms));
+    }
+
+    /// The relay has said "not now".
+    pub(crate) fn refused(&mut self, refusal: &Refusal, chance: &mut Chance, now_ms: u64) {
+        let Some(due_ms) = &mut self.due_ms else { return };
+        self.silences = 0;
+        let asked_ms = u64::from(refusal.retry_after_ms);
+        if asked_ms > 0 {
+            *due_ms = now_ms + asked_ms + chance.below(asked_ms / 2);
+        } else {
+            // After a long while, the refusal is not about to end.
+            let longest_ms = if self.tries < 32 { LONGEST_REFUSED_MS } else { LONGEST_MS };
+            let wait_ms = (REFUSED_MS << self.tries.min(8)).min(longest_ms);
+            *due_ms = (*due_ms).min(now_ms + chance.around(wait_ms));
+        }
+    }
+
+    /// Whether it is time to repeat. If so the timer stops, to be armed by the repeat.
+    pub(crate) fn expire(&mut self, now_ms: u64) -> bool {
+        let expired = self.due_ms.take_if(|due_ms| *due_ms <= now_ms).is_some();
+        if expired {
+            self.tries = self.tries.saturating_add(1);
+            self.silences = self.silences.saturating_add(1);
+        }
+        expired
+    }
+
+    /// There has been progress, or there is no more to wait for.
+    pub(crate) fn reset(&mut self) {
+        *self = Self::default();
+    }
+}

@@ -1,0 +1,120 @@
+//! A group in one epoch, as anyone may know it: its members and its policy.
+//!
+//! A roster comes only from checking a whole tree, or from judging a commit by the same rules as
+//! the relay. So the relay's word is never enough to seat a reader.
+
+use std::sync::Arc;
+
+use hawser_mls::{GroupInfo, Member, PublicGroup, ValidatedCommit};
+use hawser_protocol::rules::{self, Judged};
+use hawser_protocol::wire::{Certificate, CommitBody, Entry, Policy, Reason};
+use hawser_protocol::{Denial, DeviceId, Trust};
+
+use crate::event::{Change, Peer};
+
+/// Cloning is O(1).
+#[derive(Debug, Clone)]
+pub(crate) struct Roster {
+    public: PublicGroup,
+    policy: Arc<Policy>,
+}
+
+/// A commit that the group's rules accept.
+#[derive(Debug)]
+pub(crate) struct Verdict {
+    pub(crate) commit: ValidatedCommit,
+    pub(crate) next: Roster,
+    /// See [`Entered::commit`](crate::Entered::commit).
+    pub(crate) name: [u8; 32],
+    pub(crate) change: Arc<Change>,
+    pub(crate) closes_window: bool,
+}
+
+impl Roster {
+    /// The roster of a group whose tree is already trusted.
+    pub(crate) fn new(public: PublicGroup) -> Result<Self, Denial> {
+        let (_, policy) = rules::judge_group(&public)?;
+        Ok(Self { public, policy: Arc::new(policy) })
+    }
+
+    /// Checks every leaf and credential of an Entry's tree, in O(n).
+    pub(crate) fn import(entry: &Entry, trust: &Trust) -> Result<Self, Denial> {
+        let info = GroupInfo::from_bytes(&entry.group_info)?;
+        let roster = Self::new(PublicGroup::new(&info, Some(&entry.tree), trust)?)?;
+        if roster.is_of(entry) {
+            Ok(roster)
+        } else {
+            Err(Reason::Invalid.because("it is of another group or epoch"))
+        }
+    }
+
+    /// Whether an Entry's signed GroupInfo describes exactly this roster.
+    pub(crate) fn is_of(&self, entry: &Entry) -> bool {
+        let signed = |info: GroupInfo| self.public.verify_group_info(&info).is_ok();
+        self.public.group_id() == entry.group.to_bytes()
+            && self.epoch() == entry.epoch
+            && GroupInfo::from_bytes(&entry.group_info).is_ok_and(signed)
+    }
+
+    /// Judges a commit at the time of its record. Nothing that the relay says of it is believed.
+    pub(crate) fn judge(
+        &self,
+        body: &CommitBody,
+        time_ms: u64,
+        trust: &Trust,
+    ) -> Result<Verdict, Denial> {
+        let Judged { commit, change } =
+            rules::judge_commit(trust, &self.public, &body.commit, &body.proposals, time_ms)?;
+        let rules::Change { committer, added, removed, mut updated, policy, closes_window, .. } =
+            change;
+        updated.extend(commit.has_path().then_some(committer));
+        let next = Self {
+            public: commit.next().clone(),
+            policy: policy.clone().map_or_else(|| Arc::clone(&self.policy), Arc::new),
+        };
+        let change = Arc::new(Change {
+            committer,
+            added,
+            removed,
+            updated,
+            policy,
+            members: next.public.member_count(),
+            encryptions: commit.path_encryptions(),
+            bytes: body.commit.len() + body.proposals.iter().map(|p| p.len()).sum::<usize>(),
+            repair: body.repair,
+        });
+        Ok(Verdict { name: next.public.state_hash(), commit, next, change, closes_window })
+    }
+
+    pub(crate) fn public(&self) -> &PublicGroup {
+        &self.public
+    }
+
+    pub(crate) fn policy(&self) -> &Policy {
+        &self.policy
+    }
+
+    pub(crate) fn epoch(&self) -> u64 {
+        self.public.epoch().0
+    }
+
+    pub(crate) fn member(&self, device: DeviceId) -> Option<&Member> {
+        self.public.member_by_id(device.into())
+    }
+
+    pub(crate) fn contains(&self, device: DeviceId) -> bool {
+        self.member(device).is_some()
+    }
+
+    pub(crate) fn peer(&self, device: DeviceId) -> Option<Peer> {
+        self.member(device).map(peer)
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.public.members().map(peer)
+    }
+}
+
+fn peer(member: &Member) -> Peer {
+    Peer { device: member.id().into(), person: Certificate::of(member).grant.person }
+}

@@ -1,0 +1,174 @@
+//! The device's key packages: their secrets here, and their public halves on the relay.
+//!
+//! A secret is kept until its package is used, or until no Welcome made with it can still be
+//! fetched. Restocking does not end it, as somebody may have claimed it just before.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hawser_mls::{KeyPackageSecrets, Lifetime};
+use hawser_protocol::limits::{RETENTION_MS, STOCK_PACKAGES};
+use hawser_protocol::rules::unix_time;
+use hawser_protocol::wire::{self, Refusal, Stock};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::event::Event;
+use crate::repeat::Repeat;
+use crate::store::{self, Key, LoadError};
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+/// A package is valid from this long before it is made, for claimers whose clock is behind.
+const BACKDATE_MS: u64 = 30 * DAY_MS;
+/// The relay hands out a one-time package for 30 days, and its claimer may then be offline.
+const ONE_TIME_MS: u64 = 60 * DAY_MS;
+/// The last resort has to outlast the device's longest absence.
+const LAST_RESORT_MS: u64 = 365 * DAY_MS;
+/// Everything is replaced at this age, before the relay stops handing it out.
+const RESTOCK_MS: u64 = 20 * DAY_MS;
+/// Hostile claims can force restocking, so beyond this the oldest secrets are dropped.
+const KEPT: usize = 10 * STOCK_PACKAGES;
+
+struct Package {
+    secrets: KeyPackageSecrets,
+    last_resort: bool,
+    kept_until_ms: u64,
+}
+
+/// What is saved besides the packages.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// The newest batch that was sent.
+    batch: u64,
+    /// When the last resort on the relay was made.
+    renewed_ms: u64,
+    packages_made: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Shelf {
+    pub(crate) ledger: Ledger,
+    packages: BTreeMap<u64, Package>,
+    /// What the relay has, as far as is known.
+    stocked: wire::Shelf,
+    /// The Stock that is on its way, and whether it has been sent on this connection.
+    stock: Option<(Box<Stock>, bool)>,
+    /// The relay has refused a Stock for good, so there is no other until the next connection.
+    refused: bool,
+    pub(crate) repeat: Repeat,
+}
+
+impl Shelf {
+    pub(crate) fn is_stocking(&self) -> bool {
+        self.stock.is_some()
+    }
+
+    pub(crate) fn handle_shelf(&mut self, shelf: wire::Shelf, cx: &mut Context) {
+        if let Some((stock, _)) = self.stock.take_if(|(stock, _)| stock.batch <= shelf.batch) {
+            self.repeat.reset();
+            if !stock.last_resort.is_empty() {
+                self.ledger.renewed_ms = cx.log_ms();
+                cx.outlet.touch(Key::Shelf);
+            }
+            cx.outlet.event(Event::Stocked);
+        }
+        self.stocked = shelf;
+    }
+
+    pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
+        if refusal.reason().is_final() {
+            (self.stock, self.refused) = (None, true);
+            self.repeat.reset();
+        } else {
+            cx.put_off(refusal, &mut self.repeat);
+        }
+    }
+
+    pub(crate) fn rewind(&mut self) {
+        self.refused = false;
+        self.stock.iter_mut().for_each(|(_, sent)| *sent = false);
+    }
+
+    /// Restocks if the relay is running low.
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        let Some(wanted) = cx.config.key_packages.filter(|_| !self.refused) else { return };
+        if self.stock.is_none() {
+            let wanted = wanted.min(STOCK_PACKAGES as u32);
+            // A batch that this device never sent means a restored backup, which lacks its secrets.
+            let renew = !self.stocked.last_resort
+                || self.stocked.batch > self.ledger.batch
+                || cx.log_ms() > self.ledger.renewed_ms + RESTOCK_MS;
+            if renew || self.stocked.one_time < wanted.div_ceil(2) {
+                self.stock = Some((Box::new(self.make_stock(wanted, renew, cx)), false));
+            }
+        }
+        if let Some((stock, sent @ false)) = &mut self.stock {
+            *sent = true;
+            cx.request(Stock::clone(stock), &mut self.repeat);
+        }
+    }
+
+    /// The secrets of every package that a Welcome could be for, the newest first.
+    pub(crate) fn secrets(&self) -> impl Iterator<Item = (u64, &KeyPackageSecrets)> {
+        self.packages.iter().rev().map(|(number, package)| (*number, &package.secrets))
+    }
+
+    /// A group has been joined with this package.
+    pub(crate) fn spend(&mut self, number: u64, cx: &mut Context) {
+        if self.packages.get(&number).is_some_and(|package| package.last_resort) {
+            self.stocked.one_time = 0;
+        } else {
+            self.stocked.one_time = self.stocked.one_time.saturating_sub(1);
+            self.packages.remove(&number);
+            cx.outlet.touch(Key::Package(number));
+        }
+    }
+
+    fn make_stock(&mut self, one_time: u32, renew: bool, cx: &mut Context) -> Stock {
+        let (log_ms, mut excess) = (cx.log_ms(), self.packages.len().saturating_sub(KEPT));
+        let mut is_over = |_: &u64, package: &mut Package| {
+            let crowded_out = excess > 0 && !package.last_resort;
+            excess -= usize::from(crowded_out);
+            crowded_out || package.kept_until_ms < log_ms
+        };
+        for (number, _) in self.packages.extract_if(.., &mut is_over) {
+            cx.outlet.touch(Key::Package(number));
+        }
+        self.ledger.batch = self.stocked.batch.saturating_add(1);
+        if renew {
+            // Until the relay confirms, its last resort is not to be relied on.
+            self.ledger.renewed_ms = 0;
+        }
+        cx.outlet.touch(Key::Shelf);
+        Stock {
+            batch: self.ledger.batch,
+            one_time: (0..one_time).map(|_| self.make_package(false, cx)).collect(),
+            last_resort: if renew { self.make_package(true, cx) } else { Bytes::new() },
+        }
+    }
+
+    fn make_package(&mut self, last_resort: bool, cx: &mut Context) -> Bytes {
+        let span_ms = if last_resort { LAST_RESORT_MS } else { ONE_TIME_MS };
+        let (from_ms, until_ms) = (cx.log_ms().saturating_sub(BACKDATE_MS), cx.log_ms() + span_ms);
+        let lifetime = Lifetime { not_before: unix_time(from_ms), not_after: unix_time(until_ms) };
+        let secrets = KeyPackageSecrets::generate(&cx.identity.mls(), lifetime, cx.chance.rng());
+        let public = secrets.key_package().to_bytes().into();
+        self.ledger.packages_made += 1;
+        let package = Package { secrets, last_resort, kept_until_ms: until_ms + RETENTION_MS };
+        self.packages.insert(self.ledger.packages_made, package);
+        cx.outlet.touch(Key::Package(self.ledger.packages_made));
+        public
+    }
+
+    pub(crate) fn save_package(&self, number: u64) -> Option<Vec<u8>> {
+        let Package { secrets, last_resort, kept_until_ms } = self.packages.get(&number)?;
+        Some(store::encode(&(last_resort, kept_until_ms, &secrets.to_bytes()[..])))
+    }
+
+    pub(crate) fn load_package(&mut self, number: u64, bytes: &[u8]) -> Result<(), LoadError> {
+        let (last_resort, kept_until_ms, secrets): (_, _, &[u8]) = store::decode(bytes)?;
+        let secrets = KeyPackageSecrets::from_bytes(secrets)?;
+        self.packages.insert(number, Package { secrets, last_resort, kept_until_ms });
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! What a device keeps, as keys and values.
+//!
+//! The store is the driver's, and needs only to apply a [`Batch`] atomically and to list its
+//! pairs. Each part of the state has its own key, so a batch costs what changed, and a part that
+//! changed many times between batches is written once.
+
+use hawser_protocol::{DeviceId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use crate::event::{Event, MessageId};
+use crate::wish::WishId;
+
+/// Changes whenever the meaning of a stored value does.
+pub(crate) const FORMAT: u32 = 1;
+
+/// Changes to save in one transaction.
+#[derive(Default)]
+pub struct Batch {
+    /// Keys with their new values, to apply in order. `None` deletes. Values hold secrets, and
+    /// one that is replaced or deleted should really leave the disk.
+    pub changes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// The events that saving will release. A message's key is gone once this batch is saved, so
+    /// whatever is to be kept of them belongs in the same transaction.
+    pub events: Vec<Event>,
+}
+
+/// Why stored pairs are not a device.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum LoadError {
+    /// There are no pairs at all.
+    #[error("no device has been enrolled here")]
+    Empty,
+    /// Another version wrote them.
+    #[error("the device was saved in format {0}, but this version reads format {FORMAT}")]
+    Format(u32),
+    /// A pair is missing or unreadable.
+    #[error("the device's saved state is damaged")]
+    Damaged,
+}
+
+impl From<hawser_mls::Error> for LoadError {
+    fn from(_: hawser_mls::Error) -> Self {
+        Self::Damaged
+    }
+}
+
+/// Names a part of a device's state. New variants go last.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Key {
+    Format,
+    Identity,
+    Shelf,
+    Package(u64),
+    Revocations,
+    Group(GroupId, Part),
+}
+
+/// Names a part of one group's state. New variants go last.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Part {
+    /// The cursor and other small things.
+    Header,
+    /// Under a key of the MLS engine's own.
+    Keys(Vec<u8>),
+    /// The public state of a group that is being rejoined.
+    Watched,
+    /// Commits and proposals whose fate is not known yet.
+    Offers,
+    Letter(MessageId),
+    Wish(WishId),
+    /// The last sequence number from this device.
+    Sender(DeviceId),
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("stored types have no sequence of unknown length")
+}
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, LoadError> {
+    postcard::from_bytes(bytes).map_err(|_| LoadError::Damaged)
+}
+
+/// Stores an optional denial by its reason's number on the wire, which never changes.
+pub(crate) mod denial {
+    use hawser_protocol::Denial;
+    use hawser_protocol::wire::Reason;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub(crate) fn serialize<S: Serializer>(
+        denial: &Option<Denial>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        denial.as_ref().map(|denial| (i32::from(denial.reason), &denial.detail)).serialize(to)
+    }
+
+    pub(crate) fn deserialize<'a, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<Option<Denial>, D::Error> {
+        let denial = |(reason, detail): (i32, String)| {
+            Reason::try_from(reason).unwrap_or(Reason::Invalid).because(detail)
+        };
+        Ok(Option::deserialize(from)?.map(denial))
+    }
+}

@@ -1,0 +1,43 @@
+//! Changes that a device can ask for in a group.
+
+use hawser_protocol::wire::Policy;
+use hawser_protocol::{Denial, DeviceId};
+
+/// Counts a device's wishes in one group from 1.
+pub type WishId = u64;
+
+/// A change to a group. The device keeps at it, across crashes and lost races, until it ends.
+///
+/// Wishes run side by side, except where their order matters: two that name the same device, or
+/// any two of which one is to leave or to set the policy.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Wish {
+    /// Add these devices. If some cannot be added the rest still are, and the wish ends refused.
+    Add(Vec<DeviceId>),
+    /// Add every device that the directory lists for these people.
+    AddPeople(Vec<String>),
+    /// Remove these devices. Messages sent after this wish wait for it, so they cannot read them.
+    Remove(Vec<DeviceId>),
+    /// Remove every device of these people, other than this one.
+    RemovePeople(Vec<String>),
+    /// Leave, once the messages sent so far are saved.
+    Leave,
+    /// Replace this device's key in the group with one made after this wish.
+    Rotate,
+    /// Replace the policy.
+    SetPolicy(Policy),
+}
+
+/// How a wish ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Outcome {
+    /// The group is as wished, by this device's commit or another's.
+    Done {
+        /// The first epoch in which it is so.
+        epoch: u64,
+    },
+    /// There was nothing to do, or this device lost its seat first.
+    Moot,
+    /// It cannot be done.
+    Refused(Denial),
+}
