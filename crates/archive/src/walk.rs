@@ -134,7 +134,7 @@ impl Walk<'_> {
         budget: &mut Budget,
     ) -> Result<(), Full> {
         for record in records {
-            if record.data.len() > budget.bytes && !self.page.records.is_empty() {
+            if record.data.len().max(1) > budget.bytes && !self.page.records.is_empty() {
                 return Err(Full);
             }
             budget.bytes = budget.bytes.saturating_sub(record.data.len());

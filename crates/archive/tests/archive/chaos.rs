@@ -135,7 +135,7 @@ impl Run {
         }
 
         let (nodes, stream) = (self.world.cluster.nodes(), stream(self.rng().u8(..13)));
-        let node = self.rng().choice(nodes).unwrap();
+        let Some(node) = self.rng().choice(nodes) else { return };
         let last = self.world.history.streams.get(&(shard, stream)).and_then(|it| it.last());
         let end = last.map_or(0, |(_, record)| record.number) + 2;
         let (number, max_bytes) = (self.rng().u64(..end), self.rng().usize(..50_000));

@@ -69,3 +69,18 @@ fn a_node_that_was_away_frees_what_expired_meanwhile() {
     world.cluster.run_for(seconds(1));
     assert_eq!(world.disk_bytes(Durability::Synced), 0);
 }
+
+#[test]
+fn a_gap_still_shows_after_its_pointer_is_folded_into_a_page() {
+    let mut world = World::new(1, 1, Config { seal_bytes: 1, ..uncached() }, 5);
+    for segment in 0..20 {
+        world.append(SHARD, &[(stream(0), 10)]);
+        world.store_all();
+        if segment == 2 {
+            world.time_ms += DAY_MS;
+            world.expire(world.time_ms);
+        }
+    }
+    let page = world.answer(&question(0, Ask::Last { at_most: 0 })).unwrap();
+    assert_eq!(page.expired_through, Some(2));
+}

@@ -113,3 +113,12 @@ fn caches_stay_within_their_budgets() {
     assert_eq!(world.read_everything(), Ok(()));
     assert!((200_000..=300_000).contains(&world.total(|it| it.cache_bytes)));
 }
+
+#[test]
+fn a_record_over_the_limit_has_a_page_to_itself() {
+    let mut world = World::new(1, 1, uncached(), 10);
+    world.append(SHARD, &[(stream(0), 100), (stream(0), 0)]);
+    world.cluster.run_for(seconds(1));
+    let question = Question { ask: Ask::From { number: 0, max_bytes: 10 }, ..from_start(0) };
+    assert_eq!(world.answer(&question).unwrap().records.len(), 1);
+}
