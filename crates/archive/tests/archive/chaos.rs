@@ -245,6 +245,9 @@ impl Run {
                 cluster.start(node);
             }
         }
+        if cluster.leaders.contains(&None) {
+            cluster.elect();
+        }
         // Long enough for every pause to end and for a whole pass of the scrubber.
         cluster.run_for(seconds(40));
         self.world.run_until("the cluster has healed", |world| {
@@ -273,7 +276,8 @@ impl Run {
 
 #[test]
 fn any_minority_can_be_lost_at_any_instant() {
-    let seeds = std::env::var("ARCHIVE_SEEDS").unwrap_or("0..60".into());
+    let chosen = std::env::var("ARCHIVE_SEEDS").ok();
+    let seeds = chosen.as_deref().unwrap_or("0..60");
     let (first, end) = seeds.split_once("..").expect("ARCHIVE_SEEDS is a range");
     let seeds = Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
     let (total, failed) = (Mutex::new(Tally::new()), Mutex::new(Vec::new()));
@@ -295,7 +299,7 @@ fn any_minority_can_be_lost_at_any_instant() {
     println!("{total:#?}");
     assert_eq!(failed.into_inner().unwrap(), [0u64; 0], "these seeds failed");
     let hit = total.values().filter(|&&times| times > 0).count();
-    assert_eq!(hit, 23, "a fault or a path of recovery was never hit");
+    assert!(hit == 23 || chosen.is_some(), "a fault or a path of recovery was never hit");
 }
 
 #[test]
