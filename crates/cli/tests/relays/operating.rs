@@ -60,14 +60,14 @@ fn a_flood_of_silent_connections_takes_no_descriptor_that_the_relay_needs() {
     let [mut ana, mut ben] = Phone::crew(&fleet, [0; 2]);
     let address = &fleet.federation.nodes[0].address;
     let flood: Vec<_> = (0..400).map(|_| TcpStream::connect(address).unwrap()).collect();
-    assert!(Line::dial(&fleet, 0).is_none());
     let segments = fleet.metric(0, "archive_stored_bytes");
     ana.say(&["x".repeat(5000)]);
     ben.hear(1);
     eventually("a new file", || (fleet.metric(0, "archive_stored_bytes") > segments).then_some(()));
     assert_eq!(fleet.metric(0, "archive_disk_faults_total"), 0);
 
-    drop(flood);
     let cho = identity(&fleet.invite(&["cho"]));
     eventually("room", || Line::dial(&fleet, 0)?.greet(&cho, Vec::new()).ok());
+    assert!(fleet.metric(0, "connections") < 100);
+    drop(flood);
 }

@@ -77,6 +77,8 @@ pub struct Gateway {
     sessions: Sessions,
     /// The sessions that each device has proved itself on, oldest first.
     devices: HashMap<DeviceId, Vec<SessionId>>,
+    /// How many sessions those are.
+    proven: usize,
     feed: Feed,
     lanes: Lanes,
     commands: VecDeque<Command>,
@@ -95,6 +97,7 @@ impl Gateway {
             congested: false,
             sessions: Sessions::default(),
             devices: HashMap::default(),
+            proven: 0,
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
             commands: VecDeque::new(),
@@ -194,7 +197,7 @@ impl Gateway {
         self.next_tick
     }
 
-    /// Gives the time. Returns refused sessions that have had long enough to read why.
+    /// Gives the time. Returns the sessions that it has given up on.
     #[must_use]
     pub fn handle_timeout(&mut self, now: Now) -> Vec<SessionId> {
         if now.instant < self.next_tick {
@@ -219,17 +222,22 @@ impl Gateway {
 
     /// Holds a session to its time limits, and returns it if it should be closed.
     fn inspect(&mut self, now: Now, slot: usize) -> Option<SessionId> {
+        let crowded = self.sessions.len() > self.settings.connections;
         let session = self.sessions.at(slot)?;
         let (id, waited) = (session.id, now.instant.saturating_duration_since(session.since));
         let exceeds = |limit_s: u32| waited.as_secs() >= limit_s.into();
         let Limits { handshake_s, idle_s, .. } = self.settings.limits;
         let denial = match session.phase {
             Phase::Closing => return (waited >= LINGER).then_some(id),
+            // Strangers who say nothing must not keep devices out of a full node.
+            Phase::Challenged(_) if crowded && waited >= LINGER => return Some(id),
             Phase::Challenged(_) | Phase::Greeting(_) if exceeds(handshake_s) => {
                 Reason::Unavailable.because(format!("not greeted within {handshake_s} s"))
             }
             Phase::Challenged(_) | Phase::Greeting(_) => {
-                self.greet(id);
+                if exceeds(1) {
+                    self.greet(id);
+                }
                 return None;
             }
             Phase::Open if exceeds(idle_s) => {
@@ -287,6 +295,7 @@ impl Gateway {
         if let Some((device, _)) = session.device.take()
             && let Some(sessions) = self.devices.get_mut(&device)
         {
+            self.proven -= 1;
             sessions.retain(|other| *other != id);
             if sessions.is_empty() {
                 self.devices.remove(&device);

@@ -16,70 +16,73 @@ use crate::overload::{is_removal, overloaded};
 
 /// The key that precedes each request in a DeviceFrame.
 const REQUEST_KEY: u8 = 0x0a;
-/// The most requests in a frame.
-const FRAME_REQUESTS: usize = 1 << 15;
 
 impl Gateway {
     /// Takes one DeviceFrame, of at most [`frame_limit`](Self::frame_limit) bytes.
-    pub fn handle_frame(&mut self, now: Now, id: SessionId, mut frame: Bytes) {
+    pub fn handle_frame(&mut self, now: Now, id: SessionId, mut frame: &[u8]) {
         // Requests are decoded one by one, as a frame of empty ones would swell a hundredfold.
-        for _ in 0..FRAME_REQUESTS {
-            let Some(session) = self.sessions.get(id) else { return };
+        while let Some(session) = self.sessions.get(id) {
             session.touch(now.instant);
             if frame.is_empty() || matches!(session.phase, Phase::Closing) {
                 return session.schedule(&mut self.lanes);
             }
             let before = frame.len();
-            match next_request(&mut frame) {
-                Ok(request) => self.handle_request(now, id, request, before - frame.len()),
-                Err(denial) => return self.refuse(now, id, denial),
+            let request = next_request(&mut frame);
+            if let Err(denial) =
+                request.and_then(|it| self.handle_request(now, id, it, before - frame.len()))
+            {
+                self.refuse(now, id, denial);
             }
         }
-        let detail = format!("a frame must hold fewer than {FRAME_REQUESTS} requests");
-        self.refuse(now, id, Reason::TooLarge.because(detail));
     }
 
-    fn handle_request(&mut self, now: Now, id: SessionId, request: Request, bytes: usize) {
+    /// An error ends the session.
+    fn handle_request(
+        &mut self,
+        now: Now,
+        id: SessionId,
+        request: Request,
+        bytes: usize,
+    ) -> Result<(), Denial> {
         self.stats.requests += 1;
-        let Some(session) = self.sessions.get(id) else { return };
-        let caller = match (request.kind.as_ref(), &session.phase, session.caller()) {
-            (Some(Kind::Credit(credit)), ..) => return session.grant(credit.bytes),
-            (Some(Kind::Ping(_)), ..) => return self.tell(now, id, Pong {}.into()),
+        let (Some(session), limits) = (self.sessions.get(id), &self.settings.limits) else {
+            return Ok(());
+        };
+        match (&request.kind, &session.phase, session.caller()) {
+            (None, ..) => return Err(Reason::Malformed.because("a request of no known kind")),
             (Some(Kind::Hello(hello)), Phase::Challenged(nonce), _) => {
                 let challenge = challenge(&self.settings.node, nonce.clone());
                 if let Err(denial) = self.handle_hello(id, hello.clone(), &challenge) {
                     self.dismiss(now, id, About::subject(Subject::Hello).refusal(denial));
                 }
-                return;
             }
-            (Some(Kind::Hello(_)), ..) => return,
-            (None, ..) => {
-                return self.refuse(
-                    now,
-                    id,
-                    Reason::Malformed.because("a request of no known kind"),
-                );
+            (Some(kind @ (Kind::Credit(_) | Kind::Ping(_) | Kind::Hello(_))), ..) => {
+                session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
+                match kind {
+                    Kind::Credit(credit) => session.grant(credit.bytes),
+                    Kind::Ping(_) => self.tell(now, id, Pong {}.into()),
+                    _ => {}
+                }
             }
-            (_, Phase::Open, Some(caller)) => caller,
-            _ => {
-                let denial = Reason::Invalid.because("send a Hello, and wait for Ready");
-                return self.refuse(now, id, denial);
+            (Some(kind), Phase::Open, Some(caller)) => {
+                let admitted = match self.congested && !is_removal(&request) {
+                    true => Err(Duration::from_secs(1)),
+                    false => session.work.charge(now.instant, bytes, limits),
+                };
+                match (admitted, kind) {
+                    (Ok(()), Kind::Follow(follow)) => self.follow(now, id, vec![*follow], false),
+                    (Ok(()), _) => self.commands.push_back(Command::Request(caller, request)),
+                    (Err(wait), _) => {
+                        self.stats.throttled += 1;
+                        session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
+                        let refusal = overloaded(request.about(), "too many requests", wait);
+                        self.tell(now, id, refusal.into());
+                    }
+                }
             }
-        };
-
-        let admitted = match self.congested {
-            true if !is_removal(&request) => Err(Duration::from_secs(1)),
-            _ => session.meter.charge(now.instant, bytes, &self.settings.limits),
-        };
-        match (admitted, &request.kind) {
-            (Err(wait), _) => {
-                self.stats.throttled += 1;
-                let refusal = overloaded(request.about(), "requests are coming too fast", wait);
-                self.tell(now, id, refusal.into());
-            }
-            (Ok(()), Some(Kind::Follow(follow))) => self.follow(now, id, vec![*follow], false),
-            (Ok(()), _) => self.commands.push_back(Command::Request(caller, request)),
+            _ => return Err(Reason::Invalid.because("send a Hello, and wait for Ready")),
         }
+        Ok(())
     }
 
     fn handle_hello(
@@ -92,7 +95,7 @@ impl Gateway {
             let detail = format!("this relay speaks version {VERSION}, not {}", hello.version);
             return Err(Reason::UnsupportedVersion.because(detail));
         }
-        if self.sessions.len() > self.settings.connections {
+        if self.proven >= self.settings.connections {
             return Err(Reason::Overloaded.because("this node is full; try another"));
         }
         let certificate = self.settings.trust.verify(hello.certificate.clone())?;
@@ -106,6 +109,7 @@ impl Gateway {
         session.device = Some((device, certificate.grant.valid_until_ms));
         session.phase = Phase::Greeting(Box::new(hello));
         self.devices.entry(device).or_default().push(id);
+        self.proven += 1;
         self.greet(id);
         Ok(())
     }
@@ -115,8 +119,7 @@ impl Gateway {
         if let Some(session) = self.sessions.get(id)
             && let (Phase::Greeting(hello), Some(caller)) = (&session.phase, session.caller())
         {
-            // A copy, or the device's entry in the directory would keep its whole frame alive.
-            let certificate = Bytes::copy_from_slice(&hello.certificate);
+            let certificate = hello.certificate.clone();
             let hello = Hello { version: hello.version, certificate, ..Hello::default() };
             self.commands.push_back(Command::Request(caller, hello.into()));
         }
@@ -143,11 +146,16 @@ impl Gateway {
     }
 }
 
+fn flooding() -> Denial {
+    Reason::Overloaded.because("far too many requests")
+}
+
 pub(super) fn challenge(node: &str, nonce: Bytes) -> Challenge {
     Challenge { version: VERSION, node: node.to_owned(), nonce }
 }
 
-fn next_request(frame: &mut Bytes) -> Result<Request, Denial> {
+/// Copies, so that no small field that the node keeps can hold on to a large frame.
+fn next_request(frame: &mut &[u8]) -> Result<Request, Denial> {
     if frame.get_u8() != REQUEST_KEY {
         return Err(Reason::Malformed.because("this is not a DeviceFrame"));
     }

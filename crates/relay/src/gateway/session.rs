@@ -13,7 +13,7 @@ use super::outbox::Outbox;
 use crate::link::{Caller, SessionId};
 
 /// A session with more than this to send waits behind those with less.
-const LIVE_BYTES: usize = 4 << 10;
+const LIVE_BYTES: usize = 12 << 10;
 /// A session with this much unsent takes no more live records, and falls behind.
 const BACKED_UP_BYTES: usize = 1 << 20;
 /// History is queued only up to this much, so that it holds up little else.
@@ -64,7 +64,10 @@ pub(super) struct Session {
     pub(super) device: Option<(DeviceId, u64)>,
     /// When the phase began or, once open, when the device last said or took anything.
     pub(super) since: Instant,
-    pub(super) meter: Meter,
+    /// Requests that reach the node. Past its limit, they are refused.
+    pub(super) work: Meter,
+    /// All other requests, the refused included. Past its limit, the session is ended.
+    pub(super) noise: Meter,
     pub(super) outbox: Outbox,
     /// The transport is writing to it, or waiting until it can.
     pub(super) held: bool,
@@ -86,7 +89,8 @@ impl Session {
             phase: Phase::Challenged(nonce),
             device: None,
             since: now,
-            meter: Meter::new(now),
+            work: Meter::new(now),
+            noise: Meter::new(now),
             outbox: Outbox::default(),
             held: false,
             subscriptions: Vec::new(),

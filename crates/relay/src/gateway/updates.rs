@@ -112,8 +112,12 @@ impl Gateway {
         let about = match (&notice.kind, &session.phase) {
             (Some(Kind::Ready(_)), Phase::Greeting(_)) => return self.welcome(now, caller, notice),
             (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
-            (Some(Kind::Refusal(refusal)), _) if refusal.subject() <= Subject::Hello => {
-                return self.dismiss(now, id, refusal.clone());
+            (Some(Kind::Refusal(refusal)), _) if refusal.subject() == Subject::Hello => {
+                // If it is only "not now", as between leaders, the Hello will be repeated.
+                if refusal.reason().is_final() {
+                    self.dismiss(now, id, refusal.clone());
+                }
+                return;
             }
             (Some(Kind::Ready(_)), _) | (_, Phase::Greeting(_)) => return,
             (Some(Kind::Entry(entry)), _) if backed_up => {

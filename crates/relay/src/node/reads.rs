@@ -76,10 +76,12 @@ pub(super) fn archived(stream: Stream) -> hawser_archive::Stream {
     hawser_archive::Stream { kind, id }
 }
 
-/// What a device with these seats may read from a cursor on.
+/// What a device with these seats, in order, may read from a cursor on.
 fn access(seats: &[Span], cursor: Follow) -> Access {
-    let mut seats = seats.iter().filter(|seat| seat.group == cursor.group);
-    match seats.rfind(|seat| has_entered(cursor.next, seat.record)).map(|seat| seat.last_record) {
+    let entered = |seat: &Span| (seat.group, !has_entered(cursor.next, seat.record));
+    let latest =
+        seats[..seats.partition_point(|seat| entered(seat) <= (cursor.group, false))].last();
+    match latest.filter(|seat| seat.group == cursor.group).map(|seat| seat.last_record) {
         Some(None) => Access::Open,
         Some(Some(last)) => Access::Until(last + 1),
         None => Access::None,
@@ -91,7 +93,10 @@ fn content(from: u64, page: hawser_archive::Page) -> Content {
         return Content::Expired(last + 1);
     }
     let consecutive = (from..).zip(page.records).take_while(|(number, it)| it.number == *number);
-    Content::Records(consecutive.map(|(_, record)| record.data).collect())
+    let records: Vec<Bytes> = consecutive.map(|(_, record)| record.data).collect();
+    // A slow reader would otherwise keep alive the whole segment that each record lies in.
+    let mut copy = Bytes::from(records.concat());
+    Content::Records(records.iter().map(|record| copy.split_to(record.len())).collect())
 }
 
 #[cfg(test)]

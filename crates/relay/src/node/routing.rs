@@ -121,12 +121,9 @@ impl Node {
 
     fn turn_away(&mut self, origin: Origin, about: About) {
         self.stats.overloads += 1;
-        // Refusing a Hello would end the connection. Left alone, its gateway repeats it.
-        if about.subject != Subject::Hello {
-            // Each device has its own wait, so that they do not all come back together.
-            let wait = Duration::from_millis(250 + origin.device.low % 750);
-            self.notify(origin, overloaded(about, "the relay is busy", wait).into());
-        }
+        // Each device has its own wait, so that they do not all come back together.
+        let wait = Duration::from_millis(250 + origin.device.low % 750);
+        self.notify(origin, overloaded(about, "the relay is busy", wait).into());
     }
 
     /// Tells a device, on whichever node it is.

@@ -19,16 +19,13 @@ impl<T> Mailbox<T> {
         Self { state: Mutex::new(State { items: Vec::new(), alerted: true }), wake: Box::new(wake) }
     }
 
-    /// Posts a batch, and returns how many items now wait.
-    pub(super) fn post(&self, batch: impl IntoIterator<Item = T>) -> usize {
+    pub(super) fn post(&self, batch: impl IntoIterator<Item = T>) {
         let mut state = self.lock();
         state.items.extend(batch);
-        let waiting = state.items.len();
-        if waiting > 0 && !std::mem::replace(&mut state.alerted, true) {
+        if !std::mem::replace(&mut state.alerted, true) {
             drop(state);
             (self.wake)();
         }
-        waiting
     }
 
     /// Asks to be woken by the next post. Returns `false` if there is no need to wait for one.

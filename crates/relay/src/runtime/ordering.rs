@@ -31,7 +31,10 @@ pub(super) fn run(
         shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {
-                NodeMail::Command(command) => node.handle_command(command),
+                NodeMail::Command(command) => {
+                    shared.obey(&command);
+                    node.handle_command(command);
+                }
                 NodeMail::Done(done) => node.handle_done(*done),
                 NodeMail::Report(asker) => drop(asker.send(report(&node))),
                 NodeMail::Leave => {

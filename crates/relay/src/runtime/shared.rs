@@ -5,15 +5,21 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Mutex, PoisonError, mpsc};
 use std::time::{Instant, SystemTime};
 
+use hawser_protocol::wire::Message;
 use hawser_sequencer::Now;
 
 use super::mailbox::Mailbox;
 use crate::link::{Command, Update};
 use crate::{gateway, node};
 
+/// With commands of this weight waiting for the node, gateways refuse requests.
+const CONGESTION: usize = 48 << 20;
+
 pub(super) struct Shared {
     pub(super) node: Mailbox<NodeMail>,
     pub(super) gateways: Vec<GatewayPost>,
+    /// The weight of the commands that the node has not finished with.
+    commanded: AtomicUsize,
     /// Set when every thread should return.
     stopped: AtomicBool,
 }
@@ -61,7 +67,26 @@ impl Shared {
     pub(super) fn new(node: Mailbox<NodeMail>, gateways: Vec<Mailbox<GatewayMail>>) -> Self {
         let post =
             |mailbox| GatewayPost { mailbox, connections: 0.into(), figures: Mutex::default() };
-        Self { node, gateways: gateways.into_iter().map(post).collect(), stopped: false.into() }
+        Self {
+            node,
+            gateways: gateways.into_iter().map(post).collect(),
+            commanded: 0.into(),
+            stopped: false.into(),
+        }
+    }
+
+    /// Sends commands to the node, and returns whether it has fallen behind.
+    pub(super) fn command(&self, commands: &mut Vec<Command>) -> bool {
+        if !commands.is_empty() {
+            self.commanded.fetch_add(commands.iter().map(weight).sum(), Ordering::Relaxed);
+            self.node.post(commands.drain(..).map(NodeMail::Command));
+        }
+        self.commanded.load(Ordering::Relaxed) > CONGESTION
+    }
+
+    /// The node is carrying out a command.
+    pub(super) fn obey(&self, command: &Command) {
+        self.commanded.fetch_sub(weight(command), Ordering::Relaxed);
     }
 
     pub(super) fn stop(&self) {
@@ -81,6 +106,11 @@ impl GatewayPost {
     pub(super) fn set_figures(&self, figures: Figures) {
         *self.figures.lock().unwrap_or_else(PoisonError::into_inner) = figures;
     }
+}
+
+/// A command's bytes, and enough for its time that a queue of small ones is short too.
+fn weight(command: &Command) -> usize {
+    2048 + if let Command::Request(_, request) = command { request.encoded_len() } else { 0 }
 }
 
 pub(super) fn now() -> Now {

@@ -237,7 +237,14 @@ fn shuffle(seed: u64) {
     readers.iter_mut().for_each(|reader| reader.reconnect(&mut rig));
 
     let mut stalled = Vec::new();
-    for _ in 0..4000 {
+    for step in 0..6000 {
+        // Starved of credit, readers live on history. Later they are let catch up now and then.
+        if step >= 4000 && step % 250 == 0 {
+            let credit = Credit { bytes: if step == 4000 { 2 << 20 } else { 10_000 } };
+            readers.iter().for_each(|reader| rig.send(reader.session, credit));
+            rig.settle();
+            readers.iter_mut().for_each(|reader| reader.read(&mut rig));
+        }
         let (group, lane) =
             (*groups.choose(&mut rig.rng).unwrap(), *Lane::ALL.choose(&mut rig.rng).unwrap());
         let (reader, few) = (&mut readers[rig.rng.random_range(0..6)], rig.rng.random_range(1..8));
@@ -282,7 +289,10 @@ fn shuffle(seed: u64) {
         }
     }
     let stats = rig.gateway.stats();
-    assert!(stats.live_deliveries > 0 && stats.history_deliveries > 0 && stats.fell_behind > 0);
+    assert!(
+        stats.live_deliveries > 100 && stats.history_deliveries > 100 && stats.fell_behind > 0,
+        "seed {seed} did not cover every path: {stats:?}"
+    );
 }
 
 #[test]

@@ -100,7 +100,7 @@ impl Rig {
 
     pub(crate) fn send(&mut self, id: SessionId, request: impl Into<Request>) {
         let frame = DeviceFrame { requests: vec![request.into()] };
-        self.gateway.handle_frame(self.now, id, frame.encode_to_vec().into());
+        self.gateway.handle_frame(self.now, id, &frame.encode_to_vec());
     }
 
     /// Commits a record, which begins and ends these seats.

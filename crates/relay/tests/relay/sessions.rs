@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::Reason::{self, *};
 use hawser_protocol::wire::{
     Ask, Challenge, Entry, Follow, Hello, Lookup, Ping, Pong, Removal, Retry, Subject, notice::Kind,
 };
-use hawser_protocol::{Authority, GroupId};
+use hawser_protocol::{About, Authority, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
 use hawser_relay::link::{Caller, Command, SessionId, Update};
 
@@ -80,19 +79,20 @@ fn a_hello_that_the_node_has_not_answered_is_repeated() {
     };
     rig.gateway.handle_update(rig.now, Update::Notify(*caller, Box::new(Retry {}.into())));
     assert_eq!(rig.gateway.poll_command(rig.now).as_ref(), Some(first));
-    rig.wait(Duration::from_secs(1));
+    let busy = About::subject(Subject::Hello).refuse(Overloaded.because("busy"));
+    rig.gateway.handle_update(rig.now, Update::Notify(*caller, Box::new(busy)));
+    rig.wait(Duration::from_secs(2));
     assert_eq!(rig.gateway.poll_command(rig.now).as_ref(), Some(first));
 }
 
 #[test]
-fn a_malformed_frame_ends_its_own_session_and_no_other() {
+fn a_malformed_frame_or_a_flood_ends_its_own_session_and_no_other() {
     let mut rig = Rig::new(Limits::default(), 1);
     let bystander = greeted(&mut rig).session;
-    let pings = Bytes::from([0x0a, 2, 0x1a, 0].repeat(40_000));
-    let frames = [&b"\xff\xff"[..], b"\x0a\x09short", b"\x0a\x00", b"\x0a"].map(Bytes::from_static);
-    for (frame, reason) in
-        frames.map(|frame| (frame, Malformed)).into_iter().chain([(pings, TooLarge)])
-    {
+    let pings = [0x0a, 2, 0x1a, 0].repeat(40_000);
+    let malformed =
+        [&b"\xff\xff"[..], b"\x0a\x09short", b"\x0a\x00", b"\x0a"].map(|it| (it, Malformed));
+    for (frame, reason) in malformed.into_iter().chain([(&pings[..], Overloaded)]) {
         let id = greeted(&mut rig).session;
         rig.gateway.handle_frame(rig.now, id, frame);
         assert_dismissed(&mut rig, id, Subject::Connection, reason);
@@ -154,9 +154,19 @@ fn subscriptions_and_connections_are_limited() {
     assert_eq!(rig.refusals(first), [(Subject::Follow, TooLarge)]);
     let others = [rig.follow(&ana, 0, PLENTY), rig.follow(&ana, 0, PLENTY)];
     assert_dismissed(&mut rig, first, Subject::Connection, Overloaded);
+    greeted(&mut rig);
     let fourth = rig.follow(&ana, 0, PLENTY);
     assert_dismissed(&mut rig, fourth, Subject::Hello, Overloaded);
     assert!(others.into_iter().all(|id| rig.refusals(id).is_empty()));
+}
+
+#[test]
+fn silent_strangers_cannot_keep_a_device_out() {
+    let mut rig = Rig::new(Limits { connections: 3, ..Limits::default() }, 1);
+    (0..5).for_each(|_| _ = rig.open());
+    let device = greeted(&mut rig).session;
+    assert_eq!(rig.wait(Duration::from_secs(3)).len(), 3, "enough to make room");
+    assert_unharmed(&mut rig, device);
 }
 
 #[test]
@@ -166,7 +176,7 @@ fn a_device_that_asks_without_reading_cannot_pile_up_answers() {
     let entry = Entry { group: GROUP, tree: vec![1; 4 << 20].into(), ..Entry::default() };
     rig.updates.extend(vec![Update::Notify(caller, Box::new(entry.into())); 3]);
     assert_eq!(rig.refusals(caller.session), [(Subject::Enter, Overloaded); 2]);
-    (0..40_000).for_each(|_| rig.send(caller.session, Ping {}));
+    rig.updates.extend(vec![Update::Notify(caller, Box::new(Retry {}.into())); 40_000]);
     assert_dismissed(&mut rig, caller.session, Subject::Connection, Overloaded);
 }
 

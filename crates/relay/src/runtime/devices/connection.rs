@@ -114,7 +114,7 @@ impl Connection {
                 match reader.read(&mut chunk, gateway.frame_limit(self.id)) {
                     Ok(None) => break,
                     Ok(Some(Received::Message(frame))) => {
-                        gateway.handle_frame(now, self.id, frame.into())
+                        gateway.handle_frame(now, self.id, &frame)
                     }
                     Ok(Some(Received::Ping(_))) if backed_up => {}
                     Ok(Some(Received::Ping(payload))) => reply.extend(websocket::pong(&payload)),

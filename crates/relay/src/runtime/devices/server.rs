@@ -1,7 +1,7 @@
 //! The thread that runs one gateway and its sockets.
 //!
 //! Each round serves all live traffic, and then gives a bounded share of time to each kind of work
-//! that can wait: large writes, catching up, and handshakes. So none of those, in any amount,
+//! that can wait: large frames, catching up, and handshakes. So none of those, in any amount,
 //! delays a small message by more than a round.
 
 use std::collections::VecDeque;
@@ -18,18 +18,18 @@ use rustls::{ServerConfig, ServerConnection};
 
 use super::connection::Connection;
 use crate::gateway::{Gateway, Lane};
+use crate::link::Command;
 use crate::runtime::mailbox::Mailbox;
-use crate::runtime::shared::{Figures, GatewayMail, NodeMail, Shared, now};
+use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
 
 const WAKER: Token = Token(usize::MAX);
-/// The time in each round for each kind of work that can wait.
+/// The least time in each round for each kind of work that can wait.
 const SHARE: Duration = Duration::from_micros(400);
 /// The most fragments in one write.
 const FRAGMENTS: usize = 4;
-/// The most bytes in one read.
+/// The most bytes in one read, and in one that takes its turn with live traffic.
 const READ_BYTES: usize = 64 << 10;
-/// With this many commands waiting for the node, requests are refused.
-const CONGESTION: usize = 50_000;
+const LIVE_READ_BYTES: usize = 8 << 10;
 /// Memory for frames that are not whole yet, from strangers and from greeted devices.
 const PARTIAL_BYTES: [usize; 2] = [32 << 20, 16 * FRAME_BYTES];
 
@@ -39,6 +39,17 @@ pub(in crate::runtime) fn poll() -> io::Result<(Poll, Mailbox<GatewayMail>)> {
     let waker = Waker::new(poll.registry(), WAKER)?;
     // If this fails, the mail waits for the gateway's next tick.
     Ok((poll, Mailbox::new(move || drop(waker.wake()))))
+}
+
+/// A class of input, as a [`Lane`] is of output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Intake {
+    /// The first bytes that a greeted device has waiting.
+    Live,
+    /// The rest of them.
+    Bulk,
+    /// Handshakes, whose every byte is costly.
+    Strangers,
 }
 
 struct Slot {
@@ -55,10 +66,11 @@ pub(in crate::runtime) struct Server {
     gather: Duration,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
-    /// Slots with something to read: strangers, whose bytes are costly, and greeted devices.
-    unread: [VecDeque<usize>; 2],
+    /// For each [`Intake`], the slots with something to read.
+    unread: [VecDeque<usize>; 3],
     partial_bytes: [usize; 2],
     closed: usize,
+    commands: Vec<Command>,
     input: Vec<u8>,
     output: Vec<u8>,
     figures: Figures,
@@ -72,7 +84,7 @@ impl Server {
         tls: Arc<ServerConfig>,
         gather: Duration,
     ) -> Self {
-        let (slots, unread, partial_bytes, closed, output, figures) = Default::default();
+        let (slots, unread, partial_bytes, closed, commands, output, figures) = Default::default();
         let (index, input) = (index.into(), vec![0; READ_BYTES]);
         Self {
             index,
@@ -84,6 +96,7 @@ impl Server {
             unread,
             partial_bytes,
             closed,
+            commands,
             input,
             output,
             figures,
@@ -103,7 +116,7 @@ impl Server {
             for event in events.iter().filter(|event| event.token() != WAKER) {
                 self.handle_event(now, event);
             }
-            self.read_queued(now, true);
+            self.read_queued(now, Intake::Live, Duration::MAX);
             self.send_commands(now, shared);
 
             post.mailbox.collect(&mut mail);
@@ -113,10 +126,14 @@ impl Server {
                     GatewayMail::Connection(socket) => self.open(now, socket),
                 }
             }
-            for lane in Lane::ALL {
-                self.write_lane(now, lane);
-            }
-            self.read_queued(now, false);
+            self.write_lane(now, Lane::Live, Duration::MAX);
+
+            // The shares grow with the round, so that heavy live traffic starves nothing.
+            let share = SHARE.max(began.elapsed() / 4);
+            self.write_lane(now, Lane::Bulk, 2 * share);
+            self.read_queued(now, Intake::Bulk, share);
+            self.write_lane(now, Lane::Backlog, share);
+            self.read_queued(now, Intake::Strangers, share);
 
             if self.gateway.deadline() <= now.instant {
                 self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
@@ -151,9 +168,9 @@ impl Server {
     }
 
     fn send_commands(&mut self, now: Now, shared: &Shared) {
-        let commands = std::iter::from_fn(|| self.gateway.poll_command(now));
-        let waiting = shared.node.post(commands.map(NodeMail::Command));
-        self.gateway.set_congested(waiting > CONGESTION);
+        self.commands.extend(std::iter::from_fn(|| self.gateway.poll_command(now)));
+        let congested = shared.command(&mut self.commands);
+        self.gateway.set_congested(congested);
     }
 
     fn open(&mut self, now: Now, socket: std::net::TcpStream) {
@@ -184,37 +201,37 @@ impl Server {
         let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut() else { return };
         connection.hung_up |= event.is_read_closed() || event.is_error();
         if event.is_readable() || connection.hung_up {
-            self.queue_read(slot);
+            self.queue_read(slot, Intake::Live);
         }
         if event.is_writable() {
             self.flush(now, slot);
         }
     }
 
-    fn queue_read(&mut self, slot: usize) {
+    fn queue_read(&mut self, slot: usize, intake: Intake) {
         if let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut()
             && !std::mem::replace(&mut connection.unread, true)
         {
-            self.unread[usize::from(self.gateway.is_open(connection.id))].push_back(slot);
+            let intake =
+                if self.gateway.is_open(connection.id) { intake } else { Intake::Strangers };
+            self.unread[intake as usize].push_back(slot);
         }
     }
 
-    /// Reads once from every greeted device that has sent something, or from some strangers.
-    fn read_queued(&mut self, now: Now, greeted: bool) {
+    fn read_queued(&mut self, now: Now, intake: Intake, share: Duration) {
         let began = Instant::now();
-        for _ in 0..self.unread[usize::from(greeted)].len() {
-            let Some(slot) = self.unread[usize::from(greeted)].pop_front() else { break };
-            self.read(now, slot);
-            if !greeted && began.elapsed() > SHARE {
+        while let Some(slot) = self.unread[intake as usize].pop_front() {
+            self.read(now, slot, if intake == Intake::Bulk { READ_BYTES } else { LIVE_READ_BYTES });
+            if began.elapsed() > share {
                 break;
             }
         }
     }
 
-    fn read(&mut self, now: Now, slot: usize) {
+    fn read(&mut self, now: Now, slot: usize, bytes: usize) {
         let Some(Slot { connection, counted }) = self.slots[slot].as_deref_mut() else { return };
         connection.unread = false;
-        let Ok(more) = connection.read(now, &mut self.gateway, &mut self.input) else {
+        let Ok(more) = connection.read(now, &mut self.gateway, &mut self.input[..bytes]) else {
             return self.close(slot);
         };
 
@@ -231,12 +248,12 @@ impl Server {
         *total += counted.1;
 
         if more {
-            self.queue_read(slot);
+            self.queue_read(slot, Intake::Bulk);
         }
         self.flush(now, slot);
     }
 
-    fn write_lane(&mut self, now: Now, lane: Lane) {
+    fn write_lane(&mut self, now: Now, lane: Lane, share: Duration) {
         let began = Instant::now();
         while let Some(id) = self.gateway.poll_session(lane) {
             let Some(Slot { connection, .. }) = self.slots[id.slot()].as_deref_mut() else {
@@ -251,7 +268,7 @@ impl Server {
                 self.figures.writes += 1;
                 self.flush(now, id.slot());
             }
-            if lane != Lane::Live && began.elapsed() > SHARE {
+            if began.elapsed() > share {
                 break;
             }
         }
