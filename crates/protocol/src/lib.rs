@@ -14,6 +14,7 @@ mod id;
 mod identity;
 mod invitation;
 pub mod limits;
+mod payload;
 mod policy;
 mod post;
 mod refusal;
