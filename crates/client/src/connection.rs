@@ -16,6 +16,7 @@ use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Request};
 
 use crate::chance::Chance;
 use pulse::Pulse;
+pub(crate) use pulse::Wait;
 use route::Routes;
 use search::Search;
 
@@ -123,9 +124,13 @@ impl Connection {
         self.search = None;
     }
 
-    /// Says whether the device is waiting for the relay.
-    pub(crate) fn set_waiting(&mut self, waiting: bool, now_ms: u64) {
-        self.pulse.set_waiting(waiting, now_ms);
+    pub(crate) fn set_waiting(&mut self, wait: Wait, now_ms: u64) {
+        self.pulse.set_waiting(wait, now_ms);
+    }
+
+    /// Whether a ping is unanswered.
+    pub(crate) fn is_probing(&self) -> bool {
+        self.pulse.is_probing()
     }
 
     /// The user has just asked for something.
@@ -272,7 +277,7 @@ impl Connection {
     fn next_dial_ms(&self) -> Option<u64> {
         let search =
             self.search.as_ref().filter(|_| self.current.is_none() || self.pulse.is_overdue());
-        search.map(|search| search.next_dial_ms(self.pulse.is_waiting()))
+        search.map(|search| search.next_dial_ms(self.pulse.is_urgent()))
     }
 
     /// Relays that no dial is waiting for. The current one counts only if there is no other.

@@ -13,7 +13,7 @@ use hawser_protocol::{BadCredential, GroupId, Identity, Trust};
 
 use crate::chance::Chance;
 use crate::config::Config;
-use crate::connection::{Action, Connection, LinkId};
+use crate::connection::{Action, Connection, LinkId, Wait};
 use crate::context::{Context, Scope};
 use crate::directory::Directory;
 use crate::event::Event;
@@ -57,6 +57,10 @@ pub struct Device {
     /// The groups that need something from the relay, and those in which the user is waiting.
     unsettled: BTreeSet<GroupId>,
     errands: BTreeSet<GroupId>,
+    /// Whether a frame is partly transferred.
+    mid_frame: bool,
+    /// Whether repeats wait for the next whole frame, whatever their timers say.
+    repeats_held: bool,
     /// Bytes received and not yet given back as credit.
     debt_bytes: u64,
     /// A Hello spends the invitation, so nothing is dialled until the key is safe.
@@ -131,6 +135,8 @@ impl Device {
             stirred: Vec::new(),
             unsettled: BTreeSet::new(),
             errands: BTreeSet::new(),
+            mid_frame: false,
+            repeats_held: false,
             debt_bytes: 0,
             identity_saved: true,
             online: false,
@@ -174,20 +180,9 @@ impl Device {
     pub fn handle_timeout(&mut self, now_ms: u64) {
         self.set_time(now_ms);
         self.wake_ms = None;
-        if self.cx.connected {
-            let now_ms = self.cx.now_ms;
-            if self.shelf.repeat.expire(now_ms) {
-                self.shelf.rewind();
-            }
-            if self.directory.repeat.expire(now_ms) {
-                self.directory.rewind();
-            }
-            let silences = self.groups.values_mut().map(|group| group.expire(now_ms)).max();
-            if silences >= Some(SILENCES) {
-                self.connection.move_on(&mut self.cx.chance, now_ms);
-            }
-            self.stirred.extend(self.groups.keys());
-        }
+        // The answer may be in or behind a long frame, and a repeat would only fetch another.
+        self.repeats_held = self.mid_frame || self.connection.is_probing();
+        self.repeat_requests();
         self.settle();
     }
 
@@ -196,6 +191,7 @@ impl Device {
     pub fn handle_activity(&mut self, link: LinkId, now_ms: u64) {
         self.set_time(now_ms);
         if self.connection.is_current(link) {
+            self.mid_frame = true;
             self.connection.heard(self.cx.now_ms);
             self.settle();
         }
@@ -210,6 +206,25 @@ impl Device {
 
     fn set_time(&mut self, now_ms: u64) {
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
+    }
+
+    /// Forgets the requests that have waited too long, so that they are sent again.
+    fn repeat_requests(&mut self) {
+        let now_ms = self.cx.now_ms;
+        if !self.cx.connected || self.repeats_held {
+            return;
+        }
+        if self.shelf.repeat.expire(now_ms) {
+            self.shelf.rewind();
+        }
+        if self.directory.repeat.expire(now_ms) {
+            self.directory.rewind();
+        }
+        let silences = self.groups.values_mut().map(|group| group.expire(now_ms)).max();
+        if silences >= Some(SILENCES) {
+            self.connection.move_on(&mut self.cx.chance, now_ms);
+        }
+        self.stirred.extend(self.groups.keys());
     }
 
     /// Works on a group, which is advanced when the current call ends.
@@ -232,8 +247,8 @@ impl Device {
         if self.cx.connected {
             self.shelf.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);
-            self.wake_by(self.shelf.repeat.deadline());
-            self.wake_by(self.directory.repeat.deadline());
+            self.repeat_by(self.shelf.repeat.deadline());
+            self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
             if self.debt_bytes > self.cx.config.credit_bytes / 4 {
                 let bytes = std::mem::take(&mut self.debt_bytes);
@@ -241,9 +256,7 @@ impl Device {
             }
         }
         self.connection.send(self.cx.outlet.take_requests());
-        let groups = if self.cx.connected { &self.unsettled } else { &self.errands };
-        let waiting = !groups.is_empty() || self.directory.is_waiting();
-        self.connection.set_waiting(waiting, self.cx.now_ms);
+        self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.chance, self.cx.now_ms);
         self.wake_by(self.connection.deadline());
     }
@@ -251,17 +264,22 @@ impl Device {
     fn advance_group(&mut self, id: GroupId) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
-        for (set, member) in
-            [(&mut self.unsettled, !group.is_settled()), (&mut self.errands, group.has_errands())]
-        {
-            if member {
-                set.insert(id)
-            } else {
-                set.remove(&id)
-            };
+        let list =
+            |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
+        list(&mut self.unsettled, !group.is_settled());
+        list(&mut self.errands, group.has_errands());
+        let deadline = group.deadline(self.cx.now_ms);
+        self.repeat_by(deadline);
+    }
+
+    fn wait(&self) -> Wait {
+        if !self.errands.is_empty() || self.directory.is_waiting() {
+            Wait::Errand
+        } else if self.cx.connected && !self.unsettled.is_empty() {
+            Wait::Download
+        } else {
+            Wait::Nothing
         }
-        let deadline = group.deadline(self.cx.now_ms).filter(|_| self.cx.connected);
-        self.wake_by(deadline);
     }
 
     fn notice_disconnection(&mut self) {
@@ -270,6 +288,10 @@ impl Device {
             self.cx.outlet.drop_requests();
             self.cx.outlet.event(Event::Disconnected);
         }
+    }
+
+    fn repeat_by(&mut self, deadline: Option<u64>) {
+        self.wake_by(deadline.filter(|_| self.cx.connected && !self.repeats_held));
     }
 
     fn wake_by(&mut self, deadline: Option<u64>) {

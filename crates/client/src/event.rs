@@ -292,6 +292,9 @@ pub enum Lie {
         /// Whose.
         sender: DeviceId,
     },
+    /// The device makes no such commit.
+    #[error("the relay asked for a removal that no member wished")]
+    UnwarrantedRemoval,
     /// The device is not added.
     #[error("the relay offered a key package that is not a valid one of {device}")]
     WrongKeyPackage {

@@ -7,6 +7,7 @@
 mod agenda;
 mod claims;
 mod content;
+mod draft;
 mod feed;
 mod log;
 mod offers;

@@ -69,6 +69,7 @@ impl Shelf {
             if !stock.last_resort.is_empty() {
                 self.ledger.renewed_ms = cx.log_ms();
                 cx.outlet.touch(Key::Shelf);
+                self.retire_last_resorts(cx);
             }
             cx.outlet.event(Event::Stocked);
         }
@@ -121,6 +122,19 @@ impl Shelf {
             self.stocked.one_time = self.stocked.one_time.saturating_sub(1);
             self.packages.remove(&number);
             cx.outlet.touch(Key::Package(number));
+        }
+    }
+
+    /// All but the newest are no longer handed out, so they are kept only as a one-time package is.
+    fn retire_last_resorts(&mut self, cx: &mut Context) {
+        let until_ms = cx.log_ms() + ONE_TIME_MS + RETENTION_MS;
+        let last_resorts =
+            self.packages.iter_mut().rev().filter(|(_, package)| package.last_resort);
+        for (number, package) in
+            last_resorts.skip(1).filter(|(_, old)| old.kept_until_ms > until_ms)
+        {
+            package.kept_until_ms = until_ms;
+            cx.outlet.touch(Key::Package(*number));
         }
     }
 

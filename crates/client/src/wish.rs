@@ -16,7 +16,8 @@ pub enum Wish {
     Add(Vec<DeviceId>),
     /// Add every device that the directory lists for these people.
     AddPeople(Vec<String>),
-    /// Remove these devices. Messages sent after this wish wait for it, so they cannot read them.
+    /// Remove these devices. Messages sent after this wish wait for its end, so that the devices
+    /// cannot read them unless it is refused.
     Remove(Vec<DeviceId>),
     /// Remove every device of these people, other than this one.
     RemovePeople(Vec<String>),

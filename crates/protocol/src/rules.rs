@@ -11,7 +11,7 @@ use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit};
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::trust::Trust;
-use crate::wire::{Certificate, DeviceId, GroupId, Message, Policy, Reason, Warrants};
+use crate::wire::{Certificate, DeviceId, GroupId, Message, Policy, Reason, Turn, Warrants};
 
 /// What a commit does, in the product's terms. Each list is sorted.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -80,6 +80,16 @@ pub fn judge_proposal(
         }
         _ => Err(Reason::Invalid.because("only updates and additions are folded in")),
     }
+}
+
+/// Checks that a Turn's warrants cover every member that it says to remove. Its holder must, even
+/// if it could remove them in its own name: otherwise the relay could.
+pub fn judge_turn(trust: &Trust, group: &PublicGroup, turn: &Turn) -> Result<(), Denial> {
+    let owner = |id: &DeviceId| {
+        Some((*id, Certificate::of(group.member_by_id((*id).into())?).grant.person))
+    };
+    let (policy, going) = (Policy::of(group.extensions())?, turn.remove.iter().filter_map(owner));
+    check_warrants(trust, group, &policy, turn.warrants.clone(), going.collect()).map(drop)
 }
 
 /// Checks a group that is new to the caller, and returns its id and policy.
@@ -164,7 +174,18 @@ fn check_removals(
     if unjustified.is_empty() {
         return Ok(Vec::new());
     }
-    let mut warrants = Warrants::decode(commit.authenticated_data()).unwrap_or_default();
+    let warrants = Warrants::decode(commit.authenticated_data()).unwrap_or_default();
+    check_warrants(trust, group, policy, warrants, unjustified)
+}
+
+/// Checks that warrants cover each of these devices, given with its owner.
+fn check_warrants(
+    trust: &Trust,
+    group: &PublicGroup,
+    policy: &Policy,
+    mut warrants: Warrants,
+    mut unjustified: BTreeMap<DeviceId, String>,
+) -> Result<Vec<(DeviceId, u64)>, Denial> {
     for revocation in &warrants.revocations {
         if let Some(owner) = unjustified.get(&revocation.device)
             && trust.verify_revocation(revocation, Some(owner)).is_ok()

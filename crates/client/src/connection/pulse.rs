@@ -8,16 +8,30 @@
 const PING_AFTER_MS: u64 = 400;
 /// The least time that a ping is given.
 const PONG_MS: u64 = 500;
+/// The least time that it is given behind a backlog or a tree, for which no user is waiting.
+const DOWNLOAD_MS: u64 = 4000;
 /// The least time that a Hello is given. It may have to wait for the log.
 const READY_MS: u64 = 1500;
 const MOST_DOUBLINGS: u32 = 6;
 /// One doubling is forgotten after each such span without suspicion.
 const FORGIVE_MS: u64 = 20_000;
 
+/// What a device is waiting for.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Wait {
+    #[default]
+    Nothing,
+    /// Only what it missed, which may be large.
+    Download,
+    /// The answer to something that its user asked for.
+    Errand,
+}
+
 /// The signs of life on the current link.
 #[derive(Debug, Default)]
 pub(super) struct Pulse {
     heard_ms: u64,
+    wait: Wait,
     /// When the device began to wait for what it is waiting for.
     awaited_ms: Option<u64>,
     /// When the unanswered ping or Hello was sent.
@@ -58,12 +72,13 @@ impl Pulse {
         self.overdue
     }
 
-    pub(super) fn is_waiting(&self) -> bool {
-        self.awaited_ms.is_some()
+    pub(super) fn is_urgent(&self) -> bool {
+        self.wait == Wait::Errand
     }
 
-    pub(super) fn set_waiting(&mut self, waiting: bool, now_ms: u64) {
-        self.awaited_ms = waiting.then(|| self.awaited_ms.unwrap_or(now_ms));
+    pub(super) fn set_waiting(&mut self, wait: Wait, now_ms: u64) {
+        self.wait = wait;
+        self.awaited_ms = (wait != Wait::Nothing).then(|| self.awaited_ms.unwrap_or(now_ms));
     }
 
     /// The user has asked for something new, so a long wait is as urgent as a fresh one.
@@ -83,7 +98,11 @@ impl Pulse {
     /// When to suspect the relay if it is being probed, or else when to probe it.
     pub(super) fn deadline(&self, ready: bool, idle_ping_ms: u64) -> u64 {
         if let Some(probed_ms) = self.probed_ms {
-            let least_ms = if ready { PONG_MS } else { READY_MS };
+            let least_ms = match self.wait {
+                _ if !ready => READY_MS,
+                Wait::Download => DOWNLOAD_MS,
+                Wait::Nothing | Wait::Errand => PONG_MS,
+            };
             let patience_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
             return probed_ms + (patience_ms << self.doublings_at(probed_ms));
         }

@@ -50,6 +50,7 @@ impl Group {
             cx.alarm(self.feed.cursor, Lie::WrongKeyPackage { device });
             return Err(Reason::BadCredential.because("the relay offered another's key package"));
         };
+        certificate.check_valid_at(cx.device.log_ms())?;
         let allowed = |roster: &Roster| {
             roster.policy().may_add(cx.device.identity.person(), certificate.person())
         };
@@ -116,6 +117,9 @@ impl Group {
             (Subject::Enter, Standing::Invited | Standing::Removed) if denied => {
                 self.seats.pop_first();
                 self.knocked = false;
+                if self.seats.is_empty() {
+                    self.close(refusal.number, &Failure::Moot, cx);
+                }
             }
             (Subject::Enter, Standing::Invited | Standing::Removed)
                 if denial.reason == Reason::Expired =>

@@ -77,6 +77,7 @@ impl Group {
         self.stand(Standing::Lost { epoch }, cx);
         self.offers.clear(cx);
         self.departing.clear();
+        self.wishes.suspend(cx);
         self.restart_at(cursor);
         cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
     }

@@ -150,6 +150,14 @@ impl Wishes {
         }
     }
 
+    /// Commits have been missed, so each wish must be judged against the roster again.
+    pub(super) fn suspend(&mut self, cx: &mut Scope) {
+        for wish in &mut self.pending {
+            wish.begun = None;
+            cx.touch(Part::Wish(wish.id));
+        }
+    }
+
     /// The device lost its seat in `epoch`.
     pub(super) fn end_all(&mut self, epoch: u64, cx: &mut Scope) {
         for wish in std::mem::take(&mut self.pending) {

@@ -1,0 +1,174 @@
+//! No fault stalls a send for more than three seconds, and no slowness causes a storm of dials.
+
+use hawser_client::{Event, GroupEvent};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, notice::Kind};
+
+use crate::world::{Health, World};
+
+fn pair(seed: u64, region: u32) -> (World, GroupId) {
+    let mut world = World::new(seed);
+    world.config.region = region;
+    let group = world.form_group(2, Policy::default());
+    (world, group)
+}
+
+fn region(world: &World, phone: usize) -> Option<usize> {
+    world.phones[phone].device.relay().map(|relay| relay / 3)
+}
+
+/// How long the first phone waits for the acknowledgement of a message sent now.
+fn wait_ms(world: &mut World, group: GroupId) -> u64 {
+    let (start_ms, sent) = (world.now_ms, world.send(0, group, "hello"));
+    world.run(10_000);
+    let saved = |event: &GroupEvent| matches!(event, GroupEvent::Saved { id, .. } if *id == sent);
+    world.phones[0].first_shown(saved).map_or(u64::MAX, |time_ms| time_ms - start_ms)
+}
+
+/// The longest wait after a fault, over many seeds and each region. The relay here answers at
+/// once, so the limits below leave a real one 400 ms to reach its leader and its majority.
+fn worst_wait_ms(fault: impl Fn(&mut World, usize)) -> u64 {
+    let waits = (0..60).map(|seed| {
+        let (mut world, group) = pair(seed, seed as u32 % 3);
+        let node = world.phones[0].device.relay().unwrap();
+        fault(&mut world, node);
+        let wait_ms = wait_ms(&mut world, group);
+        world.run(30_000);
+        world.verify(group);
+        wait_ms
+    });
+    waits.max().inspect(|worst_ms| println!("worst: {worst_ms} ms")).unwrap()
+}
+
+fn strike_region(world: &mut World, node: usize, health: Health) {
+    (0..3).for_each(|n| world.set_health(node / 3 * 3 + n, health));
+}
+
+#[test]
+fn a_device_connects_to_its_own_region_with_one_dial() {
+    for home in 0..3 {
+        let (world, _) = pair(home.into(), home);
+        assert_eq!((region(&world, 0), world.phones[0].dials), (Some(home as usize), 1));
+    }
+}
+
+#[test]
+fn a_dead_node_costs_one_handshake() {
+    assert!(worst_wait_ms(|world, node| world.set_health(node, Health::Dead)) <= 300);
+}
+
+#[test]
+fn a_silent_node_is_left_in_time() {
+    assert!(worst_wait_ms(|world, node| world.set_health(node, Health::Silent)) <= 1300);
+}
+
+#[test]
+fn a_silent_region_is_left_in_time() {
+    assert!(worst_wait_ms(|world, node| strike_region(world, node, Health::Silent)) <= 2600);
+}
+
+#[test]
+fn a_region_that_is_dead_or_cut_off_is_left_in_time() {
+    assert!(worst_wait_ms(|world, node| strike_region(world, node, Health::Dead)) <= 2600);
+    assert!(worst_wait_ms(|world, node| strike_region(world, node, Health::CutOff)) <= 2600);
+}
+
+#[test]
+fn any_silent_minority_is_left_in_time() {
+    let worst_ms = worst_wait_ms(|world, node| {
+        let mut others: Vec<usize> = (0..9).filter(|other| *other != node).collect();
+        for _ in 0..3 {
+            let other = others.swap_remove(world.below(others.len()));
+            world.set_health(other, Health::Silent);
+        }
+        world.set_health(node, Health::Silent);
+    });
+    assert!(worst_ms <= 2600);
+}
+
+#[test]
+fn a_device_goes_home_when_its_region_is_back() {
+    let (mut world, group) = pair(1, 1);
+    strike_region(&mut world, 3, Health::Dead);
+    world.run(60_000);
+    assert!(matches!(region(&world, 0), Some(0 | 2)));
+    strike_region(&mut world, 3, Health::Up);
+    world.run(40_000);
+    assert_eq!(region(&world, 0), Some(1));
+    assert!(wait_ms(&mut world, group) <= 40);
+}
+
+#[test]
+fn a_busy_cluster_meets_few_dials_and_loses_no_connection() {
+    let (mut world, group) = pair(1, 0);
+    (0..9).for_each(|node| world.set_health(node, Health::Busy(2500)));
+    for _ in 0..20 {
+        world.send(0, group, "still there?");
+        world.run(3000);
+    }
+    world.verify(group);
+    assert!(world.phones[0].dials <= 16, "{}", world.phones[0].dials);
+    assert!(!world.phones[0].shown.iter().any(|(_, event)| *event == Event::Disconnected));
+}
+
+#[test]
+fn a_shard_with_no_leader_causes_pings_but_no_dial() {
+    let (mut world, group) = pair(1, 0);
+    world.relay.stalled = true;
+    world.send(0, group, "hello");
+    world.run(10_000);
+    assert_eq!(world.phones[0].dials, 1);
+    world.relay.stalled = false;
+    world.verify(group);
+}
+
+#[test]
+fn a_download_that_outlasts_the_patience_finishes_after_a_few_tries() {
+    let (mut world, group) = pair(1, 0);
+    let late = world.enrol("late");
+    world.settle();
+    // An Entry takes six seconds, and holds up all that follows it.
+    world.transfer_ms = |notice| if matches!(notice.kind, Some(Kind::Entry(_))) { 6000 } else { 0 };
+    world.grant(0, group, hawser_client::Wish::Add(vec![world.id(late)]));
+    world.verify(group);
+    assert!(world.phones[late].dials <= 6, "{}", world.phones[late].dials);
+    let enters = world
+        .requests
+        .iter()
+        .filter(|(_, r)| r.about().subject == hawser_protocol::wire::Subject::Enter);
+    assert!(enters.count() <= 6);
+}
+
+#[test]
+fn an_idle_device_pings_rarely_and_still_notices_silence() {
+    let (mut world, _) = pair(1, 0);
+    let (node, writes) = (world.phones[0].device.relay().unwrap(), world.phones[0].writes);
+    world.run(200_000);
+    assert!((9..=10).contains(&world.phones[0].pings));
+    assert_eq!(world.phones[0].writes, writes);
+    world.set_health(node, Health::Silent);
+    world.run(21_000);
+    assert!(world.phones[0].device.relay().is_some_and(|other| other != node));
+}
+
+#[test]
+fn dials_back_off_while_every_node_is_down() {
+    let (mut world, group) = pair(1, 0);
+    (0..9).for_each(|node| world.set_health(node, Health::Dead));
+    world.run(300_000);
+    assert!(world.phones[0].dials <= 30, "{}", world.phones[0].dials);
+    (0..9).for_each(|node| world.set_health(node, Health::Up));
+    assert!(wait_ms(&mut world, group) <= 6000);
+}
+
+#[test]
+fn an_offline_device_does_nothing() {
+    let (mut world, group) = pair(1, 0);
+    world.go_offline(0);
+    world.send(0, group, "later");
+    let requests = world.requests.iter().filter(|(phone, _)| *phone == 0).count();
+    world.run(60_000);
+    assert_eq!(world.phones[0].device.poll_timeout(), None);
+    assert_eq!(world.requests.iter().filter(|(phone, _)| *phone == 0).count(), requests);
+    world.verify(group);
+}

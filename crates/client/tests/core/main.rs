@@ -1,0 +1,11 @@
+//! Devices against the real sequencer, on a virtual clock. Each test is named for its rule.
+
+mod connection;
+mod crashes;
+mod identity;
+mod lies;
+mod messages;
+mod rejoining;
+mod sharing;
+mod wishes;
+mod world;

@@ -1,0 +1,254 @@
+//! Every message once, in its sender's order, to every member at its epoch.
+
+use hawser_client::{CommandError, Failure, GroupEvent, PAYLOAD_BYTES, Status, Wish};
+use hawser_protocol::wire::{Policy, Reason, Who, notice, request::Kind};
+
+use crate::world::World;
+
+fn posts(world: &World, phone: usize) -> Vec<(u64, u64)> {
+    let own = world.requests.iter().filter(|(sender, _)| *sender == phone);
+    let header =
+        |kind: &Option<Kind>| if let Some(Kind::Post(post)) = kind { post.header() } else { None };
+    own.filter_map(|(_, request)| header(&request.kind)).map(|h| (h.sequence, h.epoch)).collect()
+}
+
+fn failures(world: &World, phone: usize, group: hawser_protocol::GroupId) -> Vec<(u64, Failure)> {
+    let failure = |event: &GroupEvent| match event {
+        GroupEvent::Failed { id, failure } => Some((*id, failure.clone())),
+        _ => None,
+    };
+    world.phones[phone].events(group).filter_map(failure).collect()
+}
+
+#[test]
+fn members_hear_each_other_and_not_themselves() {
+    let (mut world, group) = World::with_group(3);
+    world.send(0, group, "cast off");
+    world.send(1, group, "aye");
+    world.verify(group);
+    assert_eq!(world.phones[0].heard(group), ["aye"]);
+    assert_eq!(world.phones[2].heard(group), ["cast off", "aye"]);
+}
+
+#[test]
+fn sends_are_pipelined_and_posted_once() {
+    let (mut world, group) = World::with_group(2);
+    for n in 0..100 {
+        world.send(0, group, &n.to_string());
+    }
+    world.run(40);
+    assert_eq!(world.phones[1].heard(group).len(), 100);
+    world.verify(group);
+    assert_eq!(posts(&world, 0).len(), 100);
+}
+
+#[test]
+fn messages_written_offline_are_encrypted_only_after_catching_up() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(1);
+    for n in 0..300 {
+        world.send(1, group, &n.to_string());
+    }
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.verify(group);
+    let epoch = world.view(1, group).epoch().unwrap();
+    assert_eq!(posts(&world, 1), Vec::from_iter((1..=300).map(|sequence| (sequence, epoch))));
+    assert!(world.phones[2].heard(group).is_empty());
+}
+
+#[test]
+fn a_removal_in_the_log_causes_reencryption_without_a_refusal_or_a_timer() {
+    let (mut world, group) = World::with_group(3);
+    let old = world.view(1, group).epoch().unwrap();
+    world.intercept = Box::new(move |request| match &request.kind {
+        Some(Kind::Post(post)) if post.header().unwrap().epoch == old => Some(vec![]),
+        _ => None,
+    });
+    world.send(1, group, "after all");
+    world.wish(0, group, Wish::Remove(vec![world.id(2)]));
+    world.run(200);
+    assert_eq!(world.phones[0].heard(group), ["after all"]);
+    assert_eq!(posts(&world, 1), [(1, old), (1, old + 1)]);
+    world.verify(group);
+}
+
+#[test]
+fn a_rotation_does_not_cost_a_message_its_place() {
+    let (mut world, group) = World::with_group(3);
+    let old = world.view(1, group).epoch().unwrap();
+    world.wish(0, group, Wish::Rotate);
+    world.run(50);
+    world.send(1, group, "crossing");
+    world.verify(group);
+    let last = world.relay.records(group).into_iter().map(|record| record.body.unwrap());
+    assert!(matches!(last.last(), Some(hawser_protocol::wire::record::Body::Message(_))));
+    assert_eq!(posts(&world, 1), [(1, old)]);
+}
+
+#[test]
+fn a_lost_post_is_repeated_ahead_of_those_after_it() {
+    let (mut world, group) = World::with_group(2);
+    let mut lost = false;
+    world.intercept = Box::new(move |request| {
+        (request.about().number == 2 && !std::mem::replace(&mut lost, true)).then(Vec::new)
+    });
+    for text in ["a", "b", "c", "d"] {
+        world.send(0, group, text);
+    }
+    world.run(300);
+    assert_eq!(world.phones[1].heard(group), ["a", "b", "c", "d"]);
+}
+
+#[test]
+fn what_a_failover_drops_is_sent_again() {
+    let (mut world, group) = World::with_group(3);
+    world.relay.stalled = true;
+    world.send(0, group, "one");
+    world.wish(1, group, Wish::Rotate);
+    world.send(0, group, "two");
+    world.run(300);
+    world.relay.fail_over();
+    world.run(200);
+    assert_eq!(world.phones[2].heard(group), ["one", "two"]);
+    world.verify(group);
+}
+
+#[test]
+fn a_message_refused_for_good_fails_and_later_ones_go_on() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept = Box::new(|request| match &request.kind {
+        Some(Kind::Post(post)) if post.ciphertext.len() > 1000 => {
+            Some(vec![request.about().refusal(Reason::TooLarge.because("too long")).into()])
+        }
+        _ => None,
+    });
+    for text in ["a", &"b".repeat(2000), "c"] {
+        world.send(0, group, text);
+    }
+    world.verify(group);
+    assert_eq!(world.phones[1].heard(group), ["a", "c"]);
+    assert_eq!(
+        failures(&world, 0, group),
+        [(2, Failure::Refused(Reason::TooLarge.because("too long")))]
+    );
+}
+
+#[test]
+fn the_longest_payload_fits_and_a_longer_one_is_turned_down_at_once() {
+    let (mut world, group) = World::with_group(2);
+    world.send(0, group, &"x".repeat(PAYLOAD_BYTES));
+    let longer =
+        world.phones[0].device.send(group, vec![0; PAYLOAD_BYTES + 1].into(), world.now_ms);
+    assert_eq!(longer, Err(CommandError::TooLarge { limit: PAYLOAD_BYTES }));
+    world.verify(group);
+    assert_eq!(world.phones[1].heard(group).len(), 1);
+}
+
+#[test]
+fn a_message_that_the_policy_overtakes_fails_and_its_number_is_used_again() {
+    let mut world = World::new(1);
+    let open = Policy { admins: vec!["p0".into()], ..Policy::default() };
+    let group = world.form_group(2, open.clone());
+    world.wish(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }));
+    world.run(50);
+    world.send(1, group, "too late");
+    world.settle();
+    world.grant(0, group, Wish::SetPolicy(open));
+    world.send(1, group, "again");
+    world.verify(group);
+    assert!(
+        matches!(&failures(&world, 1, group)[..], [(1, Failure::Refused(d))] if d.reason == Reason::Forbidden)
+    );
+    assert_eq!(world.phones[0].heard(group), ["again"]);
+}
+
+#[test]
+fn a_removed_device_reads_up_to_its_removal_and_its_messages_are_moot() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(1);
+    world.send(1, group, "never");
+    world.send(0, group, "before");
+    world.wish(0, group, Wish::Remove(vec![world.id(1)]));
+    world.send(0, group, "after");
+    world.settle();
+    world.verify(group);
+    assert_eq!(world.phones[1].heard(group), ["before"]);
+    assert_eq!(failures(&world, 1, group), [(1, Failure::Moot)]);
+    assert_eq!(world.view(1, group).status(), Status::Removed);
+    let late = world.phones[1].device.send(group, "x".into(), world.now_ms);
+    assert_eq!(late, Err(CommandError::NotAMember));
+}
+
+#[test]
+fn a_removed_device_keeps_nothing_of_the_group_but_its_cursor() {
+    let (mut world, group) = World::with_group(3);
+    world.send(0, group, "hello");
+    world.grant(2, group, Wish::Rotate);
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    let key = postcard::to_stdvec(&group).unwrap();
+    assert_eq!(world.phones[2].disk.keys().filter(|other| other[1..].starts_with(&key)).count(), 1);
+}
+
+#[test]
+fn catching_up_writes_once_for_many_records_and_reports_progress() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(2);
+    for n in 0..500 {
+        world.wish(n % 2, group, Wish::Rotate);
+        world.send(n % 2, group, "news");
+        world.run(100);
+    }
+    let (writes, shown) = (world.phones[2].writes, world.phones[2].shown.len());
+    world.verify(group);
+    assert_eq!(world.phones[2].heard(group).len(), 500);
+    assert!(world.phones[2].writes - writes <= 12, "{}", world.phones[2].writes - writes);
+    let progress = world.phones[2].shown[shown..].iter().filter_map(|(_, event)| match event {
+        hawser_client::Event::Group(_, GroupEvent::Progress { done, total }) => {
+            Some((*done, *total))
+        }
+        _ => None,
+    });
+    let progress: Vec<_> = progress.collect();
+    assert!(progress.len() >= 10 && progress.is_sorted());
+    assert_eq!(progress.last(), Some(&(1000, 1000)));
+}
+
+#[test]
+fn credit_is_given_only_for_what_is_saved() {
+    let mut world = World::new(1);
+    world.config.credit_bytes = 4000;
+    let group = world.form_group(2, Policy::default());
+    let delivered = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = delivered.clone();
+    world.tamper = Box::new(move |phone, notice| {
+        count.set(
+            count.get()
+                + usize::from(phone == 1 && matches!(notice.kind, Some(notice::Kind::Record(_)))),
+        );
+        vec![notice]
+    });
+    world.phones[1].disk_ms = 2000;
+    for _ in 0..100 {
+        world.send(0, group, &"x".repeat(800));
+    }
+    world.run(1900);
+    assert!((1..=8).contains(&delivered.get()), "{}", delivered.get());
+    world.verify(group);
+}
+
+#[test]
+fn the_name_reaches_every_joiner_and_never_the_relay() {
+    let (mut world, group) = World::with_group(2);
+    assert_eq!(world.view(1, group).name(), "dock 7");
+    world.phones[1].device.rename(group, "night shift", world.now_ms).unwrap();
+    let late = world.enrol("late");
+    world.settle();
+    world.grant(0, group, Wish::AddPeople(vec!["late".into()]));
+    (0..=late).for_each(|phone| assert_eq!(world.view(phone, group).name(), "night shift"));
+    let said: Vec<u8> = world
+        .requests
+        .iter()
+        .flat_map(|(_, r)| hawser_protocol::wire::Message::encode_to_vec(r))
+        .collect();
+    assert!(!said.windows(6).any(|bytes| bytes == b"dock 7" || bytes == b"night "));
+}

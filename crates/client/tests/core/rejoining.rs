@@ -1,0 +1,180 @@
+//! A device that cannot follow the keys says so, rejoins, and carries on its own numbering.
+
+use hawser_client::{Failure, GapCause, GroupEvent, Outcome, Status, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Subject, notice::Kind};
+
+use crate::world::{Crash, World};
+
+fn gaps(world: &World, phone: usize, group: GroupId) -> Vec<GapCause> {
+    let cause = |event: &GroupEvent| {
+        if let GroupEvent::Gap { cause, .. } = event { Some(*cause) } else { None }
+    };
+    world.phones[phone].events(group).filter_map(cause).collect()
+}
+
+/// Phones 0 and 1 can talk again, and nobody has raised an alarm.
+fn assert_whole(world: &mut World, group: GroupId) {
+    world.go_online(1);
+    world.settle();
+    world.send(0, group, "welcome back");
+    world.send(1, group, "thanks");
+    world.settle();
+    world.verify_agreement(group);
+    assert_eq!(world.phones[1].heard(group).last().unwrap(), "welcome back");
+    assert_eq!(world.phones[0].heard(group).last().unwrap(), "thanks");
+    let mut events = world.phones.iter().flat_map(|phone| phone.events(group));
+    assert_eq!(
+        events.find(|e| matches!(e, GroupEvent::Alarm { .. } | GroupEvent::Undecryptable { .. })),
+        None
+    );
+}
+
+/// Phone 1 goes away for this long, with one message that is logged but not acknowledged, and
+/// one that is not sent.
+fn absence(days: u64, meanwhile: impl Fn(&mut World, GroupId)) -> (World, GroupId) {
+    let (mut world, group) = World::with_group(3);
+    world.send(1, group, "logged");
+    world.go_offline(1);
+    world.send(1, group, "queued");
+    world.send(0, group, "missed");
+    world.grant(0, group, Wish::Rotate);
+    meanwhile(&mut world, group);
+    for _ in 0..2 {
+        world.skip_days(days / 2);
+        world.grant(2, group, Wish::Rotate);
+    }
+    (world, group)
+}
+
+#[test]
+fn an_absence_within_retention_loses_nothing() {
+    let (mut world, group) = absence(28, |_, _| ());
+    world.verify(group);
+    assert_eq!(world.phones[1].heard(group), ["missed"]);
+}
+
+#[test]
+fn a_longer_one_is_a_gap_and_own_messages_still_arrive_once() {
+    let (mut world, group) = absence(70, |_, _| ());
+    assert_whole(&mut world, group);
+    assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
+    assert_eq!(world.phones[0].heard(group), ["logged", "queued", "thanks"]);
+}
+
+#[test]
+fn a_device_may_be_killed_at_any_write_while_it_rejoins() {
+    let (mut whole, group) = absence(70, |_, _| ());
+    let before = whole.phones[1].writes;
+    assert_whole(&mut whole, group);
+    let writes = 0..whole.phones[1].writes - before;
+    for (write, crash) in writes.flat_map(|write| [(write, Crash::Before), (write, Crash::After)]) {
+        let (mut world, group) = absence(70, |_, _| ());
+        world.phones[1].crash_at = Some((world.phones[1].writes + write, crash));
+        assert_whole(&mut world, group);
+        assert_eq!(world.phones[1].crashes, 1);
+        assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
+        assert_eq!(world.phones[0].heard(group), ["logged", "queued", "thanks"]);
+        assert_eq!(world.view(1, group).epoch(), Some(5), "it rejoined more than once");
+    }
+}
+
+#[test]
+fn a_device_whose_removal_has_expired_learns_that_it_is_out() {
+    let (mut world, group) =
+        absence(70, |world, group| _ = world.grant(0, group, Wish::Remove(vec![world.id(1)])));
+    world.go_online(1);
+    world.settle();
+    assert_eq!(world.view(1, group).status(), Status::Removed);
+    let failure = |event: &GroupEvent| {
+        if let GroupEvent::Failed { failure, .. } = event { Some(failure.clone()) } else { None }
+    };
+    let failures: Vec<_> = world.phones[1].events(group).filter_map(failure).collect();
+    assert_eq!(failures, [Failure::Unknown, Failure::Moot]);
+}
+
+#[test]
+fn a_welcome_that_has_expired_leads_to_a_rejoin() {
+    let (mut world, group) = absence(70, |world, group| {
+        world.grant(0, group, Wish::Remove(vec![world.id(1)]));
+        world.grant(0, group, Wish::Add(vec![world.id(1)]));
+    });
+    assert_whole(&mut world, group);
+}
+
+#[test]
+fn a_restored_backup_is_noticed_before_it_encrypts_anything() {
+    let since_the_backup: [fn(&mut World, GroupId); 2] = [
+        |world, group| _ = world.send(1, group, "forgotten"),
+        |world, group| _ = world.wish(1, group, Wish::Rotate),
+    ];
+    for act in since_the_backup {
+        let mut world = World::new(1);
+        world.witness = 0;
+        let group = world.form_group(3, Default::default());
+        let backup = world.phones[1].disk.clone();
+        act(&mut world, group);
+        world.settle();
+        world.phones[1].disk = backup;
+        world.crash(1);
+        world.send(1, group, "new");
+        assert_whole(&mut world, group);
+        assert_eq!(gaps(&world, 1, group), [GapCause::Restored]);
+        assert!(world.phones[0].heard(group).ends_with(&["new".into(), "thanks".into()]));
+        assert!(!world.reused_a_key(1));
+    }
+}
+
+#[test]
+fn an_unreadable_welcome_leads_to_a_rejoin() {
+    let (mut world, group) = World::with_group(1);
+    world.enrol("late");
+    world.settle();
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(Kind::Entry(entry)) = &mut notice.kind {
+            entry.welcome = entry.welcome.slice(..entry.welcome.len() / 2);
+        }
+        vec![notice]
+    });
+    world.grant(0, group, Wish::AddPeople(vec!["late".into()]));
+    assert_whole(&mut world, group);
+    assert_eq!(gaps(&world, 1, group), [GapCause::Unreadable]);
+}
+
+#[test]
+fn a_commit_that_only_members_can_fault_leads_to_a_rejoin() {
+    let (mut world, group) = World::with_group(3);
+    // The last byte is the membership tag's.
+    world.tamper = Box::new(|phone, mut notice| {
+        if let (1, Some(Kind::Record(record))) = (phone, &mut notice.kind)
+            && let Some(hawser_protocol::wire::record::Body::Commit(body)) = &mut record.body
+            && body.epoch == 2
+        {
+            let mut bytes = body.commit.to_vec();
+            *bytes.last_mut().unwrap() ^= 1;
+            body.commit = bytes.into();
+        }
+        vec![notice]
+    });
+    world.wish(0, group, Wish::Rotate);
+    world.run(50);
+    world.send(1, group, "in flight");
+    assert_whole(&mut world, group);
+    assert_eq!(gaps(&world, 1, group), [GapCause::Unreadable]);
+    assert_eq!(world.phones[0].heard(group), ["in flight", "thanks"]);
+}
+
+#[test]
+fn a_wish_that_was_granted_during_a_gap_still_ends() {
+    let (mut world, group) = World::with_group(3);
+    world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
+    let wish = world.wish(1, group, Wish::Remove(vec![world.id(2)]));
+    world.run(100);
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.skip_days(70);
+    assert_whole(&mut world, group);
+    assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
+    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Moot));
+}

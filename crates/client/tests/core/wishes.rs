@@ -1,0 +1,254 @@
+//! Every wish takes effect, or ends for a stated reason.
+
+use hawser_client::{GroupEvent, Outcome, Status, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, Reason, Who, request::Kind};
+
+use crate::world::{DAY_MS, World};
+
+fn leaf_key(world: &World, phone: usize, group: GroupId) -> Vec<u8> {
+    world.view(phone, group).keys().unwrap().own_member().encryption_key().into()
+}
+
+fn reason(outcome: &Outcome) -> Option<Reason> {
+    if let Outcome::Refused(denial) = outcome { Some(denial.reason) } else { None }
+}
+
+fn strict() -> Policy {
+    let admins = Who::Admins.into();
+    Policy { add: admins, remove: admins, admins: vec!["p0".into()], ..Policy::default() }
+}
+
+#[test]
+fn a_storm_of_rotations_replaces_every_key_with_few_uploads() {
+    let (mut world, group) = World::with_group(40);
+    let before: Vec<_> = (0..40).map(|phone| leaf_key(&world, phone, group)).collect();
+    let (epoch, requests) = (world.view(0, group).epoch().unwrap(), world.requests.len());
+    let wishes: Vec<_> = (0..40).map(|phone| world.wish(phone, group, Wish::Rotate)).collect();
+    world.run(1500);
+    for (phone, wish) in wishes.into_iter().enumerate() {
+        let outcome = world.phones[phone].outcome(group, wish);
+        assert!(
+            matches!(outcome, Some(Outcome::Done { epoch: done }) if *done <= epoch + 4),
+            "{outcome:?}"
+        );
+        assert_ne!(leaf_key(&world, phone, group), before[phone]);
+    }
+    let upload = |kind: &&Option<Kind>| matches!(kind, Some(Kind::Commit(_) | Kind::Propose(_)));
+    assert!(world.requests[requests..].iter().map(|(_, r)| &r.kind).filter(upload).count() <= 60);
+    world.verify(group);
+}
+
+#[test]
+fn a_rotation_is_not_done_by_a_key_made_before_it() {
+    let (mut world, group) = World::with_group(2);
+    let first = world.wish(0, group, Wish::Rotate);
+    world.run(45);
+    assert!(matches!(world.requests.last().unwrap().1.kind, Some(Kind::Commit(_))));
+    let second = world.wish(0, group, Wish::Rotate);
+    world.verify(group);
+    let done = |wish| world.phones[0].outcome(group, wish).cloned();
+    assert_eq!([done(first), done(second)], [2, 3].map(|epoch| Some(Outcome::Done { epoch })));
+}
+
+#[test]
+fn a_device_added_while_offline_reads_all_from_its_seat_on() {
+    let (mut world, group) = World::with_group(2);
+    let late = world.enrol("late");
+    world.send(0, group, "before");
+    world.settle();
+    world.go_offline(late);
+    world.grant(1, group, Wish::Add(vec![world.id(late)]));
+    world.send(0, group, "after");
+    world.grant(0, group, Wish::Rotate);
+    world.send(1, group, "later");
+    world.verify(group);
+    assert_eq!(world.phones[late].heard(group), ["after", "later"]);
+}
+
+#[test]
+fn a_device_removed_and_added_again_while_offline_reads_each_seat_and_no_gap() {
+    let (mut world, group) = World::with_group(3);
+    world.send(2, group, "mine");
+    world.settle();
+    world.go_offline(2);
+    for round in 0..3 {
+        world.send(0, group, &format!("in {round}"));
+        world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+        if round != 1 {
+            world.send(1, group, "out");
+        }
+        world.grant(1, group, Wish::Add(vec![world.id(2)]));
+    }
+    world.go_online(2);
+    world.settle();
+    world.send(2, group, "back");
+    world.verify(group);
+    assert_eq!(world.phones[2].heard(group), ["in 0", "in 1", "in 2"]);
+}
+
+#[test]
+fn wishes_about_one_device_take_effect_in_order() {
+    let (mut world, group) = World::with_group(3);
+    let device = world.id(2);
+    let wishes = [
+        Wish::Remove(vec![device]),
+        Wish::Add(vec![device]),
+        Wish::RemovePeople(vec!["p2".into()]),
+    ];
+    let wishes = wishes.map(|wish| world.wish(1, group, wish));
+    world.verify(group);
+    let outcomes = wishes.map(|wish| world.phones[1].outcome(group, wish).cloned());
+    assert_eq!(outcomes, [2, 3, 4].map(|epoch| Some(Outcome::Done { epoch })));
+    assert_eq!(world.view(2, group).status(), Status::Removed);
+}
+
+#[test]
+fn a_wish_with_nothing_to_do_is_moot() {
+    let (mut world, group) = World::with_group(3);
+    assert_eq!(world.grant(0, group, Wish::Add(vec![world.id(1)])), Outcome::Moot);
+    assert_eq!(world.grant(0, group, Wish::RemovePeople(vec!["nobody".into()])), Outcome::Moot);
+    world.go_offline(2);
+    let rotation = world.wish(2, group, Wish::Rotate);
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.verify(group);
+    assert_eq!(world.phones[2].outcome(group, rotation), Some(&Outcome::Moot));
+}
+
+#[test]
+fn two_who_wish_the_same_are_both_satisfied() {
+    let (mut world, group) = World::with_group(3);
+    let late = world.enrol("late");
+    world.settle();
+    let adds = [0, 1].map(|phone| world.wish(phone, group, Wish::Add(vec![world.id(late)])));
+    let removals = [0, 1].map(|phone| world.wish(phone, group, Wish::Remove(vec![world.id(2)])));
+    world.verify(group);
+    for (phone, wish) in adds.into_iter().enumerate().chain(removals.into_iter().enumerate()) {
+        assert!(matches!(world.phones[phone].outcome(group, wish), Some(Outcome::Done { .. })));
+    }
+}
+
+#[test]
+fn those_who_can_be_added_are_though_another_cannot() {
+    let (mut world, group) = World::with_group(1);
+    let good = world.enrol("good");
+    world.config.key_packages = None;
+    world.enrol("bare");
+    world.settle();
+    let outcome = world.grant(0, group, Wish::AddPeople(vec!["good".into(), "bare".into()]));
+    assert_eq!(reason(&outcome), Some(Reason::NoKeyPackage));
+    assert_eq!(world.view(good, group).status(), Status::Member);
+    let outcome = world.grant(0, group, Wish::AddPeople(vec!["nobody".into()]));
+    assert_eq!(reason(&outcome), Some(Reason::UnknownDevice));
+}
+
+#[test]
+fn the_policy_refuses_what_it_forbids() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, strict());
+    let outsider = world.enrol("outsider");
+    world.settle();
+    for wish in [
+        Wish::Add(vec![world.id(outsider)]),
+        Wish::AddPeople(vec!["outsider".into()]),
+        Wish::Remove(vec![world.id(2)]),
+        Wish::SetPolicy(Policy::default()),
+    ] {
+        assert_eq!(reason(&world.grant(1, group, wish)), Some(Reason::Forbidden));
+    }
+    assert!(matches!(
+        world.grant(0, group, Wish::SetPolicy(Policy::default())),
+        Outcome::Done { .. }
+    ));
+    assert!(matches!(world.grant(1, group, Wish::Remove(vec![world.id(2)])), Outcome::Done { .. }));
+    world.verify(group);
+}
+
+#[test]
+fn a_leave_follows_the_last_words_and_is_committed_by_a_member_that_never_asked() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, strict());
+    world.go_offline(0);
+    world.go_offline(2);
+    world.send(2, group, "goodbye");
+    let leave = world.wish(2, group, Wish::Leave);
+    world.go_online(2);
+    world.settle();
+    assert_eq!(world.phones[2].outcome(group, leave), Some(&Outcome::Done { epoch: 2 }));
+    world.verify(group);
+    assert_eq!(world.phones[0].heard(group), ["goodbye"]);
+}
+
+#[test]
+fn the_next_sender_commits_a_leave_that_found_nobody_online() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(0);
+    world.wish(1, group, Wish::Leave);
+    world.run(60_000);
+    assert!(world.phones[1].pings < 30, "{}", world.phones[1].pings);
+    world.send(0, group, "anyone?");
+    world.verify(group);
+    assert!(world.phones[1].heard(group).is_empty());
+    assert_eq!(reason(&world.grant(0, group, Wish::Leave)), Some(Reason::Invalid));
+}
+
+#[test]
+fn a_group_that_everyone_leaves_at_once_is_over() {
+    let (mut world, group) = World::with_group(3);
+    let leaves = [0, 1, 2].map(|phone| world.wish(phone, group, Wish::Leave));
+    world.settle();
+    for (phone, leave) in leaves.into_iter().enumerate() {
+        assert!(matches!(world.phones[phone].outcome(group, leave), Some(Outcome::Done { .. })));
+    }
+}
+
+#[test]
+fn a_wish_whose_commits_are_refused_for_good_ends_refused() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept = Box::new(|request| {
+        let refusal = request.about().refusal(Reason::Invalid.because("no"));
+        matches!(request.kind, Some(Kind::Commit(_))).then(|| vec![refusal.into()])
+    });
+    assert_eq!(reason(&world.grant(0, group, Wish::Rotate)), Some(Reason::Invalid));
+    assert!(
+        world.phones[0]
+            .first_shown(|e| matches!(e, GroupEvent::CommitRefused { commit: Some(_), .. }))
+            .is_some()
+    );
+}
+
+#[test]
+fn keys_rotate_on_a_schedule_that_differs_between_devices() {
+    let mut world = World::new(1);
+    world.config.rotate_every_ms = Some(60_000);
+    let group = world.form_group(4, Policy::default());
+    let before: Vec<_> = (0..4).map(|phone| leaf_key(&world, phone, group)).collect();
+    world.run(40_000);
+    assert_eq!(world.view(0, group).epoch(), Some(1));
+    world.run(40_000);
+    (0..4).for_each(|phone| assert_ne!(leaf_key(&world, phone, group), before[phone]));
+    let times: Vec<u64> = world.relay.records(group)[2..].iter().map(|r| r.time_ms).collect();
+    assert!(times.len() == 4 && times[3] - times[0] > 2000, "{times:?}");
+}
+
+#[test]
+fn key_packages_are_refilled_and_the_last_resort_covers_a_long_absence() {
+    let (mut world, _) = World::with_group(2);
+    let join = |world: &mut World| {
+        let group =
+            world.phones[0].device.create_group("", Policy::default(), world.now_ms).unwrap();
+        assert!(matches!(
+            world.grant(0, group, Wish::Add(vec![world.id(1)])),
+            Outcome::Done { .. }
+        ));
+        group
+    };
+    let mut groups: Vec<_> = (0..5).map(|_| join(&mut world)).collect();
+    let stocks =
+        world.requests.iter().filter(|(n, r)| *n == 1 && matches!(r.kind, Some(Kind::Stock(_))));
+    assert_eq!(stocks.count(), 4);
+    world.go_offline(1);
+    world.now_ms += 25 * DAY_MS;
+    groups.extend((0..5).map(|_| join(&mut world)));
+    groups.into_iter().for_each(|group| world.verify(group));
+}
