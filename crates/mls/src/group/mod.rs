@@ -4,6 +4,8 @@ mod author;
 mod commit;
 mod epochs;
 mod join;
+#[cfg(feature = "dealer")]
+mod loot;
 mod messages;
 mod pending;
 mod propose;
@@ -15,6 +17,8 @@ pub use author::BuiltCommit;
 pub use commit::CommitRequest;
 pub use epochs::Limits;
 pub use join::TreeSource;
+#[cfg(feature = "dealer")]
+pub use loot::Loot;
 pub use messages::{Decrypted, Padding, SignatureCache};
 pub use pending::{Held, PendingCommit, UpdateSecret};
 pub use save::Write;

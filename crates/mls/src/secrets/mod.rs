@@ -19,6 +19,8 @@ pub(crate) use key_schedule::{
 };
 pub(crate) use psk::{find_external_psk, psk_secret};
 pub(crate) use secret_tree::{RatchetLimits, SecretTree, Slot};
+#[cfg(feature = "dealer")]
+pub(crate) use treekem::open_path_secret;
 pub(crate) use treekem::{OwnPath, PathKeys};
 pub(crate) use welcome::{GroupSecrets, open_welcome, seal_welcome};
 
