@@ -1,0 +1,274 @@
+//! A child process that plays a share of the devices.
+//!
+//! A process may hold only so many descriptors, and each phone needs its own connection, so a run
+//! has as many crowds as that takes. A crowd takes its cues from standard input and nowhere else.
+
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use hawser_checker::Record;
+use hawser_protocol::Trust;
+use hawser_workload::{DeviceId, GroupId, Part, PastKind, Plan, Stamp, Time};
+
+use crate::attack::{self, Espionage};
+use crate::cast::{self, Keys};
+use crate::census::Census;
+use crate::cue::{self, Answer, Casting, Cue, Findings, Word};
+use crate::lag::Lag;
+use crate::past::{self, Round};
+use crate::phone::{
+    Clock, Counters, Directory, Errand, Handle, Input, Order, Phone, Pool, Surroundings,
+    Switchboard,
+};
+use crate::script::Zero;
+
+/// How many phones may be enrolling at once.
+const ENROLLING: u64 = 400;
+/// Switchboards are given the plan in slices this long, each a slice or more ahead of its time.
+const LOOKAHEAD: Duration = Duration::from_millis(100);
+
+/// Serves the conductor until it says that the run is over.
+pub(crate) fn serve() -> anyhow::Result<()> {
+    let mut cues = BufReader::new(io::stdin());
+    let mut crowd = Crowd::gather(&cue::read(&mut cues)?)?;
+    let mut answer = Answer::Done;
+    loop {
+        say(&Word::Answer(answer));
+        answer = match cue::read(&mut cues)? {
+            Cue::Found => crowd.found(),
+            Cue::Enrol => crowd.enrol(),
+            Cue::Past { round, epochs } => crowd.play_round(round, &epochs),
+            Cue::Present => crowd.reach_present(),
+            Cue::Play(zero) => crowd.play(Zero(zero.into())),
+            Cue::Count => Answer::Counted(crowd.count()),
+            Cue::Stop { ended } => crowd.stop(ended.into())?,
+            Cue::Finish => {
+                say(&Word::Answer(Answer::Finished(crowd.investigate())));
+                // Freeing millions of keys one by one would only keep everyone waiting.
+                std::process::exit(0);
+            }
+        };
+    }
+}
+
+fn say(word: &Word) {
+    cue::write(&mut io::stdout().lock(), word).expect("the conductor is listening");
+}
+
+/// Finds a device's switchboard. Neighbours go to different ones.
+#[derive(Clone)]
+struct Seating {
+    devices: Range<u32>,
+    boards: Vec<Handle>,
+}
+
+impl Seating {
+    fn find(&self, device: DeviceId) -> (usize, usize) {
+        let offset = (device.0 - self.devices.start) as usize;
+        (offset % self.boards.len(), offset / self.boards.len())
+    }
+
+    /// Returns whether the device is one of ours.
+    fn give(&self, device: DeviceId, input: Input) -> bool {
+        let ours = self.devices.contains(&device.0);
+        if ours {
+            let (board, place) = self.find(device);
+            self.boards[board].send(Order::Give(place, input));
+        }
+        ours
+    }
+}
+
+struct Crowd {
+    part: Part,
+    around: Arc<Surroundings>,
+    record: Record,
+    trust: Trust,
+    rounds: Vec<Round>,
+    seating: Seating,
+    threads: Vec<JoinHandle<Vec<Phone>>>,
+    stopped: Vec<Phone>,
+    add_distance: bool,
+    independent_devices: u64,
+    /// Set-up's steps so far, to compare with those finished.
+    begun: u64,
+    zero: Zero,
+}
+
+impl Crowd {
+    fn gather(casting: &Casting) -> anyhow::Result<Self> {
+        let plan = Arc::new(casting.script.plan()?);
+        let part = Part { index: casting.part.0, count: casting.part.1 };
+        let clock = Clock::new(casting.clock_behind);
+        let keys = Keys::load(casting)?;
+        let (names, roles) = cast::deal(&plan, part, &keys)?;
+        let mut espionage = attack::recruit(&plan, part, &names);
+        let watched: Vec<GroupId> =
+            plan.faults().iter().filter_map(|fault| Some(fault.mid_commit?.group)).collect();
+        let capture = casting.out.join(format!("wire/{}", part.index));
+        let around = Arc::new(Surroundings {
+            directory: Directory::new(&keys.federation)?,
+            counters: Counters::new(&plan),
+            measured: OnceLock::new(),
+            lag: Lag::new(),
+            distant: false.into(),
+            brisk: Pool::start("brisk", casting.cores + 1, 2)?,
+            slow: Pool::start("slow", casting.cores * 2, 12)?,
+            capture: Mutex::new(File::create(capture)?),
+            on_commit: Box::new(move |group| {
+                if watched.contains(&group) {
+                    say(&Word::Commit(group));
+                }
+            }),
+            plan: plan.clone(),
+            names,
+            clock,
+        });
+
+        let independent_devices = roles.iter().filter(|role| role.independent).count() as u64;
+        let mut shares: Vec<_> = (0..casting.cores.div_ceil(2)).map(|_| Vec::new()).collect();
+        for (role, board) in roles.into_iter().zip((0..shares.len()).cycle()) {
+            let espionage = espionage.remove(&role.number);
+            shares[board].push(Phone::new(role, espionage, around.clone()));
+        }
+        let record = Record::create(&casting.out, &plan, part)?;
+        let (mut boards, mut threads) = (Vec::new(), Vec::new());
+        for phones in shares {
+            let (board, handle) = Switchboard::new(phones, around.clone(), record.recorder()?)?;
+            let run = || board.run().expect("a switchboard has the sockets and files it needs");
+            threads.push(thread::Builder::new().name("switchboard".into()).spawn(run)?);
+            boards.push(handle);
+        }
+        Ok(Self {
+            seating: Seating { devices: plan.devices_of(part), boards },
+            rounds: past::rounds(&plan),
+            zero: Zero(Instant::now()),
+            trust: Trust::from(&keys.federation),
+            begun: 0,
+            stopped: Vec::new(),
+            add_distance: casting.add_distance,
+            part,
+            around,
+            record,
+            threads,
+            independent_devices,
+        })
+    }
+
+    /// Waits until at most this many of set-up's steps are unfinished.
+    fn wait_for_all_but(&self, unfinished: u64) {
+        while self.around.counters.finished.load(Acquire) + unfinished < self.begun {
+            thread::sleep(Duration::from_micros(300));
+        }
+    }
+
+    fn found(&mut self) -> Answer {
+        for group in self.around.plan.groups() {
+            self.begun += u64::from(self.seating.give(group.founders[0], Input::Found));
+            self.wait_for_all_but(ENROLLING / 4);
+        }
+        self.wait_for_all_but(0);
+        Answer::Done
+    }
+
+    fn enrol(&mut self) -> Answer {
+        for device in self.seating.devices.clone().map(DeviceId) {
+            self.begun += u64::from(self.seating.give(device, Input::Enrol));
+            self.wait_for_all_but(ENROLLING);
+        }
+        self.wait_for_all_but(0);
+        Answer::Done
+    }
+
+    fn play_round(&mut self, round: usize, epochs: &[(GroupId, u64)]) -> Answer {
+        let steps = &self.rounds[round].steps;
+        for &(group, ref step) in steps {
+            let epoch = epochs.iter().find(|(of, _)| *of == group).map_or(0, |&(_, epoch)| epoch);
+            let mut give = |device, errand| {
+                self.begun +=
+                    u64::from(self.seating.give(device, Input::Errand(group, errand, epoch)));
+            };
+            match *step {
+                PastKind::Send { sender, n } => {
+                    give(sender, Errand::Send(Stamp { n, at: Time::PAST }))
+                }
+                PastKind::Ask(id) => give(self.around.plan.request(id).asker, Errand::Ask(id)),
+                PastKind::KeepBack(ref devices) => {
+                    devices.iter().for_each(|&device| give(device, Errand::KeepBack));
+                }
+            }
+        }
+        self.wait_for_all_but(0);
+        let latest = |group: GroupId| self.around.counters.epochs[group.index()].load(Relaxed);
+        Answer::Epochs(steps.iter().map(|&(group, _)| (group, latest(group))).collect())
+    }
+
+    fn reach_present(&mut self) -> Answer {
+        self.around.clock.catch_up();
+        for device in self.seating.devices.clone().map(DeviceId) {
+            let online = self.around.plan.devices()[device.index()].online;
+            self.seating.give(device, if online { Input::Timeout } else { Input::Offline });
+        }
+        Answer::Done
+    }
+
+    fn play(&mut self, zero: Zero) -> Answer {
+        self.zero = zero;
+        self.around.measured.get_or_init(|| zero.0..zero.instant(self.around.plan.end()));
+        self.around.distant.store(self.add_distance, Relaxed);
+        let (plan, part, seating) = (self.around.plan.clone(), self.part, self.seating.clone());
+        thread::spawn(move || prompt(&plan, part, zero, &seating));
+        Answer::Done
+    }
+
+    fn count(&self) -> Census {
+        let (answer, answers) = mpsc::channel();
+        self.seating.boards.iter().for_each(|board| board.send(Order::Count(answer.clone())));
+        drop(answer);
+        answers.into_iter().collect()
+    }
+
+    fn stop(&mut self, ended: Instant) -> anyhow::Result<Answer> {
+        self.seating.boards.iter().for_each(|board| board.send(Order::Stop));
+        let joined = self.threads.drain(..).map(|thread| thread.join().expect("none panics"));
+        self.stopped = joined.flatten().collect();
+        self.record.finish(self.zero.0, ended)?;
+        Ok(Answer::Done)
+    }
+
+    fn investigate(&mut self) -> Findings {
+        let phones = &mut self.stopped;
+        let spies: Vec<Box<Espionage>> =
+            phones.iter_mut().filter_map(|phone| phone.take_espionage()).collect();
+        let keys = phones.iter().flat_map(|phone| phone.sampled_keys());
+        let keys = keys.chain(spies.iter().flat_map(|spy| spy.copied_keys()));
+        let secrets = keys.flat_map(|keys| keys.raw_secrets()).map(|secret| secret.to_vec());
+        Findings {
+            independent_devices: self.independent_devices,
+            lag_p99: self.around.lag.p99(),
+            secrets: secrets.collect(),
+            attacks: attack::mount(&spies, &self.around.names, &self.trust),
+        }
+    }
+}
+
+/// Hands each action to its switchboard shortly before it is due.
+fn prompt(plan: &Plan, part: Part, zero: Zero, seating: &Seating) {
+    let mut actions = plan.actions(part).peekable();
+    while let Some(first) = actions.peek().map(|action| action.at) {
+        thread::sleep(zero.until(first - LOOKAHEAD * 3));
+        let mut slices = vec![Vec::new(); seating.boards.len()];
+        while let Some(action) = actions.next_if(|action| action.at < first + LOOKAHEAD) {
+            let (board, place) = seating.find(action.device);
+            slices[board].push((zero.instant(action.at), place, action));
+        }
+        for (board, slice) in seating.boards.iter().zip(slices) {
+            board.send(Order::Schedule(slice));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! `hawser-load` plays a workload against real relays with real devices, and checks the promises.
+//!
+//! `docs/load.md` is its manual. One process, the conductor, starts the relays (`stage`) and a few
+//! crowds of phones (`crowd`, `phone`), takes them through the run (`performance`), and hands what
+//! the phones saw to `hawser-checker`.
+
+mod attack;
+mod cast;
+mod census;
+mod conductor;
+mod cores;
+mod crowd;
+mod cue;
+mod lag;
+mod part;
+mod past;
+mod performance;
+mod phone;
+mod process;
+mod progress;
+mod run;
+mod script;
+mod stage;
+mod timers;
+
+use std::io::{BufWriter, stdout};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+use hawser_checker::Report;
+
+/// Phones move between threads and allocate as they go, which the system's allocator takes badly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const PROMISE_BROKEN: u8 = 1;
+const COULD_NOT_RUN: u8 = 2;
+
+/// Plays workloads against Hawser, and checks its promises.
+///
+/// Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.
+#[derive(Parser)]
+#[command(name = "hawser-load", version)]
+enum Command {
+    /// Start a local cluster, play a workload against it, and write a report
+    Run(Box<run::Options>),
+    /// Print what the devices of a run saw, one JSON object a line
+    History {
+        /// The run's --out
+        dir: PathBuf,
+    },
+    /// Play one part of a workload against a cluster that is already running
+    Play(part::Options),
+    /// Check the parts of a run against each other, and write a report
+    Merge {
+        /// Every part's summary.bin
+        #[arg(required = true)]
+        summaries: Vec<PathBuf>,
+        /// Where the report goes
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Play a share of the phones for the process that started this one
+    #[command(hide = true)]
+    Crowd,
+}
+
+fn main() -> ExitCode {
+    // A run with a thread missing would hang, or report on less than it claims.
+    let explain = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        explain(panic);
+        std::process::exit(COULD_NOT_RUN.into());
+    }));
+    perform(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("hawser-load: {error:#}");
+        COULD_NOT_RUN.into()
+    })
+}
+
+fn perform(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Run(options) => return run::run(&options).map(pronounce),
+        Command::Merge { summaries, out } => return part::merge(&summaries, &out).map(pronounce),
+        Command::Play(options) => part::play(&options)?,
+        Command::History { dir } => hawser_checker::history(&dir, BufWriter::new(stdout().lock()))?,
+        Command::Crowd => crowd::serve()?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn pronounce(report: Report) -> ExitCode {
+    println!("{report}");
+    if report.held() { ExitCode::SUCCESS } else { PROMISE_BROKEN.into() }
+}

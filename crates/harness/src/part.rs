@@ -1,0 +1,108 @@
+//! `hawser-load play` and `merge`: a workload in parts, against a cluster that is already running.
+//!
+//! Parts never speak to each other. All derive the same keys from the authority's key and the start
+//! time, and keep in step by their wall clocks.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, ensure};
+use hawser_checker::{Report, Summary};
+use hawser_workload::{Part, Time};
+
+use crate::conductor::Conductor;
+use crate::cores::Cores;
+use crate::cue::{Casting, Cue, Moment};
+use crate::progress::Phase;
+use crate::script::{Script, Zero};
+use crate::{past, performance};
+
+/// The past ends this long before the start, for all to catch up with it.
+const REST: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    #[command(flatten)]
+    script: Script,
+    /// Where this part's record and summary.bin go
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Which share of the devices to play, from 0/N
+    #[arg(long, value_name = "I/N")]
+    part: Part,
+    /// The directory that `hawser init` made, with the authority's key
+    #[arg(long, value_name = "DIR")]
+    federation: PathBuf,
+    /// Reach this relay at another address than the federation lists
+    #[arg(long, value_name = "NAME=HOST:PORT")]
+    relay: Vec<String>,
+    /// When warm-up starts, in seconds since 1970: the same for all parts, and after their set-up
+    #[arg(long, value_name = "SECONDS")]
+    start: u64,
+    /// The time allowed for each round of the groups' pasts, which end just before the start
+    #[arg(long, value_name = "MS", default_value_t = 600)]
+    round_ms: u64,
+    /// Add no delay to devices' links, because the network has its own
+    #[arg(long)]
+    real_distance: bool,
+}
+
+/// Plays one part, and saves its summary. Only the merged summaries have a verdict.
+pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
+    let plan = options.script.plan()?;
+    if !plan.faults().is_empty() || !past::span(&plan).is_zero() {
+        eprintln!("A part leaves the relays alone: faults and past_days are not played.");
+    }
+    fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
+    let start = Instant::from(Moment(SystemTime::UNIX_EPOCH + Duration::from_secs(options.start)));
+    let zero = Zero(start + Time::ZERO.since(plan.start()));
+    let casting = Casting {
+        script: options.script.clone(),
+        part: (options.part.index, options.part.count),
+        federation: options.federation.clone(),
+        addresses: options.relay.clone(),
+        run_id: options.start * 1000,
+        out: options.out.clone(),
+        cores: Cores::default().count(),
+        clock_behind: Duration::ZERO,
+        add_distance: !options.real_distance,
+    };
+    let mut conductor = Conductor::start(&plan, &casting, &Cores::default())?;
+
+    performance::enrol(&mut conductor)?;
+    let rounds = past::rounds(&plan);
+    performance::play_past(&mut conductor, &rounds, |round| {
+        let left = Duration::from_millis(options.round_ms * (rounds.len() - round) as u64);
+        thread::sleep(zero.until(plan.start() - REST - left));
+        Ok(())
+    })?;
+    ensure!(Instant::now() < start, "set-up ended {:.0?} after --start", start.elapsed());
+    performance::watch("Waiting for the start", zero, plan.start() - REST / 3, || {});
+    conductor.cue(&Cue::Present)?;
+    conductor.cue(&Cue::Play(zero.0.into()))?;
+
+    performance::watch("Warming up", zero, Time::ZERO, || {});
+    let before = conductor.usage().cpu;
+    performance::watch("Measuring", zero, plan.end(), || {});
+    let client_cpu = conductor.usage().cpu.saturating_sub(before);
+    // No part can know that the others have nothing more to send.
+    performance::watch("Draining", zero, plan.limit(), || {});
+
+    let _phase = Phase::begin("Checking");
+    conductor.cue(&Cue::Stop { ended: zero.instant(plan.limit()).into() })?;
+    let findings = conductor.finish()?;
+    let observations = findings.observations(options.script.name(), client_cpu);
+    let summary = hawser_checker::check(&options.out, &plan, options.part, observations)?;
+    Ok(summary.save(&options.out.join("summary.bin"))?)
+}
+
+pub(crate) fn merge(summaries: &[PathBuf], out: &Path) -> anyhow::Result<Report> {
+    let load = |path: &PathBuf| Summary::load(path).with_context(|| path.display().to_string());
+    let summaries = summaries.iter().map(load).collect::<anyhow::Result<Vec<_>>>()?;
+    let report = Report::new(&Summary::merge(summaries)?);
+    fs::create_dir_all(out)?;
+    report.write(out)?;
+    Ok(report)
+}

@@ -1,0 +1,225 @@
+//! One phone: a [`Device`], the user who works it, and a note of all that it shows.
+//!
+//! It touches no socket, so any thread can run it.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use hawser_checker::Recorder;
+use hawser_client::{Action, Device, Event, GroupEvent, LinkId, Status};
+use hawser_mls::Group;
+use hawser_protocol::wire::{Message, RelayFrame};
+use hawser_workload::{DeviceId, GroupId};
+
+use super::input::{Errand, Input};
+use super::seat::{Notes, Seat};
+use super::surroundings::Surroundings;
+use crate::attack::Espionage;
+use crate::cast::{Dealt, Role};
+use crate::census::Census;
+
+pub(crate) struct Phone {
+    number: DeviceId,
+    device: Device,
+    around: Arc<Surroundings>,
+    independent: bool,
+    /// Groups that it has been dealt, until set-up has it take them up.
+    dealt: Vec<Dealt>,
+    seats: Vec<Seat>,
+    espionage: Option<Box<Espionage>>,
+    online: bool,
+    enrolling: bool,
+    stocked: bool,
+    notes: Notes,
+    actions: Vec<(Instant, Action)>,
+}
+
+impl Phone {
+    pub(crate) fn new(role: Role, espionage: Option<Espionage>, around: Arc<Surroundings>) -> Self {
+        Self {
+            number: role.number,
+            device: role.device,
+            independent: role.independent,
+            dealt: role.dealt,
+            espionage: espionage.map(Box::new),
+            seats: Vec::new(),
+            online: false,
+            enrolling: false,
+            stocked: false,
+            notes: Notes::new(),
+            actions: Vec::new(),
+            around,
+        }
+    }
+
+    pub(crate) fn number(&self) -> DeviceId {
+        self.number
+    }
+
+    pub(super) fn handle(&mut self, inputs: Vec<Input>) {
+        for input in inputs {
+            let now = self.around.clock.now_ms();
+            match input {
+                Input::Found => self.take_up(true),
+                Input::Enrol => {
+                    self.enrolling = true;
+                    self.take_up(false);
+                }
+                Input::Online => self.set_online(true),
+                Input::Offline => self.set_online(false),
+                Input::Errand(group, errand, epoch) => {
+                    let seat = seat_in(&mut self.seats, group, &self.around);
+                    seat.hold(errand, epoch, self.number, &self.around, &mut self.notes);
+                    self.run_errands(group);
+                }
+                Input::Frame(link, frame, arrived) => {
+                    if self.around.measured.get().is_some_and(|span| span.contains(&arrived)) {
+                        self.around.lag.record(arrived.elapsed());
+                    }
+                    self.receive(link, frame);
+                }
+                Input::Closed(link) => self.device.handle_closed(link, now),
+                Input::Timeout => self.device.handle_timeout(now),
+            }
+            self.listen();
+        }
+    }
+
+    fn take_up(&mut self, as_founder: bool) {
+        let now = self.around.clock.now_ms();
+        for dealt in self.dealt.extract_if(.., |dealt| dealt.founder == as_founder) {
+            let taken = if as_founder { Device::found } else { Device::adopt };
+            taken(&mut self.device, dealt.keys, now).expect("a dealt group is sound");
+        }
+        self.set_online(true);
+    }
+
+    fn set_online(&mut self, online: bool) {
+        match (std::mem::replace(&mut self.online, online), online) {
+            (false, true) => self.device.go_online(self.around.clock.now_ms()),
+            (true, false) => self.device.go_offline(),
+            _ => {}
+        }
+    }
+
+    fn receive(&mut self, link: LinkId, frame: Bytes) {
+        let now = self.around.clock.now_ms();
+        let Some(espionage) = &mut self.espionage else {
+            return self.device.handle_frame(link, frame, now);
+        };
+        let notices = RelayFrame::decode(frame).expect("a relay's frame is well formed").notices;
+        espionage.overhear(&notices);
+        // One at a time, so that its keys can be copied in every epoch.
+        for notice in notices {
+            let frame = RelayFrame { notices: vec![notice] }.encode_to_vec();
+            self.device.handle_frame(link, frame.into(), now);
+            self.listen();
+        }
+    }
+
+    /// Takes all that the device has to say.
+    fn listen(&mut self) {
+        while let Some(event) = self.device.poll_event() {
+            match event {
+                Event::Group(id, event) => {
+                    let group = self.around.names.group(id);
+                    let entered = matches!(event, GroupEvent::Entered(_));
+                    let seat = seat_in(&mut self.seats, group, &self.around);
+                    seat.witness(event, self.number, &self.device, &self.around, &mut self.notes);
+                    if entered {
+                        self.entered(group);
+                    }
+                }
+                Event::Stocked => self.stocked = true,
+                Event::Rejected(denial) => panic!("a relay rejected {}: {denial}", self.number),
+                _ => {}
+            }
+        }
+        if self.enrolling && self.stocked && self.device.is_settled() {
+            self.enrolling = false;
+            self.around.counters.finish_one();
+        }
+        while let Some(action) = self.device.poll_action() {
+            if let (Action::Send { frame, .. }, true) = (&action, self.independent) {
+                let mut capture = self.around.capture.lock().expect("a panic ends the process");
+                capture.write_all(frame).expect("the capture can be written");
+            }
+            self.actions.push((Instant::now(), action));
+        }
+    }
+
+    fn entered(&mut self, group: GroupId) {
+        let id = self.around.names.group_id(group);
+        let view = self.device.group(id);
+        if let (Some(espionage), Some(keys)) = (&mut self.espionage, view.and_then(|v| v.keys())) {
+            espionage.copy_keys(id, keys);
+        }
+        self.run_errands(group);
+    }
+
+    fn run_errands(&mut self, group: GroupId) {
+        let seat = seat_in(&mut self.seats, group, &self.around);
+        if let Some(Errand::KeepBack) =
+            seat.run_errands(self.number, &mut self.device, &self.around)
+        {
+            self.set_online(false);
+            self.around.counters.finish_one();
+        }
+    }
+
+    pub(super) fn take_actions(&mut self) -> impl Iterator<Item = (Instant, Action)> {
+        self.actions.drain(..)
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Instant> {
+        self.device.poll_timeout().map(|ms| self.around.clock.instant(ms))
+    }
+
+    /// Hands over all that it has seen since it last did.
+    pub(super) fn testify(&mut self, recorder: &mut Recorder) {
+        for (at, group, event) in self.notes.drain(..) {
+            recorder.record(at, self.number, group, &event);
+        }
+        self.notes.shrink_to(4);
+    }
+
+    pub(super) fn count(&self, census: &mut Census) {
+        if !self.online {
+            return;
+        }
+        census.busy += u64::from(!self.device.is_settled());
+        for view in self.device.groups().filter(|view| view.status() == Status::Member) {
+            census.count_seat(
+                self.around.names.group(view.id()),
+                view.cursor(),
+                view.member_count(),
+            );
+        }
+    }
+
+    /// At the very end: errands for a seat that never came are moot, unless it may yet come.
+    pub(super) fn give_up_waiting_for_seats(&mut self) {
+        if self.device.is_settled() {
+            self.seats.iter_mut().for_each(|seat| seat.give_up(&mut self.notes));
+        }
+    }
+
+    /// The keys of its groups, if it is one of the phones whose secrets are searched for.
+    pub(crate) fn sampled_keys(&self) -> impl Iterator<Item = &Group> {
+        self.device.groups().filter(|_| self.independent).filter_map(|view| view.keys())
+    }
+
+    pub(crate) fn take_espionage(&mut self) -> Option<Box<Espionage>> {
+        self.espionage.take()
+    }
+}
+
+fn seat_in<'a>(seats: &'a mut Vec<Seat>, group: GroupId, around: &Surroundings) -> &'a mut Seat {
+    let place = seats.iter().position(|seat| seat.group == group).unwrap_or_else(|| {
+        seats.push(Seat::new(group, around.names.group_id(group)));
+        seats.len() - 1
+    });
+    &mut seats[place]
+}

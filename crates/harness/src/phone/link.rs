@@ -1,0 +1,141 @@
+//! One real WebSocket-over-TLS connection to a relay, without blocking.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use hawser_protocol::wire::Federation;
+use hawser_protocol::{PATH, limits};
+use hawser_workload::Region;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::client::Resumption;
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tungstenite::handshake::{HandshakeError, MidHandshake};
+use tungstenite::protocol::WebSocketConfig;
+use tungstenite::{ClientHandshake, Message, WebSocket};
+
+type Stream = StreamOwned<ClientConnection, TcpStream>;
+type Progress = Result<WebSocket<Stream>, HandshakeError<ClientHandshake<Stream>>>;
+
+/// The relays, as phones dial them.
+pub(crate) struct Directory {
+    tls: Arc<ClientConfig>,
+    relays: Vec<(ServerName<'static>, SocketAddr, Region)>,
+}
+
+impl Directory {
+    pub(crate) fn new(federation: &Federation) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(federation.tls_root.to_vec().into())?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut tls = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        // One phone must not resume another's session.
+        tls.resumption = Resumption::disabled();
+        let relays = federation.relays.iter().map(|relay| {
+            let address = (relay.address.to_socket_addrs()?.next())
+                .with_context(|| format!("{} has no address", relay.name))?;
+            Ok((relay.name.clone().try_into()?, address, Region(relay.region as u8)))
+        });
+        Ok(Self { tls: Arc::new(tls), relays: relays.collect::<anyhow::Result<_>>()? })
+    }
+
+    pub(super) fn region(&self, relay: usize) -> Region {
+        self.relays[relay].2
+    }
+}
+
+/// The connection is over.
+pub(super) struct Broken;
+
+/// Dropping it resets the connection, with no farewell.
+pub(super) enum Link {
+    /// Not dialled yet, or broken.
+    Down,
+    Opening(Box<MidHandshake<ClientHandshake<Stream>>>),
+    Open(Box<WebSocket<Stream>>),
+}
+
+impl Link {
+    /// Fails if this machine has run out of something. A relay that refuses is just [`Link::Down`].
+    pub(super) fn dial(
+        directory: &Directory,
+        relay: usize,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let (name, address, _) = &directory.relays[relay];
+        let mut socket = match TcpStream::connect(*address) {
+            Err(error) if is_the_networks_fault(&error) => return Ok(Self::Down),
+            socket => socket?,
+        };
+        socket.set_nodelay(true)?;
+        rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        let tls = ClientConnection::new(directory.tls.clone(), name.clone());
+        let stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
+        let config = WebSocketConfig::default()
+            .read_buffer_size(2048)
+            .write_buffer_size(0)
+            .max_frame_size(Some(limits::FRAME_BYTES * 2))
+            .max_message_size(Some(limits::FRAME_BYTES * 2));
+        let url = format!("wss://{}{PATH}", name.to_str());
+        let opened = tungstenite::client::client_with_config(url, stream, Some(config));
+        Ok(Self::after(opened.map(|(socket, _)| socket)))
+    }
+
+    fn after(progress: Progress) -> Self {
+        match progress {
+            Ok(socket) => Self::Open(Box::new(socket)),
+            Err(HandshakeError::Interrupted(opening)) => Self::Opening(Box::new(opening)),
+            Err(HandshakeError::Failure(_)) => Self::Down,
+        }
+    }
+
+    /// Writes what it can, and hands over every frame that has arrived.
+    pub(super) fn pump(&mut self, mut arrived: impl FnMut(Bytes)) -> Result<(), Broken> {
+        *self = match std::mem::replace(self, Self::Down) {
+            Self::Opening(opening) => Self::after(opening.handshake().map(|(socket, _)| socket)),
+            link => link,
+        };
+        let socket = match self {
+            Self::Down => return Err(Broken),
+            Self::Opening(_) => return Ok(()),
+            Self::Open(socket) => socket,
+        };
+        let flushed = unless_blocked(socket.flush());
+        loop {
+            match socket.read() {
+                Ok(Message::Binary(frame)) => arrived(frame),
+                Ok(_) => {}
+                Err(error) => return unless_blocked(Err(error)).and(flushed),
+            }
+        }
+    }
+
+    /// Queues whatever the socket has no room for. A failure shows at the next [`Link::pump`].
+    pub(super) fn send(&mut self, frame: Bytes) {
+        if let Self::Open(socket) = self {
+            let _ = socket.send(Message::Binary(frame));
+        }
+    }
+}
+
+fn unless_blocked(result: tungstenite::Result<()>) -> Result<(), Broken> {
+    match result {
+        Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+        result => result.map_err(|_| Broken),
+    }
+}
+
+fn is_the_networks_fault(error: &io::Error) -> bool {
+    use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+    matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable)
+}

@@ -1,0 +1,16 @@
+//! Simulated phones: the product's client core, on real connections, watched by the checker.
+
+mod handset;
+mod input;
+mod link;
+mod pool;
+mod seat;
+mod surroundings;
+mod switchboard;
+
+pub(crate) use handset::Phone;
+pub(crate) use input::{Errand, Input};
+pub(crate) use link::Directory;
+pub(crate) use pool::Pool;
+pub(crate) use surroundings::{Clock, Counters, Surroundings};
+pub(crate) use switchboard::{Handle, Order, Switchboard};

@@ -1,0 +1,295 @@
+//! One phone's dealings with one group: the plan's errands become the device's commands, and the
+//! device's events become the checker's.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use hawser_checker::{Commit, Content, Digest, Entry, Event, Roster};
+use hawser_client::{
+    Device, Entered, Failure, GroupEvent, MessageId, Outcome, Received, Status, Via, Wish, WishId,
+};
+use hawser_workload::{Change, DeviceId, GroupId, RequestId};
+
+use super::input::Errand;
+use super::surroundings::Surroundings;
+
+/// What a phone has seen, and when.
+pub(super) type Notes = Vec<(Instant, GroupId, Event)>;
+
+pub(super) struct Seat {
+    pub(super) group: GroupId,
+    id: hawser_protocol::GroupId,
+    /// The last epoch entered, with its members and this phone's leaf key.
+    epoch: u64,
+    roster: Roster,
+    leaf: Digest,
+    /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
+    /// gives a seat at the instant of the request, which is before the device can know.
+    held: VecDeque<(Errand, u64)>,
+    sends: VecDeque<(MessageId, u32)>,
+    wishes: VecDeque<(WishId, RequestId)>,
+}
+
+impl Seat {
+    pub(super) fn new(group: GroupId, id: hawser_protocol::GroupId) -> Self {
+        Self {
+            group,
+            id,
+            epoch: 0,
+            roster: Roster::default(),
+            leaf: Digest::default(),
+            held: VecDeque::new(),
+            sends: VecDeque::new(),
+            wishes: VecDeque::new(),
+        }
+    }
+
+    fn note(&self, notes: &mut Notes, event: Event) {
+        notes.push((Instant::now(), self.group, event));
+    }
+
+    fn note_failure(&self, notes: &mut Notes, reason: String) {
+        self.note(notes, Event::Failed { reason: reason.into() });
+    }
+
+    pub(super) fn hold(
+        &mut self,
+        errand: Errand,
+        epoch: u64,
+        me: DeviceId,
+        around: &Surroundings,
+        notes: &mut Notes,
+    ) {
+        match errand {
+            Errand::Send(stamp) => {
+                let content = Content::of(&around.plan.plaintext(me, self.group, stamp));
+                self.note(notes, Event::Sent { stamp, content });
+            }
+            Errand::Ask(request) => self.note(notes, Event::Asked { request }),
+            Errand::KeepBack => {}
+        }
+        self.held.push_back((errand, epoch));
+    }
+
+    /// Gives the device the errands that it is ready for. Returns one that is for the phone itself.
+    pub(super) fn run_errands(
+        &mut self,
+        me: DeviceId,
+        device: &mut Device,
+        around: &Surroundings,
+    ) -> Option<Errand> {
+        const TAKEN: &str = "a member's command is taken";
+        while let Some(&(errand, least)) = self.held.front() {
+            let status = device.group(self.id)?.status();
+            if !matches!(status, Status::Member | Status::Rejoining) || self.epoch < least {
+                return None;
+            }
+            self.held.pop_front();
+            let now = around.clock.now_ms();
+            match errand {
+                Errand::Send(stamp) => {
+                    let plaintext = around.plan.plaintext(me, self.group, stamp).into();
+                    self.sends
+                        .push_back((device.send(self.id, plaintext, now).expect(TAKEN), stamp.n));
+                }
+                Errand::Ask(request) => {
+                    let ids =
+                        |all: &[_]| all.iter().map(|&one| around.names.device_id(one)).collect();
+                    let wish = match &around.plan.request(request).change {
+                        Change::Join(joiners) => Wish::Add(ids(joiners)),
+                        Change::Remove(targets) => Wish::Remove(ids(targets)),
+                        Change::Leave => Wish::Leave,
+                        Change::Rotate => Wish::Rotate,
+                    };
+                    self.wishes.push_back((device.wish(self.id, wish, now).expect(TAKEN), request));
+                }
+                Errand::KeepBack => return Some(errand),
+            }
+        }
+        None
+    }
+
+    pub(super) fn give_up(&mut self, notes: &mut Notes) {
+        for (errand, _) in std::mem::take(&mut self.held) {
+            match errand {
+                Errand::Send(stamp) => self.note(notes, Event::SendMoot { n: stamp.n }),
+                Errand::Ask(request) => self.note(notes, Event::RequestMoot { request }),
+                Errand::KeepBack => {}
+            }
+        }
+    }
+
+    pub(super) fn witness(
+        &mut self,
+        event: GroupEvent,
+        me: DeviceId,
+        device: &Device,
+        around: &Surroundings,
+        notes: &mut Notes,
+    ) {
+        match event {
+            GroupEvent::Received(message) => self.received(&message, around, notes),
+            GroupEvent::Saved { id, epoch, .. } => {
+                self.note_end(notes, around, |seat| {
+                    Some(Event::Acked { n: take(&mut seat.sends, id)?, epoch })
+                });
+            }
+            GroupEvent::Failed { id, failure } => {
+                if let Failure::Refused(denial) = failure {
+                    self.note_failure(notes, format!("its message was refused: {denial}"));
+                }
+                self.note_end(notes, around, |seat| {
+                    Some(Event::SendMoot { n: take(&mut seat.sends, id)? })
+                });
+            }
+            GroupEvent::Ended { wish, outcome } => {
+                match &outcome {
+                    Outcome::Done { epoch } => {
+                        around.counters.epochs[self.group.index()].fetch_max(*epoch, Relaxed);
+                    }
+                    Outcome::Refused(why) => {
+                        self.note_failure(notes, format!("its request was refused: {why}"))
+                    }
+                    Outcome::Moot => {}
+                }
+                self.note_end(notes, around, |seat| {
+                    let request = take(&mut seat.wishes, wish)?;
+                    Some(match outcome {
+                        Outcome::Done { epoch } => Event::Done { request, epoch },
+                        Outcome::Moot | Outcome::Refused(_) => Event::RequestMoot { request },
+                    })
+                });
+            }
+            GroupEvent::Entered(entered) => self.entered(&entered, me, device, around, notes),
+            GroupEvent::Removed { epoch, .. } => self.note(notes, Event::Removed { epoch }),
+            GroupEvent::Uploaded(upload) => {
+                let rotates = |(wish, request): &(WishId, RequestId)| {
+                    upload.wishes.contains(wish)
+                        && around.plan.request(*request).change == Change::Rotate
+                };
+                if self.wishes.iter().any(rotates) {
+                    self.note(notes, Event::RotationUpload);
+                }
+                if upload.commit.is_some() {
+                    (around.on_commit)(self.group);
+                }
+            }
+            GroupEvent::CommitRefused { commit: Some(commit), .. } => {
+                self.note(notes, Event::Refused { commit: Digest::of(&commit) });
+            }
+            GroupEvent::Undecryptable { record, .. } => {
+                self.note_failure(notes, format!("record {record} would not decrypt"));
+            }
+            GroupEvent::Alarm { record, lie } => {
+                self.note_failure(notes, format!("at record {record}, {lie}"))
+            }
+            GroupEvent::NotCreated(denial) => panic!("{} was not created: {denial}", self.group),
+            // A gap is noted when it ends.
+            GroupEvent::Gap { .. }
+            | GroupEvent::CommitRefused { commit: None, .. }
+            | GroupEvent::Renamed { .. }
+            | GroupEvent::Progress { .. } => {}
+        }
+    }
+
+    /// Notes the end of an errand, which `ending` finds unless it has ended already.
+    fn note_end(
+        &mut self,
+        notes: &mut Notes,
+        around: &Surroundings,
+        ending: impl FnOnce(&mut Self) -> Option<Event>,
+    ) {
+        match ending(self) {
+            Some(event) => self.note(notes, event),
+            None => self.note_failure(notes, "a message or request ended twice".into()),
+        }
+        around.counters.finish_one();
+    }
+
+    fn received(&self, message: &Received, around: &Surroundings, notes: &mut Notes) {
+        let (sender, epoch) = (around.names.device(message.sender), message.epoch);
+        let content = Content::of(&message.payload);
+        match around.plan.stamp(sender, self.group, &message.payload) {
+            Some(stamp) => self.note(notes, Event::Decrypted { sender, stamp, epoch, content }),
+            None => self.note_failure(
+                notes,
+                format!("record {} holds no plaintext of ours", message.record),
+            ),
+        }
+    }
+
+    fn entered(
+        &mut self,
+        entered: &Entered,
+        me: DeviceId,
+        device: &Device,
+        around: &Surroundings,
+        notes: &mut Notes,
+    ) {
+        let Entered { epoch, ref via, .. } = *entered;
+        let (names, commit) = (&around.names, Digest::of(&entered.commit));
+        let numbers = |ids: &[_]| ids.iter().map(|&id| names.device(id)).collect::<Vec<_>>();
+        let keys = device.group(self.id).and_then(|view| view.keys());
+        let change = match via {
+            Via::Commit(change) | Via::Rejoining(change) => Some(change),
+            Via::Founding | Via::Welcome => None,
+        };
+        match via {
+            Via::Founding => {
+                self.roster = names.founders(self.group);
+                if around.plan.groups()[self.group.index()].founders[0] == me {
+                    around.counters.finish_one();
+                }
+            }
+            Via::Commit(change) => {
+                change.removed.iter().for_each(|&id| self.roster.remove(names.device(id)));
+                change.added.iter().for_each(|&id| self.roster.add(names.device(id)));
+            }
+            Via::Welcome | Via::Rejoining(_) => {
+                let members = keys.iter().flat_map(|keys| keys.public().members());
+                let ids =
+                    members.map(|member| hawser_protocol::DeviceId::from_bytes(member.id().0));
+                self.roster = ids.map(|id| names.device(id)).collect();
+            }
+        }
+        // The device may be past this epoch already, so its key is read only when that changed.
+        if change.is_none_or(|change| change.updated.contains(&device.id())) {
+            let key = keys.map(|keys| keys.own_member().encryption_key());
+            self.leaf = Digest::of(key.unwrap_or(&entered.agreement));
+        }
+        if let Via::Rejoining(_) = via {
+            self.note(notes, Event::Gap { from: self.epoch, to: epoch });
+        }
+        if let Some(change) = change.filter(|change| change.committer == device.id()) {
+            let mut updated = numbers(&change.updated);
+            updated.retain(|&member| member != me);
+            let commit = Commit {
+                epoch,
+                commit,
+                added: numbers(&change.added),
+                removed: numbers(&change.removed),
+                updated,
+                encryptions: change.encryptions as u32,
+                bytes: change.bytes as u32,
+                repair: change.repair,
+            };
+            self.note(notes, Event::Committed(Box::new(commit)));
+        }
+        self.epoch = epoch;
+        let entry = Entry {
+            epoch,
+            commit,
+            secret: Digest::of(&entered.agreement),
+            roster: self.roster,
+            removal: change.is_some_and(|change| !change.removed.is_empty()),
+            leaf: self.leaf,
+        };
+        self.note(notes, Event::Entered(Box::new(entry)));
+    }
+}
+
+fn take<T>(pending: &mut VecDeque<(u64, T)>, id: u64) -> Option<T> {
+    let place = pending.iter().position(|(pending, _)| *pending == id)?;
+    pending.remove(place).map(|(_, value)| value)
+}

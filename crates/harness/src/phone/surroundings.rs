@@ -1,0 +1,93 @@
+//! What all the phones of one process have around them.
+
+use std::fs::File;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
+
+use hawser_workload::{GroupId, Plan, Region};
+
+use super::link::Directory;
+use super::pool::Pool;
+use crate::cast::Names;
+use crate::lag::Lag;
+
+pub(crate) struct Surroundings {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) names: Names,
+    pub(crate) directory: Directory,
+    pub(crate) clock: Clock,
+    pub(crate) counters: Counters,
+    /// Whether links have their length yet. Set-up does without.
+    pub(crate) distant: AtomicBool,
+    /// From time 0 to the end of traffic.
+    pub(crate) measured: OnceLock<Range<Instant>>,
+    pub(crate) lag: Lag,
+    pub(crate) brisk: Pool,
+    pub(crate) slow: Pool,
+    /// Takes all that the independent phones send, from inside TLS, for the search of P8.
+    pub(crate) capture: Mutex<File>,
+    /// Told whenever a phone sends a commit.
+    pub(crate) on_commit: Box<dyn Fn(GroupId) + Send + Sync>,
+}
+
+impl Surroundings {
+    pub(super) fn round_trip(&self, device: Region, relay: Region) -> Duration {
+        let distant = self.distant.load(Relaxed);
+        if distant {
+            self.plan.workload().cluster.client_rtt(device, relay)
+        } else {
+            Duration::ZERO
+        }
+    }
+}
+
+/// The phones' wall clock, which may start in the past along with the relays'.
+pub(crate) struct Clock {
+    start: Instant,
+    start_ms: u64,
+    behind_ms: AtomicU64,
+}
+
+impl Clock {
+    pub(crate) fn new(behind: Duration) -> Self {
+        let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { start: Instant::now(), start_ms, behind_ms: (behind.as_millis() as u64).into() }
+    }
+
+    pub(crate) fn catch_up(&self) {
+        self.behind_ms.store(0, Relaxed);
+    }
+
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.shown_at_start() + self.start.elapsed().as_millis() as u64
+    }
+
+    pub(super) fn instant(&self, ms: u64) -> Instant {
+        self.start + Duration::from_millis(ms.saturating_sub(self.shown_at_start()))
+    }
+
+    fn shown_at_start(&self) -> u64 {
+        self.start_ms - self.behind_ms.load(Relaxed)
+    }
+}
+
+/// How set-up knows that its steps are done. Nothing is judged by these.
+pub(crate) struct Counters {
+    /// Foundings, enrolments and errands that have ended.
+    pub(crate) finished: AtomicU64,
+    /// By group, the latest epoch that a request has been seen to begin.
+    pub(crate) epochs: Vec<AtomicU64>,
+}
+
+impl Counters {
+    pub(crate) fn new(plan: &Plan) -> Self {
+        Self { finished: 0.into(), epochs: plan.groups().iter().map(|_| 0.into()).collect() }
+    }
+
+    pub(super) fn finish_one(&self) {
+        self.finished.fetch_add(1, std::sync::atomic::Ordering::Release);
+    }
+}

@@ -1,0 +1,326 @@
+//! An event loop that gives a share of the phones their sockets, their timers and their plan.
+//!
+//! The distance from a phone to a relay is played here: frames are held back on the way in and on
+//! the way out. Brief work is done on the loop. For anything longer the phone is lent to a
+//! [`Pool`], and what arrives for it meanwhile waits, as it would on a busy phone.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_checker::Recorder;
+use hawser_client::{Action, LinkId};
+use hawser_workload::{self as plan, ActionKind, Region, Stamp};
+use mio::{Events, Poll, Token, Waker};
+
+use super::handset::Phone;
+use super::input::{BRIEF, Errand, Input, LONG};
+use super::link::Link;
+use super::surroundings::Surroundings;
+use crate::census::Census;
+use crate::timers::Timers;
+
+const ALARM: Token = Token(usize::MAX);
+const ORDERS: Token = Token(usize::MAX - 1);
+/// How long phones may run before the loop looks at its sockets and its plan again.
+const SLICE: Duration = Duration::from_micros(400);
+
+/// What other threads ask of a switchboard. A phone is named by its place there.
+pub(crate) enum Order {
+    Give(usize, Input),
+    Schedule(Vec<(Instant, usize, plan::Action)>),
+    Count(mpsc::Sender<Census>),
+    /// Hang up, and end once every phone is back.
+    Stop,
+    Return(usize, Box<Phone>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Handle {
+    orders: mpsc::Sender<Order>,
+    waker: Arc<Waker>,
+}
+
+impl Handle {
+    pub(crate) fn send(&self, order: Order) {
+        // A switchboard that has stopped has no use for it.
+        let _ = self.orders.send(order);
+        let _ = self.waker.wake();
+    }
+}
+
+enum Due {
+    Act(plan::Action),
+    Dial(LinkId, usize),
+    Upload(LinkId, Bytes),
+    Download(LinkId, Input),
+    Wake,
+}
+
+struct Line {
+    id: LinkId,
+    region: Region,
+    link: Link,
+}
+
+struct Station {
+    /// `None` while it is lent out.
+    phone: Option<Box<Phone>>,
+    region: Region,
+    lines: Vec<Line>,
+    inbox: Vec<Input>,
+    /// How long the inbox should take.
+    work: Duration,
+    stalled: bool,
+    wake_at: Option<Instant>,
+}
+
+pub(crate) struct Switchboard {
+    around: Arc<Surroundings>,
+    recorder: Recorder,
+    poll: Poll,
+    handle: Handle,
+    orders: mpsc::Receiver<Order>,
+    timers: Timers<(usize, Due)>,
+    stations: Vec<Station>,
+    /// Stations whose inbox has filled.
+    ready: VecDeque<usize>,
+    stopping: bool,
+}
+
+impl Switchboard {
+    pub(crate) fn new(
+        phones: Vec<Phone>,
+        around: Arc<Surroundings>,
+        recorder: Recorder,
+    ) -> io::Result<(Self, Handle)> {
+        let poll = Poll::new()?;
+        let (sender, orders) = mpsc::channel();
+        let handle =
+            Handle { orders: sender, waker: Arc::new(Waker::new(poll.registry(), ORDERS)?) };
+        let station = |phone: Phone| Station {
+            region: around.plan.devices()[phone.number().index()].region,
+            phone: Some(Box::new(phone)),
+            lines: Vec::new(),
+            inbox: Vec::new(),
+            work: Duration::ZERO,
+            stalled: false,
+            wake_at: None,
+        };
+        let board = Self {
+            stations: phones.into_iter().map(station).collect(),
+            timers: Timers::new(poll.registry(), ALARM)?,
+            handle: handle.clone(),
+            ready: VecDeque::new(),
+            stopping: false,
+            around,
+            recorder,
+            poll,
+            orders,
+        };
+        Ok((board, handle))
+    }
+
+    /// Runs until told to stop, and gives the phones back.
+    pub(crate) fn run(mut self) -> io::Result<Vec<Phone>> {
+        let mut events = Events::with_capacity(256);
+        while !self.stopping {
+            self.timers.arm()?;
+            match self.poll.poll(&mut events, (!self.ready.is_empty()).then_some(Duration::ZERO)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            for Token(token) in events.iter().map(|event| event.token()) {
+                if token < ORDERS.0 {
+                    self.pump(token >> 32, LinkId(token as u32));
+                }
+            }
+            while let Ok(order) = self.orders.try_recv() {
+                self.obey(order);
+            }
+            let now = Instant::now();
+            while let Some((at, (place, due))) = self.timers.pop(now) {
+                self.fall_due(place, at, due)?;
+            }
+            let until = Instant::now() + SLICE;
+            while let Some(place) = self.ready.pop_front() {
+                self.serve(place);
+                if Instant::now() > until {
+                    break;
+                }
+            }
+        }
+        self.stop()
+    }
+
+    fn stop(mut self) -> io::Result<Vec<Phone>> {
+        let mut lent = self.stations.iter().filter(|station| station.phone.is_none()).count();
+        while lent > 0 {
+            if let Ok(Order::Return(place, phone)) = self.orders.recv() {
+                self.take_back(place, phone);
+                lent -= 1;
+            }
+        }
+        let mut phones: Vec<_> =
+            self.stations.into_iter().filter_map(|s| Some(*s.phone?)).collect();
+        for phone in &mut phones {
+            phone.give_up_waiting_for_seats();
+            phone.testify(&mut self.recorder);
+        }
+        self.recorder.finish().map_err(io::Error::other)?;
+        Ok(phones)
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Give(place, input) => self.give(place, input),
+            Order::Schedule(actions) => {
+                for (at, place, action) in actions {
+                    self.timers.set(at, (place, Due::Act(action)));
+                }
+            }
+            Order::Count(answer) => {
+                let mut census = Census::default();
+                for station in &self.stations {
+                    match &station.phone {
+                        Some(phone) => phone.count(&mut census),
+                        None => census.busy += 1,
+                    }
+                }
+                let _ = answer.send(census);
+            }
+            Order::Stop => self.stopping = true,
+            Order::Return(place, phone) => {
+                self.take_back(place, phone);
+                self.ready.push_front(place);
+            }
+        }
+    }
+
+    fn fall_due(&mut self, place: usize, at: Instant, due: Due) -> io::Result<()> {
+        let station = &mut self.stations[place];
+        match due {
+            Due::Act(action) => self.act(place, action),
+            Due::Dial(id, relay) => {
+                let Some(line) = station.line(id) else { return Ok(()) };
+                let token = Token(place << 32 | id.0 as usize);
+                line.link = Link::dial(&self.around.directory, relay, self.poll.registry(), token)?;
+                self.pump(place, id);
+            }
+            Due::Upload(id, frame) => station.line(id).into_iter().for_each(|line| {
+                line.link.send(frame.clone());
+            }),
+            Due::Download(id, input) if station.line(id).is_some() => {
+                if matches!(input, Input::Closed(_)) {
+                    station.lines.retain(|line| line.id != id);
+                }
+                self.give(place, input);
+            }
+            Due::Wake if station.wake_at == Some(at) => {
+                station.wake_at = None;
+                self.give(place, Input::Timeout);
+            }
+            Due::Download(..) | Due::Wake => {}
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, place: usize, action: plan::Action) {
+        let station = &mut self.stations[place];
+        if std::mem::replace(&mut station.stalled, action.kind == ActionKind::Stall) {
+            let ids: Vec<LinkId> = station.lines.iter().map(|line| line.id).collect();
+            ids.into_iter().for_each(|id| self.pump(place, id));
+        }
+        let errand = |group, errand| Input::Errand(group, errand, 0);
+        match action.kind {
+            ActionKind::Connect => self.give(place, Input::Online),
+            ActionKind::Disconnect => {
+                self.stations[place].lines.clear();
+                self.give(place, Input::Offline);
+            }
+            ActionKind::Stall | ActionKind::Resume => {}
+            ActionKind::Send { group, n } => {
+                self.give(place, errand(group, Errand::Send(Stamp { n, at: action.at })));
+            }
+            ActionKind::Ask(id) => {
+                self.give(place, errand(self.around.plan.request(id).group, Errand::Ask(id)));
+            }
+        }
+        self.serve(place);
+    }
+
+    fn pump(&mut self, place: usize, id: LinkId) {
+        let station = &mut self.stations[place];
+        let (region, stalled) = (station.region, station.stalled);
+        let Some(line) = station.line(id).filter(|_| !stalled) else { return };
+        let due = Instant::now() + self.around.round_trip(region, line.region) / 2;
+        let mut arrive = |input| self.timers.set(due, (place, Due::Download(id, input)));
+        if line.link.pump(|frame| arrive(Input::Frame(id, frame, due))).is_err() {
+            line.link = Link::Down;
+            arrive(Input::Closed(id));
+        }
+    }
+
+    fn give(&mut self, place: usize, input: Input) {
+        let station = &mut self.stations[place];
+        if station.inbox.is_empty() {
+            self.ready.push_back(place);
+        }
+        station.work += input.estimate();
+        station.inbox.push(input);
+    }
+
+    fn serve(&mut self, place: usize) {
+        let station = &mut self.stations[place];
+        let idle = station.stalled || station.inbox.is_empty();
+        let Some(mut phone) = station.phone.take_if(|_| !idle) else { return };
+        let (inbox, work) = (std::mem::take(&mut station.inbox), std::mem::take(&mut station.work));
+        if work <= BRIEF {
+            phone.handle(inbox);
+            return self.take_back(place, phone);
+        }
+        let pool = if work <= LONG { &self.around.brisk } else { &self.around.slow };
+        let handle = self.handle.clone();
+        pool.run(work, move || {
+            phone.handle(inbox);
+            handle.send(Order::Return(place, phone));
+        });
+    }
+
+    /// Carries out what the phone has decided.
+    fn take_back(&mut self, place: usize, mut phone: Box<Phone>) {
+        let station = &mut self.stations[place];
+        let home = station.region;
+        let round_trip = |region| self.around.round_trip(home, region);
+        for (at, action) in phone.take_actions() {
+            match action {
+                Action::Dial { link: id, relay } => {
+                    let region = self.around.directory.region(relay);
+                    station.lines.push(Line { id, region, link: Link::Down });
+                    // A round trip for TCP, one for TLS, and the upgrade request on its way.
+                    self.timers.set(at + round_trip(region) * 5 / 2, (place, Due::Dial(id, relay)));
+                }
+                Action::Send { link: id, frame } => {
+                    let Some(line) = station.line(id) else { continue };
+                    let due = at + round_trip(line.region) / 2;
+                    self.timers.set(due, (place, Due::Upload(id, frame)));
+                }
+                Action::Close { link: id } => station.lines.retain(|line| line.id != id),
+            }
+        }
+        if let Some(at) = phone.wake_at().filter(|&at| station.wake_at.is_none_or(|set| at < set)) {
+            station.wake_at = Some(at);
+            self.timers.set(at, (place, Due::Wake));
+        }
+        phone.testify(&mut self.recorder);
+        station.phone = Some(phone);
+    }
+}
+
+impl Station {
+    fn line(&mut self, id: LinkId) -> Option<&mut Line> {
+        self.lines.iter_mut().find(|line| line.id == id)
+    }
+}

@@ -1,0 +1,125 @@
+//! Child processes that cannot outlive us, and what the operating system says that they use.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::{LazyLock, mpsc};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getrlimit, kill_process, set_parent_process_death_signal,
+    setrlimit,
+};
+use rustix::thread::sched_setaffinity;
+
+use crate::cores::Cores;
+
+/// A child, killed when this is dropped or when we die, however we die.
+pub(crate) struct Process {
+    pub(crate) child: Child,
+}
+
+type Order = (Command, mpsc::Sender<io::Result<Child>>);
+
+/// The kernel kills a child when the *thread* that started it ends, so one that never does starts
+/// them all.
+static PARENT: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
+    let (sender, orders) = mpsc::channel::<Order>();
+    thread::spawn(move || {
+        for (mut command, answer) in orders {
+            let _ = answer.send(command.spawn());
+        }
+    });
+    sender
+});
+
+impl Process {
+    /// Starts `command` on `cores`.
+    #[expect(unsafe_code, reason = "only the child itself can ask to die with its parent")]
+    pub(crate) fn spawn(mut command: Command, cores: &Cores) -> io::Result<Self> {
+        let Cores(set) = cores.clone();
+        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        unsafe {
+            command.pre_exec(move || {
+                set_parent_process_death_signal(Some(Signal::KILL))?;
+                if let Some(set) = &set {
+                    sched_setaffinity(None, set)?;
+                }
+                Ok(())
+            });
+        }
+        let (answer, child) = mpsc::channel();
+        PARENT
+            .send((command, answer))
+            .map_err(|_| io::Error::other("no thread starts children"))?;
+        Ok(Self { child: child.recv().map_err(io::Error::other)?? })
+    }
+
+    pub(crate) fn freeze(&self) {
+        let _ = kill_process(Pid::from_child(&self.child), Signal::STOP);
+    }
+
+    pub(crate) fn thaw(&self) {
+        let _ = kill_process(Pid::from_child(&self.child), Signal::CONT);
+    }
+
+    /// How it ended, if it has.
+    pub(crate) fn ended(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().ok().flatten()
+    }
+
+    pub(crate) fn usage(&self) -> Usage {
+        Usage::of(self.child.id())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// What a process has used so far.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    /// User and system time, over all its threads.
+    pub(crate) cpu: Duration,
+    pub(crate) peak_rss_bytes: u64,
+}
+
+impl Usage {
+    pub(crate) fn own() -> Self {
+        Self::of(std::process::id())
+    }
+
+    /// Zero for a process that is gone.
+    fn of(pid: u32) -> Self {
+        let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
+        let (stat, status) = (read("stat"), read("status"));
+        let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+        let ticks: u64 = after_name.skip(11).take(2).filter_map(|n| n.parse::<u64>().ok()).sum();
+        let peak_kb = (status.lines().find_map(|line| line.strip_prefix("VmHWM:")))
+            .and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
+        Self {
+            cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()),
+            peak_rss_bytes: peak_kb.unwrap_or(0) * 1024,
+        }
+    }
+}
+
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, one| Self {
+            cpu: sum.cpu + one.cpu,
+            peak_rss_bytes: sum.peak_rss_bytes + one.peak_rss_bytes,
+        })
+    }
+}
+
+/// Takes up the descriptors that the hard limit already allows us, and says how many that is.
+pub(crate) fn descriptor_allowance() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

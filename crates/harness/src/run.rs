@@ -1,0 +1,106 @@
+//! `hawser-load run`: a whole workload on this machine.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Context;
+use hawser_checker::{Observations, Report, Search};
+use hawser_workload::{Part, Time};
+
+use crate::cast::Keys;
+use crate::conductor::Conductor;
+use crate::cores::Cores;
+use crate::cue::{Casting, Cue};
+use crate::progress::Phase;
+use crate::script::{Script, Zero};
+use crate::stage::{Director, Stage, StageOptions};
+use crate::{past, performance};
+
+/// Between the last cue and the first action, for the crowds to start on their plans.
+const LEAD_IN: Duration = Duration::from_millis(700);
+
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    #[command(flatten)]
+    script: Script,
+    /// Where the report, the record and the relays' logs go
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    stage: StageOptions,
+    /// Confine the phones to these cores, as in 8-31
+    #[arg(long, value_name = "LIST")]
+    client_cores: Option<Cores>,
+}
+
+pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
+    let plan = options.script.plan()?;
+    fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
+    let out = options.out.canonicalize()?;
+    for stale in ["report.json", "report.html"] {
+        let _ = fs::remove_file(out.join(stale));
+    }
+    let span = past::span(&plan);
+    let stage = Stage::start(&plan, &options.stage, &out.join("relays"), span)?;
+    let cores = options.client_cores.clone().unwrap_or_default();
+    let casting = Casting {
+        script: options.script.clone(),
+        part: (0, 1),
+        federation: stage.federation().to_owned(),
+        addresses: Vec::new(),
+        run_id: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+        out: out.clone(),
+        cores: cores.count(),
+        clock_behind: span,
+        add_distance: true,
+    };
+    let mut conductor = Conductor::start(&plan, &casting, &cores)?;
+
+    stage.await_readiness()?;
+    performance::enrol(&mut conductor)?;
+    let rounds = past::rounds(&plan);
+    performance::play_past(&mut conductor, &rounds, |at| stage.set_clock_back(rounds[at].age))?;
+    performance::settle(&mut conductor)?;
+    stage.set_clock_back(Duration::ZERO)?;
+    conductor.cue(&Cue::Present)?;
+    performance::settle(&mut conductor)?;
+
+    stage.start_delays();
+    let zero = Zero(Instant::now() + LEAD_IN + Time::ZERO.since(plan.start()));
+    conductor.cue(&Cue::Play(zero.0.into()))?;
+    let keys = Keys::load(&casting)?;
+    let group_id = |group| keys.group_id(&plan, group);
+    let director = Director::new(&stage, conductor.commits.clone(), &group_id, zero);
+    let ((relay_cpu, client_cpu, ended), faults) = director.during(plan.faults(), || {
+        performance::watch("Warming up", zero, Time::ZERO, || stage.notice_exits());
+        let (relays, clients) = (stage.cpu(), conductor.usage().cpu);
+        performance::watch("Measuring", zero, plan.end(), || stage.notice_exits());
+        let used = (stage.cpu() - relays, conductor.usage().cpu.saturating_sub(clients));
+        let ended = performance::drain(&mut conductor, &plan, zero, || stage.notice_exits())?;
+        Ok((used.0, used.1, ended))
+    })?;
+
+    conductor.cue(&Cue::Stop { ended: ended.into() })?;
+    stage.stop();
+    let client_memory = conductor.usage().peak_rss_bytes;
+    let phase = Phase::begin("Attacking and searching");
+    let findings = conductor.finish()?;
+    let mut places = stage.disks_and_logs();
+    places.push(out.join("wire"));
+    let searched = Search::new(plan.mark(), &findings.secrets).run(&places)?;
+    let observations = Observations {
+        faults,
+        relay: stage.usage(relay_cpu)?,
+        searched: Some(searched),
+        ..findings.observations(options.script.name(), client_cpu)
+    };
+    let memory = [client_memory, stage.memory()].map(|bytes| bytes as f64 / 1e9);
+    drop((stage, phase));
+    eprintln!("Peak memory: {:.1} GB of phones, {:.1} GB of relays", memory[0], memory[1]);
+
+    let _phase = Phase::begin("Checking");
+    let report = Report::new(&hawser_checker::check(&out, &plan, Part::WHOLE, observations)?);
+    report.write(&out)?;
+    Ok(report)
+}

@@ -1,0 +1,58 @@
+//! Which workload to play, and the plan's clock.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use hawser_workload::{Plan, Time, Workload};
+use serde::{Deserialize, Serialize};
+
+/// All that fixes a plan.
+#[derive(Clone, clap::Args, Serialize, Deserialize)]
+pub(crate) struct Script {
+    /// The workload file
+    workload: PathBuf,
+    /// Scale the workload down by this factor
+    #[arg(long, value_name = "K")]
+    scale: Option<f64>,
+    /// Override one key, as in traffic.rate=8000
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+impl Script {
+    pub(crate) fn plan(&self) -> anyhow::Result<Plan> {
+        let load = || {
+            let workload = Workload::load(&self.workload, &self.set)?;
+            match self.scale {
+                Some(factor) => workload.scaled(factor),
+                None => Ok(workload),
+            }
+        };
+        Ok(Plan::new(load().with_context(|| self.workload.display().to_string())?))
+    }
+
+    pub(crate) fn name(&self) -> String {
+        self.workload.file_stem().unwrap_or_default().to_string_lossy().into_owned()
+    }
+}
+
+/// Time 0 of a run.
+#[derive(Clone, Copy)]
+pub(crate) struct Zero(pub(crate) Instant);
+
+impl Zero {
+    pub(crate) fn instant(self, time: Time) -> Instant {
+        self.0 + time.since(Time::ZERO) - Time::ZERO.since(time)
+    }
+
+    pub(crate) fn now(self) -> Time {
+        let now = Instant::now();
+        Time::ZERO + now.saturating_duration_since(self.0) - self.0.saturating_duration_since(now)
+    }
+
+    /// How long it is until `time`; zero once that has passed.
+    pub(crate) fn until(self, time: Time) -> Duration {
+        time.since(self.now())
+    }
+}

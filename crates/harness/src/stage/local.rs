@@ -1,0 +1,228 @@
+//! Founds a federation on this machine, starts its nodes, and measures them.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use hawser_checker::RelayUse;
+use hawser_protocol::GroupId;
+use hawser_relay::Layout;
+use hawser_relay::federation::{self, NodePlan};
+use hawser_workload::{FaultKind, Plan, Region};
+
+use super::network::Network;
+use super::node::{Launcher, Node};
+use super::shim::Shim;
+use super::status::{self, Status};
+use crate::cores::Cores;
+use crate::progress::Phase;
+
+const REGIONS: [&str; 3] = ["r0", "r1", "r2"];
+/// Below the range that the kernel hands out, so nothing takes a node's port while it is down.
+const PORTS: std::ops::Range<u16> = 20_000..32_000;
+const STARTING: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub(crate) struct StageOptions {
+    /// The relay to test [default: the `hawser` beside this program]
+    #[arg(long, value_name = "PATH")]
+    relay_binary: Option<PathBuf>,
+    /// Add these lines to every relay's configuration
+    #[arg(long, value_name = "TOML")]
+    relay_toml: Vec<String>,
+    /// Confine the relays to these cores, as in 0-7
+    #[arg(long, value_name = "LIST")]
+    relay_cores: Option<Cores>,
+    /// Leave the relays' data in DIR/relays
+    #[arg(long)]
+    keep_disks: bool,
+}
+
+/// Dropping it kills the relays.
+pub(crate) struct Stage {
+    pub(super) nodes: Vec<Node>,
+    pub(super) network: Network,
+    launcher: Arc<Launcher>,
+    layout: Layout,
+    home: PathBuf,
+    keep_disks: bool,
+}
+
+impl Stage {
+    /// Starts the plan's cluster in `home`, which is emptied, with its clocks `behind`.
+    pub(crate) fn start(
+        plan: &Plan,
+        options: &StageOptions,
+        home: &Path,
+        behind: Duration,
+    ) -> anyhow::Result<Self> {
+        let _ = fs::remove_dir_all(home);
+        fs::create_dir_all(home)?;
+        let beside = std::env::current_exe()?.with_file_name("hawser");
+        let binary = options.relay_binary.clone().unwrap_or(beside);
+        ensure!(binary.is_file(), "there is no relay at {}: build it first", binary.display());
+        let loses_writes = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::Restore);
+        let launcher = Arc::new(Launcher {
+            binary,
+            cores: options.relay_cores.clone().unwrap_or_default(),
+            shim: Shim::new(home)?,
+            watch_disk: plan.faults().iter().any(|f| loses_writes(f.kind) && f.lasts.is_some()),
+            move_clock: !behind.is_zero(),
+        });
+        launcher.shim.set_clock_back(behind)?;
+
+        let (regions, plans, network) = lay_out(plan)?;
+        let description = federation::Plan {
+            name: "Harborline".into(),
+            regions: REGIONS.map(Into::into).into(),
+            shards_per_region: None,
+            nodes: plans,
+        };
+        let founded = federation::found(home, &description)?;
+        let mut nodes = Vec::new();
+        for ((node, region), config) in description.nodes.iter().zip(regions).zip(founded.configs) {
+            let mut file = OpenOptions::new().append(true).open(&config)?;
+            options.relay_toml.iter().try_for_each(|line| writeln!(file, "{line}"))?;
+            let node = Node::new(node, region, config, launcher.clone())?;
+            node.start().with_context(|| format!("starting {}", node.name))?;
+            nodes.push(node);
+        }
+        let (layout, keep_disks) = (founded.federation.layout(), options.keep_disks);
+        Ok(Self { nodes, network, launcher, layout, home: home.to_owned(), keep_disks })
+    }
+
+    /// The federation's directory.
+    pub(crate) fn federation(&self) -> &Path {
+        &self.home
+    }
+
+    /// Waits until every node is ready and knows a leader for every shard.
+    pub(crate) fn await_readiness(&self) -> anyhow::Result<()> {
+        let (_phase, began) = (Phase::begin("Starting relays"), Instant::now());
+        let led = |status: Status| status.ready && status.shards.iter().all(|s| s.leader.is_some());
+        for node in &self.nodes {
+            while !Status::of(node.admin).is_some_and(led) {
+                ensure!(self.nodes.iter().all(Node::is_running), "a relay would not start");
+                ensure!(
+                    began.elapsed() < STARTING,
+                    "{} is not ready after {STARTING:?}",
+                    node.name
+                );
+                thread::sleep(Duration::from_millis(30));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn set_clock_back(&self, by: Duration) -> anyhow::Result<()> {
+        Ok(self.launcher.shim.set_clock_back(by)?)
+    }
+
+    pub(crate) fn start_delays(&self) {
+        self.network.weather().start_delays();
+    }
+
+    /// The node that orders a group's commits, according to the first `sound` one that knows.
+    pub(super) fn orderer(&self, group: GroupId, sound: impl Fn(usize) -> bool) -> Option<usize> {
+        let shard = self.layout.group_shard(group);
+        let leader = (0..self.nodes.len()).filter(|&node| sound(node)).find_map(|node| {
+            Status::of(self.nodes[node].admin)?
+                .shards
+                .into_iter()
+                .find(|s| s.shard == shard)?
+                .leader
+        })?;
+        self.nodes.iter().position(|node| node.name == leader)
+    }
+
+    /// Reports any node that has ended by itself.
+    pub(crate) fn notice_exits(&self) {
+        self.nodes.iter().for_each(|node| _ = node.is_running());
+    }
+
+    /// Saves each node's last status and metrics beside its log, and kills it.
+    pub(crate) fn stop(&self) {
+        thread::scope(|scope| {
+            for node in &self.nodes {
+                scope.spawn(|| {
+                    for page in ["status", "metrics"] {
+                        let text = status::get(node.admin, &format!("/{page}"));
+                        let _ = text.map(|text| fs::write(node.home().join(page), text));
+                    }
+                });
+            }
+        });
+        self.nodes.iter().for_each(Node::kill);
+    }
+
+    /// All that the relays have written, and what they have since overwritten if that was kept.
+    pub(crate) fn disks_and_logs(&self) -> Vec<PathBuf> {
+        self.nodes.iter().map(|node| node.home().to_owned()).collect()
+    }
+
+    pub(crate) fn cpu(&self) -> Duration {
+        self.nodes.iter().map(Node::cpu).sum()
+    }
+
+    /// The sum of the nodes' peaks.
+    pub(crate) fn memory(&self) -> u64 {
+        self.nodes.iter().map(Node::peak_rss_bytes).sum()
+    }
+
+    pub(crate) fn usage(&self, cpu: Duration) -> anyhow::Result<RelayUse> {
+        let peak = self.nodes.iter().map(Node::peak_rss_bytes).max().unwrap_or(0);
+        Ok(RelayUse {
+            cpu_s: cpu.as_secs_f64(),
+            peak_rss_mb: peak as f64 / 1e6,
+            disk_bytes: self.nodes.iter().map(|node| node.disk.bytes()).sum::<Result<_, _>>()?,
+            unplanned_exits: self.nodes.iter().map(Node::unplanned_exits).sum(),
+        })
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        for node in &self.nodes {
+            node.kill();
+            if !self.keep_disks {
+                node.disk.discard();
+            }
+        }
+    }
+}
+
+/// Gives each node its region, its ports, and its ways to the others.
+fn lay_out(plan: &Plan) -> anyhow::Result<(Vec<Region>, Vec<NodePlan>, Network)> {
+    let cluster = &plan.workload().cluster;
+    // No other process has our id, so no other run has this loopback address.
+    let host = IpAddr::from(Ipv4Addr::from_bits(127 << 24 | 1 << 23 | std::process::id()));
+    let mut free = PORTS.filter(|&port| TcpListener::bind((host, port)).is_ok());
+    let (mut regions, mut nodes) = (Vec::new(), Vec::new());
+    for ((region, name), count) in (0..).map(Region).zip(REGIONS).zip(cluster.nodes) {
+        for number in 0..count {
+            let ports: Vec<u16> = free.by_ref().take(3).collect();
+            let ports =
+                ports.try_into().ok().with_context(|| format!("no port is free on {host}"))?;
+            nodes.push(NodePlan::new(&format!("{name}n{number}"), name, &host.to_string(), ports));
+            regions.push(region);
+        }
+    }
+    let peers: Vec<_> = nodes.iter().map(|node| node.listen_peers).collect();
+    let network = Network::start(host, &peers, |from, to| {
+        let delay = cluster.rtt(regions[from], regions[to]) / 2;
+        (!delay.is_zero() || !plan.faults().is_empty()).then_some(delay)
+    })?;
+    let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
+    for (from, node) in nodes.iter_mut().enumerate() {
+        let others = names.iter().enumerate().filter(|&(to, _)| to != from);
+        node.dial = others
+            .map(|(to, name)| (name.clone(), network.address(from, to).to_string()))
+            .collect();
+    }
+    Ok((regions, nodes, network))
+}

@@ -1,0 +1,17 @@
+//! A local cluster of real `hawser` processes, with distance between them and faults to order.
+//!
+//! The relays are the product's own binary, and are told nothing: delays and partitions happen in
+//! proxies between them, and lost writes and moved clocks in a preloaded library.
+
+mod disk;
+mod faults;
+mod journal;
+mod local;
+mod network;
+mod node;
+mod proxy;
+mod shim;
+mod status;
+
+pub(crate) use faults::Director;
+pub(crate) use local::{Stage, StageOptions};

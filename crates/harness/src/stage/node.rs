@@ -1,0 +1,141 @@
+//! One relay, through all its lives.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use hawser_relay::federation::NodePlan;
+use hawser_workload::Region;
+
+use super::disk::Disk;
+use super::shim::Shim;
+use crate::cores::Cores;
+use crate::process::{Process, Usage};
+
+/// How every node is started.
+pub(super) struct Launcher {
+    pub(super) binary: PathBuf,
+    pub(super) cores: Cores,
+    pub(super) shim: Shim,
+    /// The shim is loaded only for what the workload needs of it.
+    pub(super) watch_disk: bool,
+    pub(super) move_clock: bool,
+}
+
+pub(super) struct Node {
+    pub(super) name: String,
+    pub(super) region: Region,
+    pub(super) admin: SocketAddr,
+    pub(super) disk: Disk,
+    config: PathBuf,
+    log: PathBuf,
+    launcher: Arc<Launcher>,
+    life: Mutex<Life>,
+}
+
+#[derive(Default)]
+struct Life {
+    process: Option<Process>,
+    /// Earlier processes' CPU time, and the largest of their peaks.
+    spent: Usage,
+    unplanned_exits: u32,
+}
+
+impl Node {
+    /// A node whose files are all beside its `config`.
+    pub(super) fn new(
+        plan: &NodePlan,
+        region: Region,
+        config: PathBuf,
+        launcher: Arc<Launcher>,
+    ) -> io::Result<Self> {
+        let (name, admin, log) =
+            (plan.name.clone(), plan.listen_admin, config.with_file_name("log"));
+        let disk = Disk::new(config.parent().expect("a file is in a directory"))?;
+        Ok(Self { name, region, admin, disk, config, log, launcher, life: Mutex::default() })
+    }
+
+    pub(super) fn home(&self) -> &Path {
+        self.config.parent().expect("a file is in a directory")
+    }
+
+    fn life(&self) -> MutexGuard<'_, Life> {
+        self.life.lock().expect("a panic ends the process")
+    }
+
+    pub(super) fn start(&self) -> io::Result<()> {
+        let Launcher { binary, cores, shim, watch_disk, move_clock } = &*self.launcher;
+        let log = OpenOptions::new().create(true).append(true).open(&self.log)?;
+        let mut command = Command::new(binary);
+        command.arg("relay").arg("--config").arg(&self.config);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        if *watch_disk {
+            shim.watch_disk(&mut command, &self.disk.journal());
+        }
+        if *move_clock {
+            shim.follow_clock(&mut command);
+        }
+        self.life().process = Some(Process::spawn(command, cores)?);
+        Ok(())
+    }
+
+    pub(super) fn kill(&self) {
+        self.is_running();
+        self.life().bury();
+    }
+
+    pub(super) fn freeze(&self) {
+        self.life().process.iter().for_each(Process::freeze);
+    }
+
+    pub(super) fn thaw(&self) {
+        self.life().process.iter().for_each(Process::thaw);
+    }
+
+    /// Whether it has a process, frozen or not. One that ended by itself is counted, and stays down.
+    pub(super) fn is_running(&self) -> bool {
+        let mut life = self.life();
+        let last_usage = life.usage();
+        if let Some(status) = life.process.as_mut().and_then(Process::ended) {
+            (life.process, life.spent) = (None, last_usage);
+            life.unplanned_exits += 1;
+            eprintln!("\n{} ended by itself ({status}):\n{}", self.name, self.last_words());
+        }
+        life.process.is_some()
+    }
+
+    fn last_words(&self) -> String {
+        let log = String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(8)..].join("\n")
+    }
+
+    pub(super) fn cpu(&self) -> Duration {
+        self.life().usage().cpu
+    }
+
+    pub(super) fn peak_rss_bytes(&self) -> u64 {
+        self.life().usage().peak_rss_bytes
+    }
+
+    pub(super) fn unplanned_exits(&self) -> u32 {
+        self.life().unplanned_exits
+    }
+}
+
+impl Life {
+    fn usage(&self) -> Usage {
+        let now = self.process.as_ref().map(Process::usage).unwrap_or_default();
+        let peak_rss_bytes = self.spent.peak_rss_bytes.max(now.peak_rss_bytes);
+        Usage { cpu: self.spent.cpu + now.cpu, peak_rss_bytes }
+    }
+
+    fn bury(&mut self) {
+        self.spent = self.usage();
+        self.process = None;
+    }
+}

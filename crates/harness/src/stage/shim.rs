@@ -1,0 +1,62 @@
+//! Installs `shim/shim.c` in a process, and moves the wall clock that it shows.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
+
+/// The shim, unpacked, and the one clock of all the processes that follow it.
+pub(super) struct Shim {
+    library: PathBuf,
+    clock_path: PathBuf,
+    clock: File,
+}
+
+impl Shim {
+    pub(super) fn new(directory: &Path) -> io::Result<Self> {
+        let (library, clock_path) = (directory.join("shim.so"), directory.join("clock"));
+        fs::write(&library, LIBRARY)?;
+        let shim = Self { library, clock: File::create(&clock_path)?, clock_path };
+        shim.set_clock_back(Duration::ZERO)?;
+        Ok(shim)
+    }
+
+    /// Makes the process journal its writes, so that they can be undone.
+    pub(super) fn watch_disk(&self, command: &mut Command, journal: &Path) {
+        command.env("LD_PRELOAD", &self.library).env("HAWSER_SHIM_JOURNAL", journal);
+    }
+
+    /// Makes the process follow [`Self::set_clock_back`].
+    pub(super) fn follow_clock(&self, command: &mut Command) {
+        command.env("LD_PRELOAD", &self.library).env("HAWSER_SHIM_CLOCK", &self.clock_path);
+    }
+
+    /// From now on the wall clock shows this much less than the true time.
+    pub(super) fn set_clock_back(&self, by: Duration) -> io::Result<()> {
+        self.clock.write_all_at(&(-(by.as_nanos() as i64)).to_ne_bytes(), 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn a_process_sees_the_clock_set_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let shim = Shim::new(directory.path()).unwrap();
+        shim.set_clock_back(Duration::from_secs(29 * 86_400)).unwrap();
+        let mut date = Command::new("date");
+        shim.follow_clock(date.arg("+%s"));
+        let shown: u64 =
+            String::from_utf8(date.output().unwrap().stdout).unwrap().trim().parse().unwrap();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        assert_eq!((now - shown) / 86_400, 29);
+    }
+}

@@ -1,0 +1,29 @@
+//! `run` and `history`.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::outcome::{Outcome, load, workload};
+
+#[test]
+fn smoke_keeps_every_promise() {
+    let run = Outcome::of(load().arg("run").arg(workload("workloads/smoke.toml"))).exited_with(0);
+    assert_eq!(run.figure("/owed_at_end") + run.figure("/relay/unplanned_exits"), 0.0);
+    assert!(run.figure("/sends/acknowledged") > 300.0 && run.figure("/deliveries/catch_up") > 0.0);
+    assert!(run.figure("/clients/independent_share") >= 0.01);
+    assert_eq!(run.report()["faults"][0]["nodes"].as_array().unwrap().len(), 1);
+
+    let history = load().arg("history").arg(run.dir.path()).output().unwrap().stdout;
+    let lines = serde_json::Deserializer::from_slice(&history).into_iter::<Value>();
+    let events: BTreeSet<_> = lines.map(|line| line.unwrap()["event"].to_string()).collect();
+    let expected = ["ack", "decrypt", "epoch", "removed", "send"].map(|name| format!("{name:?}"));
+    assert!(events.is_superset(&expected.into()), "{events:?}");
+}
+
+#[test]
+fn an_unknown_key_is_named_and_nothing_runs() {
+    let mut command = load();
+    command.arg("run").arg(workload("workloads/smoke.toml")).args(["--set", "traffic.speed=3"]);
+    assert!(Outcome::of(&mut command).exited_with(2).said().contains("traffic.speed"));
+}

@@ -1,0 +1,4 @@
+//! Whole runs of `hawser-load`. They need `hawser` beside it: `cargo test --workspace` builds both.
+
+mod local;
+mod outcome;

@@ -1,0 +1,50 @@
+//! Runs the program, and reads what it leaves.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub(crate) fn load() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_hawser-load"))
+}
+
+/// `path` starts from the top of the repository.
+pub(crate) fn workload(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+pub(crate) struct Outcome {
+    pub(crate) dir: TempDir,
+    output: Output,
+}
+
+impl Outcome {
+    /// Runs `command` with a new `--out`.
+    pub(crate) fn of(command: &mut Command) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let output = command.arg("--out").arg(dir.path()).output().unwrap();
+        Self { dir, output }
+    }
+
+    pub(crate) fn said(&self) -> String {
+        String::from_utf8_lossy(&[&self.output.stderr[..], &self.output.stdout].concat()).into()
+    }
+
+    #[track_caller]
+    pub(crate) fn exited_with(self, code: i32) -> Self {
+        assert_eq!(self.output.status.code(), Some(code), "{}", self.said());
+        self
+    }
+
+    pub(crate) fn report(&self) -> Value {
+        serde_json::from_slice(&std::fs::read(self.dir.path().join("report.json")).unwrap())
+            .unwrap()
+    }
+
+    /// The number at a JSON pointer into the report.
+    pub(crate) fn figure(&self, pointer: &str) -> f64 {
+        self.report().pointer(pointer).and_then(Value::as_f64).expect(pointer)
+    }
+}
