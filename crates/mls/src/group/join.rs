@@ -48,7 +48,7 @@ impl Group {
             .fields(public_key.as_bytes(), LeafSource::Commit { parent_hash: &[] })
             .sign(signing_key, group_id, leaf);
         let judge = Judge { check, now: None };
-        let tree = Tree::of_one(judge.resident(node, group_id, leaf)?);
+        let tree = Tree::of_one(judge.newcomer(node, group_id, leaf)?);
         let context = Context::new(GroupContext {
             cipher_suite: CIPHER_SUITE,
             group_id: group_id.to_vec(),

@@ -7,6 +7,7 @@ use crate::error::{Error, Missing};
 use crate::public::{PublicGroup, ValidatedCommit};
 use crate::secrets::{EpochSecrets, KeySchedule, OwnPath, PathKeys};
 use crate::suite::{Digest, Secret};
+use crate::wire::Epoch;
 
 /// What a commit means for one member.
 #[derive(Debug)]
@@ -83,7 +84,7 @@ impl Group {
     /// Enters the staged epoch, wiping the secrets that it replaces. Fails unless this member
     /// staged it from the current epoch.
     pub fn merge(&mut self, staged: StagedCommit) -> Result<(), Error> {
-        let ended = crate::wire::Epoch(staged.public.epoch().0 - 1);
+        let ended = Epoch(staged.public.epoch().0 - 1);
         self.public.check_address(staged.public.group_id(), ended)?;
         if staged.previous_state != self.public.state_hash()
             || staged.keys.leaf() != self.own_leaf()

@@ -2,13 +2,13 @@
 
 use super::epochs::{EpochKeys, Epochs, Limits};
 use crate::codec::Encode;
-use crate::error::{Error, Missing};
+use crate::error::{Error, Malformed, Missing};
 use crate::member::Member;
 use crate::public::{FormerLeaves, PublicGroup};
 use crate::secrets::{
     EpochSecrets, ExternalPsk, KeySchedule, PathKeys, find_external_psk, psk_secret,
 };
-use crate::suite::{Digest, Secret, SecretBytes, SigningKey};
+use crate::suite::{Digest, MAX_EXPAND_LEN, Secret, SecretBytes, SigningKey};
 use crate::wire::{Epoch, Extension, Extensions, GroupInfo, LeafIndex, Psk, PskId};
 
 /// A member of a group.
@@ -70,7 +70,7 @@ impl Group {
     /// reveals nothing about them: the exporter's 32 bytes for "hawser agreement".
     pub fn agreement_hash(&self) -> Digest {
         let mut hash = Digest::default();
-        self.secrets.export("hawser agreement".as_bytes(), &[], &mut hash);
+        self.secrets.export(b"hawser agreement", &[], &mut hash);
         hash
     }
 
@@ -86,8 +86,8 @@ impl Group {
         context: &[u8],
         length: usize,
     ) -> Result<SecretBytes, Error> {
-        if length > crate::suite::MAX_EXPAND_LEN {
-            return Err(crate::error::Malformed::TooLarge.into());
+        if length > MAX_EXPAND_LEN {
+            return Err(Malformed::TooLarge.into());
         }
         Ok(SecretBytes::written(length, |out| {
             out.resize(length, 0);

@@ -10,7 +10,7 @@ use super::context::{Context, confirmed_transcript_hash};
 use super::group::PublicGroup;
 use super::leaf_rules::{Judge, Requirements};
 use super::proposal::Change;
-use crate::error::{Error, Violation};
+use crate::error::{Error, Malformed, Violation};
 use crate::member::Member;
 use crate::suite::HpkePublicKey;
 use crate::tree::Tree;
@@ -120,7 +120,7 @@ impl<'a> Draft<'a> {
             Change::Psk(id) => {
                 // The key schedule counts them in 16 bits.
                 if self.psks.len() == usize::from(u16::MAX) {
-                    return Err(crate::error::Malformed::TooLarge.into());
+                    return Err(Malformed::TooLarge.into());
                 }
                 if !self.psks_seen.insert(id.clone()) {
                     return Err(Violation::DuplicatePsk.into());
@@ -181,7 +181,7 @@ impl<'a> Draft<'a> {
         let author = match self.author.and_then(|leaf| self.group.member(leaf)) {
             Some(old) => judge.successor(old, node, group_id)?,
             None => {
-                let joiner = judge.resident(node, group_id, leaf)?;
+                let joiner = judge.newcomer(node, group_id, leaf)?;
                 if let Some(old) = self.removed.first() {
                     judge.check_succession(&old.member, &joiner)?;
                 }

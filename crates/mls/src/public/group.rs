@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use super::context::{Context, interim_transcript_hash};
-use super::leaf_rules::{Judge, Requirements, check_external_senders};
+use super::leaf_rules::{Judge, check_external_senders};
 use crate::codec::{Decode, Encode, Reader};
 use crate::error::{Error, Missing, Violation};
 use crate::member::{CredentialCheck, Member, MemberId};
-use crate::suite::{CIPHER_SUITE, Digest, SignaturePublicKey};
+use crate::suite::{CIPHER_SUITE, Digest, SignaturePublicKey, hash};
 use crate::tree::Tree;
 use crate::wire::{Epoch, Extension, Extensions, GroupContext, GroupInfo, LeafIndex};
 
@@ -47,12 +47,9 @@ impl PublicGroup {
         }
         let tree = tree.or(info.extensions.get(Extension::RATCHET_TREE)).ok_or(Missing::Tree)?;
         let judge = Judge { check, now: None };
-        let requirements = Requirements::of(&context.extensions)?;
+
         check_external_senders(&context.extensions, judge)?;
-        let tree = Tree::import(tree, |leaf, node| {
-            requirements.check(&node)?;
-            judge.resident(node, &context.group_id, leaf)
-        })?;
+        let tree = judge.tree(tree, context)?;
         if tree.hash()[..] != context.tree_hash {
             return Err(Violation::TreeHash.into());
         }
@@ -142,7 +139,7 @@ impl PublicGroup {
     /// A hash of this whole state and the history that led to it. Two groups with the same one
     /// are interchangeable, so it can key a cache.
     pub fn state_hash(&self) -> Digest {
-        crate::suite::hash(&[&self.0.context.digest, &self.0.confirmation_tag])
+        hash(&[&self.0.context.digest, &self.0.confirmation_tag])
     }
 
     /// How many members there are, in O(1).

@@ -3,11 +3,15 @@
 use crate::codec::Decode;
 use crate::error::{Error, Violation};
 use crate::member::{CredentialCheck, Member, MemberId};
-use crate::suite::{CIPHER_SUITE, HpkePublicKey, SignaturePublicKey};
+use crate::suite::{CIPHER_SUITE, Claim, HpkePublicKey, SignaturePublicKey};
+use crate::tree::Tree;
 use crate::wire::{
-    BASIC_CREDENTIAL, Extension, Extensions, ExternalSender, KeyPackage, LeafIndex, LeafNode,
-    LeafSource, Lifetime, MLS_10, Proposal, RequiredCapabilities, UnixTime,
+    BASIC_CREDENTIAL, Extension, Extensions, ExternalSender, GroupContext, KeyPackage, LeafIndex,
+    LeafNode, LeafSource, Lifetime, MLS_10, Proposal, RequiredCapabilities, UnixTime,
 };
+
+/// How many of a tree's leaves have their signatures checked together.
+const SIGNATURE_BATCH: usize = 512;
 
 /// The application's check of credentials, and the time if leaves are entering the group.
 #[derive(Clone, Copy)]
@@ -17,18 +21,38 @@ pub(crate) struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// Judges a leaf of any source that has no predecessor.
-    pub(crate) fn resident(
+    /// Judges a creator's or an external joiner's leaf, which has no predecessor.
+    pub(crate) fn newcomer(
         self,
         node: LeafNode,
         group_id: &[u8],
         leaf: LeafIndex,
     ) -> Result<Member, Error> {
-        if let LeafSource::KeyPackage(lifetime) = node.fields().source {
-            self.check_span(lifetime)?;
-        }
-        let key = check_form(&node, group_id, leaf)?;
+        let key = check_signed_form(&node, group_id, leaf)?;
         Ok(Member::new(leaf, self.identify(node.credential(), &key)?, node)?)
+    }
+
+    /// Decodes the tree of a group with this `context`, and judges every leaf.
+    pub(super) fn tree(self, bytes: &[u8], context: &GroupContext) -> Result<Tree, Error> {
+        let requirements = Requirements::of(&context.extensions)?;
+        let settle = |claims: &mut Vec<Claim>| {
+            Claim::all_hold(&std::mem::take(claims)).then_some(()).ok_or(Violation::LeafSignature)
+        };
+        let mut claims = Vec::new();
+        let tree = Tree::import(bytes, |leaf, node| {
+            requirements.check(&node)?;
+            if let LeafSource::KeyPackage(lifetime) = node.fields().source {
+                self.check_span(lifetime)?;
+            }
+            let key = check_form(&node)?;
+            claims.push(node.claim(&key, &context.group_id, leaf).ok_or(Violation::LeafSignature)?);
+            if claims.len() == SIGNATURE_BATCH {
+                settle(&mut claims)?;
+            }
+            Ok(Member::new(leaf, self.identify(node.credential(), &key)?, node)?)
+        })?;
+        settle(&mut claims)?;
+        Ok(tree)
     }
 
     /// Judges the leaf that replaces `old` in an Update or a member's commit.
@@ -38,7 +62,7 @@ impl Judge<'_> {
         node: LeafNode,
         group_id: &[u8],
     ) -> Result<Member, Error> {
-        let key = check_form(&node, group_id, old.leaf())?;
+        let key = check_signed_form(&node, group_id, old.leaf())?;
         let unchanged = key == old.signature_key() && node.credential() == old.credential();
         let id = if unchanged { old.id() } else { self.identify(node.credential(), &key)? };
         let new = Member::new(old.leaf(), id, node)?;
@@ -73,7 +97,7 @@ impl Judge<'_> {
             return Err(Violation::InitKeyReused.into());
         }
         // A key package's leaf is signed without a group or a place.
-        let key = check_form(node, &[], LeafIndex(0))?;
+        let key = check_signed_form(node, &[], LeafIndex(0))?;
         if !package.is_signed_by(&key) {
             return Err(Violation::KeyPackageSignature.into());
         }
@@ -102,11 +126,18 @@ impl KeyPackage {
 }
 
 /// Checks what a leaf says about itself, and returns the key that signed it.
-fn check_form(
+fn check_signed_form(
     node: &LeafNode,
     group_id: &[u8],
     leaf: LeafIndex,
 ) -> Result<SignaturePublicKey, Error> {
+    let key = check_form(node)?;
+    let signed = node.claim(&key, group_id, leaf).is_some_and(|claim| claim.holds());
+    if signed { Ok(key) } else { Err(Violation::LeafSignature.into()) }
+}
+
+/// The same, but for the signature.
+fn check_form(node: &LeafNode) -> Result<SignaturePublicKey, Error> {
     let fields = node.fields();
     HpkePublicKey::parse(fields.encryption_key).ok_or(Violation::PublicKey)?;
     let key = SignaturePublicKey::from_slice(fields.signature_key).ok_or(Violation::PublicKey)?;
@@ -122,9 +153,6 @@ fn check_form(
     }
     if !has.extensions.includes(node.extensions().custom_types()) {
         return Err(Violation::UnlistedExtension.into());
-    }
-    if !node.is_signed_by(&key, group_id, leaf) {
-        return Err(Violation::LeafSignature.into());
     }
     Ok(key)
 }

@@ -8,7 +8,7 @@ use crate::error::{Error, Violation};
 use crate::member::{Member, MemberId};
 use crate::suite::{Digest, HASH_LEN, HpkePublicKey};
 use crate::wire::{
-    Content, Extensions, KeyPackage, LeafSource, Proposal, Psk, PskId, ResumptionUsage,
+    Content, Extension, Extensions, KeyPackage, LeafSource, Proposal, Psk, PskId, ResumptionUsage,
 };
 
 /// What a valid proposal asks for.
@@ -67,7 +67,7 @@ impl Change {
             }
             Proposal::GroupContextExtensions(extensions) => {
                 Requirements::of(extensions)?;
-                let senders = crate::wire::Extension::EXTERNAL_SENDERS;
+                let senders = Extension::EXTERNAL_SENDERS;
                 if extensions.get(senders) != group.extensions().get(senders) {
                     check_external_senders(extensions, judge)?;
                 }

@@ -17,6 +17,7 @@ pub(crate) use aead::{AeadKey, TAG_LEN};
 pub(crate) use hash::{HASH_LEN, ref_hash};
 pub(crate) use hpke::{HpkePrivateKey, HpkePublicKey};
 pub(crate) use secret::{MAX_EXPAND_LEN, Secret};
+pub(crate) use signature::Claim;
 
 /// `MLS_128_DHKEMX25519_AES128GCM_SHA256_Ed25519`.
 pub(crate) const CIPHER_SUITE: u16 = 1;

@@ -1,8 +1,8 @@
 //! The vectors for primitives and for the secrets derived with them.
 
 use super::case::{Case, cases, rng};
-use crate::codec::Reader;
-use crate::public::{confirmed_transcript_hash, interim_transcript_hash};
+use crate::codec::{Encode, Reader};
+use crate::public::{Context, confirmed_transcript_hash, interim_transcript_hash};
 use crate::secrets::{
     KeySchedule, Ratchet, RatchetLimits, SecretTree, joiner_secret, open_welcome, psk_secret,
     sender_data_key, welcome_secret,
@@ -11,7 +11,6 @@ use crate::suite::{
     AeadKey, HpkePrivateKey, HpkePublicKey, Secret, SignaturePublicKey, SigningKey, ref_hash,
 };
 use crate::wire::{AuthData, FramedContent, LeafIndex, Psk, PskId, Welcome, WireFormat};
-use crate::{codec::Encode, public::Context};
 
 fn expect_expansion(part: &Case, context: &[u8]) {
     let mut out = vec![0; part.number("length") as usize];

@@ -15,7 +15,7 @@ use crate::wire::{
 const JUDGE: Judge<'_> = Judge { check: &AnyCredential, now: None };
 
 fn verified_tree(bytes: &[u8], group_id: &[u8]) -> Tree {
-    let tree = Tree::import(bytes, |leaf, node| JUDGE.resident(node, group_id, leaf)).unwrap();
+    let tree = Tree::import(bytes, |leaf, node| JUDGE.newcomer(node, group_id, leaf)).unwrap();
     tree.verify().unwrap();
     assert_eq!(tree.export(), bytes);
     tree
@@ -91,7 +91,7 @@ fn path_keys(private: &Case, tree: &Tree) -> PathKeys {
 /// Merges `author`'s leaf and path into a copy of `tree`, and returns the provisional context too.
 fn merged(case: &Case, tree: &Tree, author: LeafIndex, path: &UpdatePath) -> (Tree, Vec<u8>) {
     let (mut tree, group_id) = (tree.clone(), case.bytes("group_id"));
-    let member = JUDGE.resident(path.leaf_node.clone(), &group_id, author).unwrap();
+    let member = JUDGE.newcomer(path.leaf_node.clone(), &group_id, author).unwrap();
     tree.merge_path(member, &path.keys().unwrap()).unwrap();
     let context = case.context(group_id, case.number("epoch"), tree.hash()).encoded.clone();
     (tree, context)

@@ -9,7 +9,7 @@ use super::extension::Extensions;
 use super::numbers::{LeafIndex, Lifetime};
 use crate::codec::{Decode, Encode, Reader};
 use crate::error::Malformed;
-use crate::suite::{SignaturePublicKey, SigningKey};
+use crate::suite::{Claim, SignaturePublicKey, SigningKey};
 
 /// The only credential type that groups accept.
 pub const BASIC_CREDENTIAL: u16 = 1;
@@ -101,17 +101,18 @@ impl LeafNode {
         &self.0
     }
 
-    pub(crate) fn is_signed_by(
+    /// That `key` signed this leaf for this place; `None` if it plainly did not.
+    pub(crate) fn claim(
         &self,
         key: &SignaturePublicKey,
         group_id: &[u8],
         leaf: LeafIndex,
-    ) -> bool {
+    ) -> Option<Claim> {
         let mut reader = Reader::new(&self.0);
         let fields = LeafFields::read(&mut reader).expect(WELL_FORMED);
         let mut signed = self.0[..self.0.len() - reader.rest().len()].to_vec();
         fields.source.bind(group_id, leaf, &mut signed);
-        key.verify(LABEL, &signed, reader.opaque().expect(WELL_FORMED))
+        Claim::new(key, LABEL, &signed, reader.opaque().expect(WELL_FORMED))
     }
 }
 
