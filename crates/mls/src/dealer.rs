@@ -167,7 +167,8 @@ impl Grower<'_> {
             (Shape::Full, _) | (_, LeafIndex(0)) => {
                 LeafSource::Commit { parent_hash: link.as_bytes() }
             }
-            (Shape::Fresh, _) => LeafSource::KeyPackage(Lifetime::starting(UnixTime(0), u64::MAX)),
+            // No limit refuses this lifetime, and a leaf in a tree may outlast it.
+            (Shape::Fresh, _) => LeafSource::KeyPackage(Lifetime::starting(UnixTime(0), 0)),
         };
         let node = LeafTemplate::new(identity, None).fields(self.key(at).as_bytes(), source).sign(
             &identity.signing_key,
