@@ -7,6 +7,7 @@ use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use rand_core::CryptoRng;
 
+use super::field::is_reduced;
 use super::hash::labelled;
 use super::secret::{Secret, SecretBytes};
 use crate::codec::{Decode, Encode, Reader, wire_struct};
@@ -24,11 +25,8 @@ impl HpkePublicKey {
     /// commit, and an unreduced one, since it would pass for a key other than its own.
     pub(crate) fn parse(bytes: &[u8]) -> Option<Self> {
         let key: [u8; 32] = bytes.try_into().ok()?;
-        let [lowest, middle @ .., highest] = key;
-        let unreduced =
-            highest > 0x7f || (highest == 0x7f && middle == [0xff; 30] && lowest >= 0xed);
         let small = X25519_LOW_ORDER_POINTS.iter().any(|point| point.0 == key);
-        (!unreduced && !small).then_some(Self(key))
+        (is_reduced(&key) && !small).then_some(Self(key))
     }
 
     pub(crate) fn as_bytes(&self) -> &[u8] {

@@ -4,6 +4,8 @@
 //! suite would be another module with these exports.
 
 mod aead;
+mod claim;
+mod field;
 mod hash;
 mod hpke;
 mod secret;
@@ -14,10 +16,10 @@ pub use secret::SecretBytes;
 pub use signature::{SIGNATURE_LEN, SignaturePublicKey, SigningKey};
 
 pub(crate) use aead::{AeadKey, TAG_LEN};
+pub(crate) use claim::Claim;
 pub(crate) use hash::{HASH_LEN, ref_hash};
 pub(crate) use hpke::{HpkePrivateKey, HpkePublicKey};
 pub(crate) use secret::{MAX_EXPAND_LEN, Secret};
-pub(crate) use signature::Claim;
 
 /// `MLS_128_DHKEMX25519_AES128GCM_SHA256_Ed25519`.
 pub(crate) const CIPHER_SUITE: u16 = 1;

@@ -3,9 +3,10 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ed25519_dalek::{Signature, Signer, Verifier, VerifyingKey};
+use ed25519_dalek::Signer;
 use rand_core::CryptoRng;
 
+use super::claim::Claim;
 use super::hash::labelled;
 use super::secret::{Secret, SecretBytes};
 
@@ -77,49 +78,12 @@ impl SignaturePublicKey {
     /// `VerifyWithLabel`. A key of small order, for which anyone could sign, is refused.
     #[must_use]
     pub fn verify(&self, label: &str, content: &[u8], signature: &[u8]) -> bool {
-        Claim::new(self, label, content, signature).is_some_and(|claim| claim.holds())
+        Claim::new(&self.0, label, content, signature).is_some_and(|claim| claim.holds())
     }
 }
 
 impl fmt::Debug for SignaturePublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
-    }
-}
-
-/// That a key signed a message. Both are well formed, and the rest is still to be checked.
-pub(crate) struct Claim {
-    key: VerifyingKey,
-    message: Vec<u8>,
-    signature: Signature,
-}
-
-impl Claim {
-    pub(crate) fn new(
-        key: &SignaturePublicKey,
-        label: &str,
-        content: &[u8],
-        signature: &[u8],
-    ) -> Option<Self> {
-        let key = VerifyingKey::from_bytes(&key.0).ok().filter(|key| !key.is_weak())?;
-        let signature = Signature::from_slice(signature).ok()?;
-        Some(Self { key, message: labelled(label, content), signature })
-    }
-
-    pub(crate) fn holds(&self) -> bool {
-        self.key.verify(&self.message, &self.signature).is_ok()
-    }
-
-    /// Checks many claims in half the time. It never refuses what [`Self::holds`] accepts, but may
-    /// accept a signature that its own signer has bent by a point of small order, as RFC 8032
-    /// allows. So it is not for commits, about which everyone must reach the same verdict.
-    pub(crate) fn all_hold(claims: &[Self]) -> bool {
-        let together = || {
-            let messages: Vec<_> = claims.iter().map(|claim| &claim.message[..]).collect();
-            let (signatures, keys): (Vec<_>, Vec<_>) =
-                claims.iter().map(|claim| (claim.signature, claim.key)).unzip();
-            ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok()
-        };
-        (claims.len() > 1 && together()) || claims.iter().all(Self::holds)
     }
 }

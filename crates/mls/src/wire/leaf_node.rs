@@ -112,7 +112,7 @@ impl LeafNode {
         let fields = LeafFields::read(&mut reader).expect(WELL_FORMED);
         let mut signed = self.0[..self.0.len() - reader.rest().len()].to_vec();
         fields.source.bind(group_id, leaf, &mut signed);
-        Claim::new(key, LABEL, &signed, reader.opaque().expect(WELL_FORMED))
+        Claim::new(key.as_bytes(), LABEL, &signed, reader.opaque().expect(WELL_FORMED))
     }
 }
 

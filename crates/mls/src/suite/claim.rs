@@ -1,0 +1,141 @@
+//! Checking Ed25519 signatures, which is most of the cost of reading a message or joining a group.
+//!
+//! A relay and every device must reach the same verdict on a signature, and libraries differ on
+//! those that their own signers have bent by a point of small order. So there is one rule: a key
+//! that is neither weak nor unreduced, and ZIP 215's cofactored equation, by `ed25519-zebra`. Two
+//! faster checks may accept a signature first, since they accept nothing that the rule refuses.
+//! Neither may refuse one.
+
+use std::sync::LazyLock;
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signature, VerifyingKey};
+
+use super::field::is_reduced;
+use super::hash::labelled;
+
+/// The points of small order, for which anyone can sign, without their sign bits.
+static WEAK_KEYS: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| without_sign(point.compress().0)));
+
+fn without_sign(mut point: [u8; 32]) -> [u8; 32] {
+    point[31] &= 0x7f;
+    point
+}
+
+/// That a key signed a message, which is still to be checked.
+pub(crate) struct Claim {
+    key: [u8; 32],
+    message: Vec<u8>,
+    signature: Signature,
+}
+
+impl Claim {
+    /// `None` if the key is weak or has another encoding, or the signature's length is wrong.
+    pub(crate) fn new(
+        key: &[u8; 32],
+        label: &str,
+        content: &[u8],
+        signature: &[u8],
+    ) -> Option<Self> {
+        let (coordinate, signature) = (without_sign(*key), Signature::from_slice(signature).ok()?);
+        (is_reduced(&coordinate) && !WEAK_KEYS.contains(&coordinate)).then(|| Self {
+            key: *key,
+            message: labelled(label, content),
+            signature,
+        })
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        #[cfg(not(target_family = "wasm"))]
+        if self.passes_fast_check() {
+            return true;
+        }
+        self.meets_the_rule()
+    }
+
+    fn meets_the_rule(&self) -> bool {
+        let key = ed25519_zebra::VerificationKey::try_from(self.key);
+        key.and_then(|key| key.verify(&self.signature, &self.message)).is_ok()
+    }
+
+    /// AWS-LC takes a sixth less time, and does not build for browsers.
+    #[cfg(not(target_family = "wasm"))]
+    fn passes_fast_check(&self) -> bool {
+        use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+        let key = UnparsedPublicKey::new(&ED25519, &self.key);
+        key.verify(&self.message, &self.signature.to_bytes()).is_ok()
+    }
+
+    /// Whether each of `claims` [holds](Self::holds), in half the time if they do.
+    pub(crate) fn all_hold(claims: &[Self]) -> bool {
+        let together = || {
+            let messages: Vec<_> = claims.iter().map(|claim| &claim.message[..]).collect();
+            let signatures: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
+            let keys = claims.iter().map(|claim| VerifyingKey::from_bytes(&claim.key));
+            keys.collect::<Result<Vec<_>, _>>().is_ok_and(|keys| {
+                ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok()
+            })
+        };
+        (claims.len() > 1 && together()) || claims.iter().all(Self::holds)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use sha2::{Digest, Sha512};
+
+    use super::*;
+
+    /// A signature with points of small order added to its key and to its commitment.
+    fn bent(key_by: usize, commitment_by: usize, content: u8) -> Claim {
+        let point = |scalar: &Scalar, by: usize| {
+            (EdwardsPoint::mul_base(scalar) + EIGHT_TORSION[by]).compress().0
+        };
+        let (secret, nonce) = (Scalar::from(9420u64), Scalar::from(u64::from(content) + 1));
+        let (key, commitment) = (point(&secret, key_by), point(&nonce, commitment_by));
+        let challenge =
+            Sha512::digest([&commitment[..], &key, &labelled("test", &[content])].concat());
+        let response = nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret;
+        Claim::new(&key, "test", &[content], &[commitment, response.to_bytes()].concat()).unwrap()
+    }
+
+    #[test]
+    fn a_bent_signature_gets_one_verdict_in_a_browser_on_a_relay_and_in_any_batch() {
+        let every = (0..8).flat_map(|key| (0..8).map(move |commitment| (key, commitment)));
+        let claims: Vec<_> =
+            every.zip(0..).map(|((key, commitment), n)| bent(key, commitment, n)).collect();
+        assert!(!claims.iter().all(Claim::passes_fast_check), "the libraries do differ");
+        assert!(claims.iter().all(|claim| claim.meets_the_rule() && claim.holds()));
+        assert!((1..6).all(|size| claims.chunks(size).all(Claim::all_hold)));
+    }
+
+    #[test]
+    fn every_check_refuses_a_wrong_or_unreduced_response() {
+        // Adding the group's order leaves the equation true. The extra one is the first carry.
+        let (order_less_one, mut carry) = ((-Scalar::ONE).to_bytes(), 1);
+        let mut unreduced = *bent(0, 0, 0).signature.s_bytes();
+        for (byte, addend) in unreduced.iter_mut().zip(order_less_one) {
+            [carry, *byte] =
+                (u16::from(*byte) + u16::from(addend) + u16::from(carry)).to_be_bytes();
+        }
+        for response in [unreduced, Scalar::ONE.to_bytes()] {
+            let mut claim = bent(0, 0, 0);
+            claim.signature = Signature::from_components(*claim.signature.r_bytes(), response);
+            assert!(!claim.holds() && !claim.meets_the_rule());
+            assert!(!Claim::all_hold(&[bent(0, 0, 1), claim]));
+        }
+    }
+
+    #[test]
+    fn weak_and_unreduced_keys_are_refused_outright() {
+        for key in EIGHT_TORSION.map(|point| point.compress().0).into_iter().chain([[0xff; 32]]) {
+            let mut other_sign = key;
+            other_sign[31] ^= 0x80;
+            assert!(
+                [key, other_sign].iter().all(|key| Claim::new(key, "", &[], &[0; 64]).is_none())
+            );
+        }
+    }
+}
