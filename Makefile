@@ -1,4 +1,4 @@
-.PHONY: wasm-check test lint bench
+.PHONY: wasm-check test lint bench fuzz
 
 ## test: formatting, lints and every test
 test: lint
@@ -17,3 +17,19 @@ lint:
 ## wasm-check: the MLS engine builds for browsers
 wasm-check:
 	scripts/wasm-check
+
+FUZZ_SECONDS ?= 300
+FUZZERS := fuzz-decoders fuzz-resigned fuzz-histories
+CARGO_FUZZ := target/tools/bin/cargo-fuzz
+.PHONY: $(FUZZERS)
+
+## fuzz: each fuzzer of the MLS engine for FUZZ_SECONDS (`make -j3 fuzz` runs them side by side)
+fuzz: $(FUZZERS)
+
+# The engine has no unsafe code, so there is no sanitizer and stable Rust will do.
+$(FUZZERS): fuzz-%: $(CARGO_FUZZ)
+	$(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $* -- \
+		-max_total_time=$(FUZZ_SECONDS) -timeout=10 -rss_limit_mb=512 -print_final_stats=1
+
+$(CARGO_FUZZ):
+	cargo install cargo-fuzz --version 0.13.2 --locked --root target/tools

@@ -99,13 +99,14 @@ fn damaged_state_is_refused_or_usable() {
 }
 
 #[test]
-fn mutants_that_are_signed_again_get_past_the_signature_and_no_further_than_they_should() {
+fn mutated_commits_that_are_signed_again_get_as_far_as_the_confirmation_tag() {
     let target = Target::new();
     for inlet in Inlet::INSIDE {
         let results = try_mutants(&target, inlet, 3);
         if matches!(inlet, Inlet::InsideCommit | Inlet::InsideExternalCommit) {
             let last_check = format!("{:?}", Error::from(Unreadable::ConfirmationTag));
             assert!(results.contains_key(&last_check) && results.len() >= 10);
+            assert!(!results.contains_key("accepted"));
         }
     }
 }
