@@ -28,7 +28,7 @@ impl Psk {
 }
 
 pub(crate) fn psk_secret(psks: &[Psk]) -> Vec<u8> {
-    psks.iter().zip(0u16..).fold(vec![0; 32], |secret, (psk, index)| {
+    psks.iter().zip(0..=u16::MAX).fold(vec![0; 32], |secret, (psk, index)| {
         let label = cat![psk.encode(), index.to_be_bytes(), (psks.len() as u16).to_be_bytes()];
         extract(&expand(&extract(&[0; 32], &psk.secret), "derived psk", &label, 32), &secret)
     })
@@ -70,5 +70,12 @@ pub(crate) fn required(extensions: &[u16], proposals: &[u16], credentials: &[u16
 
 /// The `external_senders` extension (§12.1.8.1), naming the owner of `leaf` alone.
 pub(crate) fn external_sender(leaf: &Leaf) -> Extension {
-    (5, opaque(&cat![opaque(&leaf.signature_key), [0, 1], opaque(&leaf.credential)]))
+    (
+        5,
+        opaque(&cat![
+            opaque(&leaf.signature_key),
+            leaf.credential_type.to_be_bytes(),
+            opaque(&leaf.credential)
+        ]),
+    )
 }

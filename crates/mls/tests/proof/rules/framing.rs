@@ -179,28 +179,3 @@ fn s12_4_2_a_commit_has_a_valid_confirmation_tag() {
     let confirmation_tag = edit(Vec::clear);
     scene.refuses(Draft { confirmation_tag, ..Draft::by(0) }, Malformed::Truncated);
 }
-
-#[test]
-fn s14_building_a_commit_changes_nothing() {
-    let mut scene = Scene::new();
-    scene.member.commit(&[crate::peer::Change::Remove(1)]).unwrap();
-    scene.member.discard().unwrap();
-    scene.member.save().unwrap();
-    assert_eq!(scene.member.export().unwrap(), scene.model.export("proof", b"context", 48));
-    scene.assert_untouched();
-}
-
-#[test]
-fn s14_a_commit_that_lost_cannot_be_merged_after_the_winner() {
-    let mut scene = Scene::new();
-    let loser = scene.model.commit(&Draft::by(1)).message;
-    let (now, none) = (hawser_mls::UnixTime(NOW), hawser_mls::NO_PROPOSALS);
-    let loser = scene.view.validate_commit(&loser, none, now, &crate::peer::Registry).unwrap();
-    let staged = scene.member.group().stage(&loser, Default::default()).unwrap();
-    let hawser_mls::Staged::Member(staged) = staged else { panic!("not a removal") };
-    scene.accepts(Draft::by(2));
-    scene.member.save().unwrap();
-    let late = Error::WrongEpoch { current: 4, found: 3 };
-    assert_eq!(scene.member.group_mut().merge(staged), Err(late));
-    scene.assert_untouched();
-}

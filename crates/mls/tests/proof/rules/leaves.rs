@@ -106,8 +106,19 @@ fn s5_3_1_a_replaced_credential_is_a_valid_successor() {
 
 #[test]
 fn s5_3_1_an_external_senders_credential_is_validated_by_the_application() {
-    let senders = Extensions(vec![external_sender(&Leaf::new(b"revoked", NOW))]);
-    Scene::new().refuses(Draft::of([senders]), Violation::CredentialRefused);
+    let mut x509 = Leaf::new(b"service", NOW);
+    x509.use_x509();
+    let revoked = Leaf::new(b"revoked", NOW);
+    for (sender, expected) in
+        [(revoked, Violation::CredentialRefused), (x509, Violation::CredentialType)]
+    {
+        let senders = vec![external_sender(&sender)];
+        Scene::new().refuses(Draft::of([Extensions(senders.clone())]), expected);
+        let mut doorstep = Doorstep::new();
+        doorstep.model.context.extensions = senders;
+        let joined = doorstep.join(&doorstep.admission(), &Invitation::default());
+        assert_eq!(refusal(joined), expected.into());
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //! authorised (§12.1.8), a member commits pending proposals before it sends (§12.4), and a removed
 //! member stops sending (§12.4.2).
 
+mod authors;
 mod encoding;
 mod external_commits;
 mod framing;

@@ -108,6 +108,14 @@ fn s6_3_2_the_sender_data_is_authentic() {
     refuses(forge, Unreadable::SenderData);
 }
 
+/// A relay can see this without any key.
+#[test]
+fn s6_3_2_the_sender_data_has_its_fixed_length() {
+    let sender_data = edit(|data: &mut Vec<u8>| data.push(0));
+    let message = sealed(&Scene::new().model, Sealing { sender_data, ..Sealing::default() });
+    assert_eq!(hawser_mls::PrivateMessage::parse(&message).err(), Some(Malformed::Length.into()));
+}
+
 #[test]
 fn s6_3_2_the_sender_is_a_leaf_that_is_not_blank() {
     for leaf in [BLANK, 8, u32::MAX] {

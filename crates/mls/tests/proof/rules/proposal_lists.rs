@@ -8,6 +8,12 @@ fn update(model: &Model, leaf: u32) -> Proposed {
 }
 
 #[test]
+fn s8_4_psks_can_be_counted_in_sixteen_bits() {
+    let psks: Vec<_> = (0..1 << 16).map(|_| Psk(Key::external(PSKS[0]))).collect();
+    Scene::new().refuses(Draft::of(psks), Malformed::TooLarge);
+}
+
+#[test]
 fn s12_2_a_commit_has_no_update_by_its_author() {
     let mut scene = Scene::new();
     let own = update(&scene.model, 0);

@@ -110,6 +110,28 @@ fn s12_4_3_1_every_leaf_has_a_valid_signature() {
     refused(|tree| tree.leaf_mut(7).signature[0] ^= 1, Violation::LeafSignature);
 }
 
+/// A wide tree's signatures are checked in batches. One may fail at the edge of a batch, and two
+/// may be wrong by amounts that cancel in a sum.
+#[test]
+fn s12_4_3_1_every_leaf_of_a_wide_tree_has_a_valid_signature() {
+    let honest = Model::new(0, 1025, NOW);
+    let verdict = |nudges: &[(u32, i8)]| {
+        let mut model = honest.clone();
+        for &(leaf, by) in nudges {
+            let lowest = &mut model.tree.leaf_mut(leaf).signature[32];
+            *lowest = lowest.wrapping_add_signed(by);
+        }
+        model.context.tree_hash = model.tree.hash();
+        let info = hawser_mls::GroupInfo::from_bytes(&model.group_info(1).to_message()).unwrap();
+        hawser_mls::PublicGroup::new(&info, Some(&model.tree.encode()), &crate::peer::Registry)
+            .err()
+    };
+    assert_eq!(verdict(&[]), None);
+    for nudges in [&[(0, 1)][..], &[(511, 1)], &[(512, 1)], &[(1024, 1)], &[(2, 1), (3, -1)]] {
+        assert_eq!(verdict(nudges), Some(Violation::LeafSignature.into()));
+    }
+}
+
 #[test]
 fn s12_4_3_1_no_leaf_was_signed_for_another_place() {
     refused(|tree| tree.leaves.swap(2, 3), Violation::LeafSignature);
@@ -166,6 +188,11 @@ fn s12_4_3_1_the_tree_holds_the_leaf_of_the_key_package() {
 fn s12_4_3_3_the_last_node_is_not_blank() {
     refused_nodes(|nodes| nodes.extend([vec![0], vec![0]]), Malformed::TreeLayout);
     refused_nodes(Vec::clear, Malformed::TreeLayout);
+}
+
+#[test]
+fn s12_4_3_3_no_parent_lies_beyond_the_truncated_tree() {
+    refused_nodes(|nodes| nodes.truncate(8), Malformed::TreeLayout);
 }
 
 #[test]
