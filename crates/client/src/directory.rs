@@ -88,7 +88,7 @@ impl Directory {
     }
 
     fn answered(&mut self, event: Event, cx: &mut Context) {
-        self.repeat.reset();
+        self.repeat.progress();
         cx.outlet.event(event);
     }
 }

@@ -9,21 +9,39 @@ const SILENCE_MS: u64 = 1200;
 /// The first wait after a "not now".
 const REFUSED_MS: u64 = 60;
 const LONGEST_MS: u64 = 10_000;
-/// Refusals are cheap and end abruptly, as when a leader is elected, so they back off less.
+/// Refusals are cheap and end abruptly, as when a leader is elected, so they back off less, until
+/// there have been so many that this one is not about to end.
 const LONGEST_REFUSED_MS: u64 = 500;
+const BRISK_TRIES: u8 = 32;
 
 /// A timer that backs off until there is progress.
 #[derive(Debug, Default)]
 pub(crate) struct Repeat {
     due_ms: Option<u64>,
+    cause: Cause,
     /// How often it has run out since there was progress, and since the relay last refused.
     tries: u8,
     silences: u8,
 }
 
+/// What set the timer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Cause {
+    #[default]
+    Silence,
+    Refusal,
+    /// The relay named the time, and nothing brings it forward.
+    Overload,
+}
+
 impl Repeat {
     pub(crate) fn deadline(&self) -> Option<u64> {
         self.due_ms
+    }
+
+    /// Whether the relay has asked for nothing more of this kind until the deadline.
+    pub(crate) fn is_barred(&self) -> bool {
+        self.cause == Cause::Overload
     }
 
     /// How many repeats there have been since the last progress.
@@ -44,30 +62,37 @@ impl Repeat {
 
     /// The relay has said "not now".
     pub(crate) fn refused(&mut self, refusal: &Refusal, chance: &mut Chance, now_ms: u64) {
-        let Some(due_ms) = &mut self.due_ms else { return };
-        self.silences = 0;
+        let Some(due_ms) = self.due_ms.filter(|_| !self.is_barred()) else { return };
         let asked_ms = u64::from(refusal.retry_after_ms);
-        if asked_ms > 0 {
-            *due_ms = now_ms + asked_ms + chance.below(asked_ms / 2);
+        let (cause, due_ms) = if asked_ms > 0 {
+            (Cause::Overload, now_ms + asked_ms + chance.below(asked_ms / 2))
         } else {
-            // After a long while, the refusal is not about to end.
-            let longest_ms = if self.tries < 32 { LONGEST_REFUSED_MS } else { LONGEST_MS };
+            let longest_ms = if self.tries < BRISK_TRIES { LONGEST_REFUSED_MS } else { LONGEST_MS };
             let wait_ms = (REFUSED_MS << self.tries.min(8)).min(longest_ms);
-            *due_ms = (*due_ms).min(now_ms + chance.around(wait_ms));
-        }
+            (Cause::Refusal, due_ms.min(now_ms + chance.around(wait_ms)))
+        };
+        *self = Self { due_ms: Some(due_ms), cause, tries: self.tries, silences: 0 };
     }
 
     /// Whether it is time to repeat. If so the timer stops, to be armed by the repeat.
     pub(crate) fn expire(&mut self, now_ms: u64) -> bool {
         let expired = self.due_ms.take_if(|due_ms| *due_ms <= now_ms).is_some();
         if expired {
+            self.cause = Cause::Silence;
             self.tries = self.tries.saturating_add(1);
             self.silences = self.silences.saturating_add(1);
         }
         expired
     }
 
-    /// There has been progress, or there is no more to wait for.
+    /// One of several requests has been answered. A refusal travels faster than an answer that
+    /// waits for the log, so it may be about a later one, and the time that it set stands.
+    pub(crate) fn progress(&mut self) {
+        self.due_ms.take_if(|_| self.cause == Cause::Silence);
+        (self.tries, self.silences) = (0, 0);
+    }
+
+    /// There is no more to wait for.
     pub(crate) fn reset(&mut self) {
         *self = Self::default();
     }

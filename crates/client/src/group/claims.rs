@@ -39,6 +39,9 @@ impl Claims {
             *self = Self::default();
             return;
         }
+        if self.repeat.is_barred() {
+            return;
+        }
         let asked: BTreeSet<&Question> = self.open.values().collect();
         let lacking = wishes.additions().flat_map(|Targets { devices, people }| {
             let unclaimed = devices.iter().filter(|device| !self.packages.contains_key(device));
@@ -70,7 +73,7 @@ impl Claims {
 
     /// Takes the question that an answer belongs to.
     pub(super) fn answered(&mut self, id: u64) -> Option<Question> {
-        self.open.remove(&id).inspect(|_| self.repeat.reset())
+        self.open.remove(&id).inspect(|_| self.repeat.progress())
     }
 
     pub(super) fn hold(&mut self, device: DeviceId, package: KeyPackage) {

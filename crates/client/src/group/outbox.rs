@@ -96,7 +96,7 @@ impl Outbox {
     ) {
         let size = |letter: &Letter| letter.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
         let mut bytes: usize = self.letters.iter().take(self.posted).map(size).sum();
-        while self.posted < FLIGHT_LETTERS && bytes < FLIGHT_BYTES {
+        while self.posted < FLIGHT_LETTERS && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(letter) = self.letters.get_mut(self.posted) else { break };
             if held_by.is_some_and(|wish| wish <= letter.after) {
                 break;
@@ -122,7 +122,7 @@ impl Outbox {
         let stale = |letter: &Letter| letter.epoch().is_some_and(|epoch| epoch < oldest);
         if self.letters.iter().take(self.posted).any(stale) {
             self.rewind();
-            self.repeat.reset();
+            self.repeat.progress();
         }
     }
 
@@ -159,8 +159,9 @@ impl Outbox {
         cx.event(event);
         self.counters.taken = message.sequence;
         self.posted = self.posted.saturating_sub(1);
-        self.repeat.reset();
+        self.repeat.progress();
         if self.letters.is_empty() {
+            self.repeat.reset();
             self.letters.shrink_to(0);
         }
         Some(content)

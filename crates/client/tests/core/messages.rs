@@ -1,7 +1,7 @@
 //! Every message once, in its sender's order, to every member at its epoch.
 
 use hawser_client::{CommandError, Failure, GroupEvent, PAYLOAD_BYTES, Status, Wish};
-use hawser_protocol::wire::{Policy, Reason, Who, notice, request::Kind};
+use hawser_protocol::wire::{Policy, Reason, Refusal, Who, notice, request::Kind};
 
 use crate::world::World;
 
@@ -251,4 +251,42 @@ fn the_name_reaches_every_joiner_and_never_the_relay() {
         .flat_map(|(_, r)| hawser_protocol::wire::Message::encode_to_vec(r))
         .collect();
     assert!(!said.windows(6).any(|bytes| bytes == b"dock 7" || bytes == b"night "));
+}
+
+#[test]
+fn an_overloaded_relay_is_sent_nothing_until_the_time_that_it_names() {
+    let (mut world, group) = World::with_group(2);
+    let mut refused = false;
+    world.intercept = Box::new(move |request| {
+        let refusal = request.about().refusal(Reason::Overloaded.because("later"));
+        let refusal = Refusal { retry_after_ms: 2000, ..refusal };
+        (refusal.number == 2 && !std::mem::replace(&mut refused, true))
+            .then(|| vec![refusal.into()])
+    });
+    for text in ["a", "b", "c"] {
+        world.send(0, group, text);
+    }
+    world.run(100);
+    world.send(0, group, "d");
+    world.run(1900);
+    assert_eq!(posts(&world, 0).len(), 3);
+    world.run(1200);
+    assert_eq!(world.phones[1].heard(group), ["a", "b", "c", "d"]);
+}
+
+#[test]
+fn a_slow_acknowledgement_does_not_put_off_the_repeat_of_a_later_message() {
+    let (mut world, group) = World::with_group(2);
+    let mut lost = false;
+    world.intercept = Box::new(move |request| {
+        (request.about().number == 2 && !std::mem::replace(&mut lost, true)).then(Vec::new)
+    });
+    world.relay.stalled = true;
+    for text in ["a", "b", "c"] {
+        world.send(0, group, text);
+    }
+    world.run(40);
+    world.relay.stalled = false;
+    world.run(300);
+    assert_eq!(world.phones[1].heard(group), ["a", "b", "c"]);
 }

@@ -1,6 +1,6 @@
 //! Every wish takes effect, or ends for a stated reason.
 
-use hawser_client::{GroupEvent, Outcome, Status, Wish};
+use hawser_client::{GroupEvent, Outcome, Shared, Status, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Who, request::Kind};
 
@@ -251,4 +251,14 @@ fn key_packages_are_refilled_and_the_last_resort_covers_a_long_absence() {
     world.now_ms += 25 * DAY_MS;
     groups.extend((0..5).map(|_| join(&mut world)));
     groups.into_iter().for_each(|group| world.verify(group));
+}
+
+#[test]
+fn more_devices_than_fit_in_a_proposal_are_added_by_one_commit() {
+    let mut world = World::new(1);
+    (world.config.key_packages, world.config.shared) = (Some(0), Some(Shared::new()));
+    world.config.persistent = false;
+    let group = world.form_group(270, Policy::default());
+    assert_eq!(world.view(269, group).epoch(), Some(1));
+    world.verify(group);
 }
