@@ -1,0 +1,50 @@
+# Suspect a relay early, and leave it only when another answers
+
+## The problem
+
+No fault may stall a send for more than 3 s, even when a device's whole region falls silent and the
+next is 190 ms away. Connecting there takes four round trips, so silence must be acted on within about
+a second. But a busy relay, or a large download, is silent for a second too, and a crowd that
+reconnects on that evidence makes it busier.
+
+## The choice
+
+Separate suspecting from leaving. A device that is waiting pings after 400 ms, and suspects the relay
+500 ms later. It then dials another node, and every 300 ms another, moving abroad after two tries at
+home. The old link stays until a dial is answered, and any sign of life on it cancels them all. So a
+false alarm interrupts nothing. Each suspicion doubles the patience for the next, and one doubling is
+forgotten every 20 s. A device for which nobody is waiting races five times more slowly.
+
+Dials race only as far as the Challenge. With one Hello, the cluster has one idea of where the device
+is, and no Turn goes to a link that lost.
+
+## Measured
+
+`cargo test -p hawser-client --test core connection:: -- --show-output`, on a virtual clock, with a
+relay that answers at once. Waits are from send to acknowledgement, the worst of 60 seeds over three
+regions. The variants change one constant each: `URGENT_GAP_MS` to 1500, and `MOST_DOUBLINGS` to 0.
+
+| | As built | Slow racing | No doubling |
+|---|---|---|---|
+| Node killed | 220 ms | 220 ms | 220 ms |
+| Node silent | 1,100 ms | 1,100 ms | 1,100 ms |
+| Region dead, or cut off | 1,210 ms | 1,210 ms | 1,210 ms |
+| Region silent | 2,201 ms | **3,605 ms** | 2,201 ms |
+| Its node and three others silent | 2,189 ms | **4,730 ms** | 2,189 ms |
+| Dials in a minute, every node 2.5 s late | 15 | 6 | **120** |
+| Dials to finish a 6 s download | 2 | 2 | **never finishes** |
+
+Fast racing buys the 3 s at the price of two and a half times the dials against a slow cluster. None
+of those dials cost a connection.
+
+## What I got wrong
+
+I expected doubling alone to cope with long downloads. It took seven dials, and would have repeated the
+request behind each download, fetching the tree again. Now a device that waits only for what it missed
+gives a ping 4 s, and no request is repeated while a ping is unanswered or a frame is half received.
+
+## What remains
+
+Doubling trades against the promise. A device that has just had two false alarms waits 2 s for a pong,
+and would miss the 3 s if its region fell silent within the next 20. A device that only listens notices
+a silent node at its next idle ping, up to 20 s later.
