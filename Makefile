@@ -2,7 +2,7 @@
 
 ## test: formatting, lints and every test
 test: lint
-	cargo test --workspace --locked
+	cargo test --workspace --locked --features planted-bugs
 
 ## bench: a minute of the main job, on 32 cores; the report goes to target/bench
 bench:

@@ -12,6 +12,7 @@ mod feed;
 mod log;
 mod offers;
 mod outbox;
+mod planted;
 mod refusals;
 mod saved;
 mod seat;
@@ -171,6 +172,9 @@ impl Group {
             }
         }
         self.take_turns(cx);
+        if hawser_protocol::planted("fork") {
+            self.take_own_commit_for_granted(cx);
+        }
     }
 
     /// Sends the Create, Enter and Follow that it takes to be reading the log.
@@ -291,7 +295,11 @@ impl Member {
         }
         let seal = |sequence, plaintext: &[u8], cx: &mut Scope| {
             let (data, rng) = (sequence_data(sequence), cx.device.chance.rng());
-            self.keys.encrypt(plaintext, &data, PADDING, rng).ok().map(Into::into)
+            let leaked = hawser_protocol::planted("leak").then(|| [&data, plaintext].concat());
+            self.keys
+                .encrypt(plaintext, leaked.as_deref().unwrap_or(&data), PADDING, rng)
+                .ok()
+                .map(Into::into)
         };
         outbox.post(self.roster.epoch(), held_by, seal, cx);
     }

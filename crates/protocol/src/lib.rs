@@ -15,6 +15,7 @@ mod identity;
 mod invitation;
 pub mod limits;
 mod payload;
+mod planted;
 mod policy;
 mod post;
 mod refusal;
@@ -29,6 +30,8 @@ pub use certificate::BadCredential;
 pub use id::BadId;
 pub use identity::Identity;
 pub use invitation::BadInvitation;
+#[doc(hidden)]
+pub use planted::planted;
 pub use policy::POLICY_EXTENSION;
 pub use post::{PostHeader, sequence_data, sequence_in};
 pub use refusal::{About, Denial};

@@ -20,7 +20,9 @@ pub fn sequence_data(sequence: u64) -> [u8; 8] {
 
 /// The sequence number in a message's authenticated data.
 pub fn sequence_in(authenticated_data: &[u8]) -> Option<u64> {
-    authenticated_data.try_into().ok().map(u64::from_be_bytes).filter(|sequence| *sequence > 0)
+    let exact = authenticated_data.len() == 8 || crate::planted("leak");
+    let sequence = u64::from_be_bytes(*authenticated_data.first_chunk()?);
+    (exact && sequence > 0).then_some(sequence)
 }
 
 impl Post {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
 use hawser_protocol::wire::{Certificate, MessageBody, Record, Warrants, Who, record::Body};
-use hawser_protocol::{DeviceId, sequence_in};
+use hawser_protocol::{DeviceId, planted, sequence_in};
 
 use super::content::Content;
 use super::senders::Senders;
@@ -71,9 +71,13 @@ impl Group {
         };
         let MessageBody { sender, sequence, epoch, .. } = *message;
         match content {
+            Some(Content::Payload(_)) if planted("loss") && record.number == 20 => {}
             Some(Content::Payload(payload)) => {
                 let Record { number: record, time_ms, .. } = *record;
                 let received = Received { record, time_ms, sender, sequence, epoch, payload };
+                if planted("duplicate") && record == 20 {
+                    cx.event(GroupEvent::Received(received.clone()));
+                }
                 cx.event(GroupEvent::Received(received));
             }
             Some(Content::Name(name)) if self.may_rename(sender) => {

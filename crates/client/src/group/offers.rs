@@ -31,7 +31,9 @@ pub(super) struct Offers {
 
 impl Offer {
     pub(super) fn send(&self, cx: &mut Scope) {
-        cx.device.outlet.request(self.request.clone());
+        if !(hawser_protocol::planted("fork") && self.upload.commit.is_some()) {
+            cx.device.outlet.request(self.request.clone());
+        }
         cx.event(GroupEvent::Uploaded(self.upload.clone()));
     }
 }

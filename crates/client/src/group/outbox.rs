@@ -80,6 +80,9 @@ impl Outbox {
         let id = self.counters.last_id;
         let (sealed, fingerprints, refused) = Default::default();
         self.letters.push_back(Letter { id, content, after, sealed, fingerprints, refused });
+        if hawser_protocol::planted("reordering") && self.letters[0].sealed.is_none() {
+            self.letters.rotate_right(1);
+        }
         cx.touch(Part::Header);
         cx.touch(Part::Letter(id));
         id

@@ -2,3 +2,6 @@
 
 mod local;
 mod outcome;
+mod parts;
+#[cfg(feature = "planted-bugs")]
+mod planted;

@@ -1,0 +1,56 @@
+//! Each planted bug breaks the promise that it should, in a run that passes without it.
+
+use crate::outcome::{Outcome, load, workload};
+
+fn run(bug: &str) -> Outcome {
+    let workload = workload("crates/harness/tests/planted.toml");
+    Outcome::of(load().arg("run").arg(workload).env("HAWSER_PLANT", bug))
+}
+
+#[track_caller]
+fn breaks(bug: &str, promise: &str) {
+    let run = run(bug).exited_with(1);
+    let report = run.report();
+    let mut violations = report["violations"].as_array().unwrap().iter();
+    assert!(violations.any(|violation| violation["promise"] == promise), "{}", run.said());
+}
+
+#[test]
+fn with_no_bug_every_promise_survives_a_total_power_cut() {
+    run("").exited_with(0);
+}
+
+#[test]
+fn a_fork_is_caught() {
+    breaks("fork", "P3");
+}
+
+#[test]
+fn a_loss_is_caught() {
+    breaks("loss", "P9");
+}
+
+#[test]
+fn a_duplicate_is_caught() {
+    breaks("duplicate", "P10");
+}
+
+#[test]
+fn a_reordering_is_caught() {
+    breaks("reordering", "P10");
+}
+
+#[test]
+fn a_stale_message_let_past_a_removal_is_caught() {
+    breaks("stale_message", "P7");
+}
+
+#[test]
+fn a_skipped_sync_is_caught() {
+    breaks("skipped_sync", "P1");
+}
+
+#[test]
+fn a_leaked_plaintext_is_caught() {
+    breaks("leak", "P8");
+}

@@ -1,0 +1,25 @@
+//! Bugs planted on purpose, to show that the checker can fail.
+//!
+//! They exist only with the `planted-bugs` feature, and `HAWSER_PLANT` then names the one to wake.
+//! A seventh, `skipped_sync`, is in `hawser-cluster`.
+
+#[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
+compile_error!(
+    "the `planted-bugs` feature breaks promises on purpose, and is for debug builds only"
+);
+
+/// Whether the bug of this name is awake.
+#[cfg(feature = "planted-bugs")]
+pub fn planted(bug: &str) -> bool {
+    use std::sync::LazyLock;
+    static CHOSEN: LazyLock<String> =
+        LazyLock::new(|| std::env::var("HAWSER_PLANT").unwrap_or_default());
+    *CHOSEN == bug
+}
+
+/// Whether the bug of this name is awake: never, in this build.
+#[cfg(not(feature = "planted-bugs"))]
+#[inline(always)]
+pub const fn planted(_bug: &str) -> bool {
+    false
+}
