@@ -48,7 +48,7 @@ pub enum Event {
         /// What it sent.
         bytes: Bytes,
     },
-    /// A peer has come into touch, both ways, or fallen out of it.
+    /// A peer has come into touch, both ways, or fallen out of it. A closed log lane always shows.
     PeerChanged {
         /// The peer concerned.
         node: NodeId,

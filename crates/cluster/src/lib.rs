@@ -52,6 +52,8 @@ mod peer;
 mod placement;
 mod roster;
 mod shard;
+#[cfg(feature = "sim")]
+pub mod sim;
 mod status;
 mod storage;
 mod wire;

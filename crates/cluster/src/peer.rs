@@ -52,9 +52,10 @@ impl Peer {
         self.echoed = self.echoed.max(echoed);
     }
 
-    /// Forgets that the peer was in touch, since its connection has closed.
-    pub(crate) fn lose(&mut self) {
+    /// Forgets that the peer was in touch, since its connection has closed. Says whether it was live.
+    pub(crate) fn lose(&mut self) -> bool {
         self.echoed = None;
+        std::mem::take(&mut self.live)
     }
 
     pub(crate) fn beacon(&self) -> Option<Beacon> {

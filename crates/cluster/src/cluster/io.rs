@@ -28,7 +28,9 @@ impl Cluster {
         let was_down = peer.outbox(lane).state() == LinkState::Down;
         peer.outbox(lane).set_state(state);
         if lane == Lane::Log && state == LinkState::Down && !was_down {
-            peer.lose();
+            if peer.lose() {
+                self.context.events.push_back(Event::PeerChanged { node, live: false });
+            }
             self.shards.iter_mut().for_each(|shard| shard.lose_link(node, &mut self.context));
         }
     }

@@ -248,6 +248,13 @@ impl Cluster {
         }
     }
 
+    /// A planted bug, to show that a checker can fail: has a node that has just started go by the
+    /// replica ids of its former self.
+    #[cfg(feature = "sim")]
+    pub fn plant_old_ids(&mut self, former: &Self) {
+        self.shards.iter_mut().zip(&former.shards).for_each(|(new, old)| new.impersonate(old));
+    }
+
     /// Turns whatever input the shards have had into events, writes and messages.
     fn advance(&mut self) {
         for shard in &mut self.shards {

@@ -123,6 +123,10 @@ impl Network {
             }
         }
         if now >= self.next_tend {
+            // Time for which this process was stalled is not its peers' silence: they may be on
+            // the same machine.
+            let stalled = (now - self.next_tend).saturating_sub(self.patience / 4);
+            self.links.values_mut().for_each(|link| link.heard = now.min(link.heard + stalled));
             self.next_tend = now + TEND_INTERVAL;
             self.accept(now);
             self.prune(cluster, now);

@@ -172,6 +172,12 @@ impl Shard {
         self.dirty = true;
     }
 
+    /// A planted bug: takes the id that this replica had before its node restarted.
+    #[cfg(feature = "sim")]
+    pub(crate) fn impersonate(&mut self, former: &Self) {
+        self.restart(former.id(), self.membership.clone());
+    }
+
     /// Summons those who have not pledged, or takes over if all have.
     fn pursue_ballot(&mut self, context: &mut Context) {
         let Some(ballot) = self.ballot.as_ref().filter(|_| self.pledge() == Some(self.id())) else {

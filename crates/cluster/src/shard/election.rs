@@ -27,6 +27,8 @@ pub(super) struct Election {
     turns_from: Duration,
     /// Tries since there was last a leader. Each makes the next wait longer, for slow disks.
     attempts: u32,
+    /// Whether this replica has yet seen that it would win.
+    hopeful: bool,
     reports: BTreeMap<NodeId, (Duration, Report)>,
 }
 
@@ -37,7 +39,7 @@ impl Election {
 
     pub(super) fn lose_leader(&mut self, context: &Context) {
         (self.leaderless_since, self.turns_from) = (context.awake, context.awake);
-        self.attempts = 0;
+        (self.attempts, self.hopeful) = (0, false);
     }
 
     pub(super) fn leaderless_for(&self, context: &Context) -> Duration {
@@ -92,11 +94,12 @@ impl Shard {
         }
     }
 
-    /// Frees this replica to vote. The leader's next word undoes it.
+    /// Frees this replica to vote, and says so at once. The leader's next word undoes it.
     fn give_up_leader(&mut self, context: &mut Context) {
         if self.leader.is_some() {
             self.node.raft.leader_id = raft::INVALID_ID;
             self.observe_role(context);
+            self.broadcast_report(context);
         }
     }
 
@@ -106,17 +109,24 @@ impl Shard {
         if self.leader == Some(node) && (restarted || report.term >= raft.term) {
             self.give_up_leader(context);
         }
+        let is_news = self.election.report(node, context).is_none();
         self.election.reports.insert(node, (context.awake, report));
+        if is_news && self.leader.is_none() {
+            self.stand_in_turn(context);
+        }
     }
 
     pub(super) fn own_report(&self, context: &Context) -> Report {
+        // A leader that has gone deaf has the best log, and nobody should wait for it.
+        let hears_quorum =
+            self.membership.has_quorum(|id| id == self.id() || context.was_heard_lately(id.node()));
         Report {
             id: self.id(),
             term: self.node.raft.term,
             end: self.end(),
             lineage: self.log().membership_at(self.state.commit).lineage,
             whole: self.state.whole,
-            eager: self.node.raft.promotable() && !context.is_reluctant(),
+            eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge(),
             dead: context.declared_dead(),
         }
@@ -125,7 +135,10 @@ impl Shard {
     pub(super) fn broadcast_report(&self, context: &mut Context) {
         if self.leader.is_none() && self.writes.durable_term() == self.node.raft.term {
             let item = Item::Shard(self.shard, ShardItem::Report(self.own_report(context)));
-            context.peers.values_mut().for_each(|peer| peer.outbox(Lane::Log).push_express(&item));
+            for outbox in context.peers.values_mut().map(|peer| peer.outbox(Lane::Log)) {
+                outbox.push_express(&item);
+                outbox.want();
+            }
         }
     }
 
@@ -134,6 +147,11 @@ impl Shard {
         let ready = !self.dirty && self.writes.is_idle() && log.applied == log.committed;
         if !ready || !self.node.raft.promotable() {
             return;
+        }
+        // Replicas give up on a leader at different times, but see a quorum at much the same one.
+        if !self.election.hopeful && self.would_win(self.end(), context) {
+            self.election.hopeful = true;
+            self.election.turns_from = self.election.turns_from.max(context.awake);
         }
         let stagger = context.config.timing.election_timeout / 2;
         if context.awake >= self.election.turns_from + stagger * self.turn(context) as u32 {

@@ -133,6 +133,7 @@ impl Shard {
     pub(crate) fn beat(&mut self, context: &mut Context) {
         self.advance(context);
         self.trim(context);
+
         if self.leadership.is_some() {
             self.lead(context);
         } else {

@@ -27,12 +27,22 @@ pub(super) struct Follower {
     pub(super) keeping_up: bool,
     /// No snapshot is to be sent before this time.
     pub(super) snapshot_after: Duration,
+    /// The index of the last snapshot sent to it.
+    pub(super) snapshot_sent: u64,
 }
 
 impl Follower {
     fn new(id: ReplicaId, end: u64, now: Duration) -> Self {
         let goal = (end, now);
-        Self { id, heard: now, told_commit: 0, goal, keeping_up: false, snapshot_after: now }
+        Self {
+            id,
+            heard: now,
+            told_commit: 0,
+            goal,
+            keeping_up: false,
+            snapshot_after: now,
+            snapshot_sent: 0,
+        }
     }
 
     /// A follower answers a heartbeat with its own next beacon, so allow two more for that.
@@ -52,10 +62,17 @@ impl Shard {
         id == self.id() || self.follower(id).is_some_and(|follower| follower.is_present(context))
     }
 
+    /// Whichever of a node's ids answered last is its follower. A late report from a dead id may
+    /// have displaced the living one, which still gets heartbeats and so would never report again.
     pub(super) fn hear_follower(&mut self, id: ReplicaId, context: &Context) {
-        let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
-        if let Some(follower) = follower.filter(|follower| follower.id == id) {
-            follower.heard = context.awake;
+        let (raft, now) = (&self.node.raft, context.awake);
+        let Some(leadership) = &mut self.leadership else { return };
+        match leadership.followers.get_mut(&id.node()) {
+            Some(follower) if follower.id == id => follower.heard = now,
+            Some(follower) if raft.prs().get(id.0).is_some() => {
+                *follower = Follower::new(id, raft.raft_log.last_index(), now)
+            }
+            _ => {}
         }
     }
 

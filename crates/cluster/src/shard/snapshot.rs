@@ -18,6 +18,8 @@ use crate::wire::{Envelope, Item, ShardItem};
 
 /// How many election timeouts a follower gets to install a snapshot, once the last byte has left.
 const INSTALL_TIMEOUTS: u32 = 5;
+/// The longest that a leader puts off trimming for a follower.
+const MAX_HOLD: Duration = Duration::from_secs(30);
 /// No snapshot is read for a peer while this much is queued for it.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 
@@ -131,10 +133,26 @@ impl Shard {
     }
 
     pub(super) fn trim(&mut self, context: &Context) {
-        while let Some((_, index)) = self.snapshots.trims.pop_front_if(|it| it.0 <= context.awake) {
+        while let Some(&(due, index)) = self.snapshots.trims.front() {
+            let held = if self.is_needed(index, context) { MAX_HOLD } else { Duration::ZERO };
+            if context.awake < due + held {
+                return;
+            }
+            self.snapshots.trims.pop_front();
             self.node.mut_store().trim(index);
             self.writes.next().trim = Some(index);
         }
+    }
+
+    /// Whether trimming to `index` would send a follower that is catching up back to a snapshot,
+    /// which could go on for ever.
+    fn is_needed(&self, index: u64, context: &Context) -> bool {
+        let mut followers = self.leadership.iter().flat_map(|all| all.followers.values());
+        followers.any(|follower| {
+            let matched = self.node.raft.prs().get(follower.id.0).map_or(0, |it| it.matched);
+            let held = matched.max(follower.snapshot_sent);
+            follower.is_present(context) && (self.log().base()..index).contains(&held)
+        })
     }
 
     /// Reads the latest snapshot from the disk, if a follower is ready for it.
@@ -179,7 +197,7 @@ impl Shard {
                 let envelope = Envelope { from, to: follower.id, term: raft.term };
                 let item = ShardItem::Snapshot(envelope, meta.clone(), data);
                 if outbox.offer(&Item::Shard(self.shard, item)).is_ok() {
-                    follower.snapshot_after = retry;
+                    (follower.snapshot_after, follower.snapshot_sent) = (retry, meta.index);
                 }
             }
         }

@@ -161,6 +161,24 @@ fn a_disk_that_refuses_a_write_takes_its_node_out() {
     rack.settle();
 }
 
+#[test]
+fn a_log_that_cannot_grow_takes_its_node_out() {
+    let mut rack = Rack::serving(1);
+    rack.write("first");
+    // The open file still takes writes, but the next one cannot be made.
+    fs::remove_dir_all(rack.dir(0).join("log/entries")).unwrap();
+    let (mut node, mut outcome) = (rack.nodes[0].take().unwrap(), Ok(()));
+    rack.run_until("the node fails", |_| {
+        if node.cluster.uncommitted_bytes(ShardId(0)) == 0 {
+            let _ = node.cluster.propose(ShardId(0), vec![1; 8 << 20].into());
+        }
+        outcome = node.turn();
+        outcome.is_err()
+    });
+    assert!(matches!(outcome, Err(DriverError::Disk(DiskError::Failed(_)))));
+    assert_eq!(node.cluster.propose(ShardId(0), "more".into()), Err(ProposeError::NotLeading));
+}
+
 /// Node 1 both dials and is dialled, so this covers both ends of a connection.
 #[test]
 fn only_the_named_nodes_own_certificate_gets_in() {

@@ -1,4 +1,9 @@
-//! The cluster's tests.
+//! The cluster's tests: the real driver, the core in a simulated world, and a model of its rules.
 
+mod chaos;
 mod driver;
+mod history;
+mod model;
 mod rack;
+mod scenarios;
+mod world;

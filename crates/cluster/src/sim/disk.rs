@@ -1,0 +1,230 @@
+//! A disk in memory. It panics if the core asks for anything that the real one could not do.
+
+use std::collections::BTreeMap;
+use std::ops::{AddAssign, Range};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+
+use crate::ids::ShardId;
+use crate::membership::Membership;
+use crate::storage::{DiskError, Done, Job, LogReader, Recovered, ShardState, ShardWrite};
+use crate::storage::{SnapshotMeta, StoredShard};
+
+/// One node's disk.
+pub struct Disk {
+    /// The most that each half of a job takes: until it happens, and from then until its answer.
+    pub latency: Duration,
+    /// Whether every job fails, and every read after the first such job.
+    pub broken: bool,
+    /// A planted bug: answer writes at once, and sync them only every second.
+    pub skips_sync: bool,
+    /// What has been done to this disk.
+    pub tally: Tally,
+    platter: Arc<Platter>,
+    /// With `skips_sync`, what a power cut would leave, and when that was synced.
+    synced: Option<(Instant, Backup)>,
+}
+
+/// A copy of a disk. The default is an empty one.
+#[derive(Clone, Default)]
+pub struct Backup {
+    shards: BTreeMap<ShardId, ShardImage>,
+    snapshots: BTreeMap<(ShardId, u64), Bytes>,
+}
+
+/// How often a disk has seen each kind of recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Writes.
+    pub writes: u64,
+    /// Memberships written that a cold start or a founding made.
+    pub cold_starts: u64,
+    /// Joint memberships written.
+    pub swaps: u64,
+    /// Times that entries were replaced by another leader's.
+    pub truncations: u64,
+    /// Times that a log was replaced by a peer's snapshot.
+    pub installs: u64,
+    /// Times that a log was trimmed.
+    pub trims: u64,
+}
+
+#[derive(Clone, Default)]
+struct ShardImage {
+    entries: BTreeMap<u64, Entry>,
+    snapshot: Option<SnapshotMeta>,
+    state: ShardState,
+}
+
+/// The contents, and whether reading them fails.
+#[derive(Default)]
+struct Platter(Mutex<(Backup, bool)>);
+
+impl Default for Disk {
+    fn default() -> Self {
+        let (tally, platter) = Default::default();
+        let latency = Duration::from_millis(1);
+        Self { latency, broken: false, skips_sync: false, tally, platter, synced: None }
+    }
+}
+
+impl Disk {
+    /// Copies the disk as it is now.
+    pub fn backup(&self) -> Backup {
+        self.platter.lock().0.clone()
+    }
+
+    /// Puts a copy back. The node must not be running.
+    pub fn restore(&mut self, backup: Backup) {
+        self.platter.lock().0 = backup;
+        self.synced = None;
+    }
+
+    pub(super) fn cut_power(&mut self) {
+        if let Some((_, synced)) = self.synced.take() {
+            self.restore(synced);
+        }
+    }
+
+    pub(super) fn recover(&mut self) -> Result<Recovered, DiskError> {
+        self.check()?;
+        let image = &self.platter.lock().0;
+        let stored = |(id, shard): (&ShardId, &ShardImage)| {
+            let with_data =
+                |meta: SnapshotMeta| (meta.clone(), image.snapshots[&(*id, meta.index)].clone());
+            let (snapshot, last_index) =
+                (shard.snapshot.clone().map(with_data), shard.last_index());
+            (*id, StoredShard { state: shard.state, snapshot, last_index })
+        };
+        Ok(Recovered {
+            shards: image.shards.iter().map(stored).collect(),
+            reader: self.platter.clone(),
+        })
+    }
+
+    fn check(&self) -> Result<(), DiskError> {
+        self.platter.lock().1 = self.broken;
+        if self.broken { Err(broken()) } else { Ok(()) }
+    }
+
+    pub(super) fn perform(&mut self, job: Job, now: Instant) -> Option<Done> {
+        if let Err(error) = self.check() {
+            return Some(Done::Failed(error));
+        }
+        let is_stale = |(at, _): &(Instant, Backup)| now > *at + Duration::from_secs(1);
+        if self.skips_sync && self.synced.as_ref().is_none_or(is_stale) {
+            self.synced = Some((now, self.backup()));
+        }
+        let Backup { shards, snapshots } = &mut self.platter.lock().0;
+        match job {
+            Job::Write(write) => {
+                self.tally.writes += 1;
+                for (id, part) in write.0 {
+                    let shard = shards.entry(id).or_default();
+                    shard.write(part, &mut self.tally);
+                    let saved = |meta: &SnapshotMeta| snapshots.contains_key(&(id, meta.index));
+                    assert!(shard.snapshot.as_ref().is_none_or(saved), "the snapshot is not saved");
+                }
+                Some(Done::Written)
+            }
+            Job::SaveSnapshot { shard, index, data } => {
+                snapshots.insert((shard, index), data);
+                Some(Done::SnapshotSaved { shard, index })
+            }
+            Job::LoadSnapshot { shard, index } => Some(Done::SnapshotLoaded {
+                shard,
+                index,
+                data: snapshots[&(shard, index)].clone(),
+            }),
+            Job::DropSnapshots { shard, below } => {
+                assert!(below <= shards[&shard].snapshot_index(), "the snapshot is still needed");
+                snapshots.retain(|(of, index), _| *of != shard || *index >= below);
+                None
+            }
+        }
+    }
+}
+
+impl ShardImage {
+    fn last_index(&self) -> u64 {
+        self.entries.last_key_value().map_or(0, |(index, _)| *index)
+    }
+
+    fn snapshot_index(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |meta| meta.index)
+    }
+
+    fn write(&mut self, write: ShardWrite, tally: &mut Tally) {
+        if write.clear {
+            tally.installs += 1;
+            self.entries.clear();
+        }
+        self.snapshot = write.snapshot.or(self.snapshot.take());
+        for entry in write.entries {
+            tally.truncations += u64::from(!self.entries.split_off(&entry.index).is_empty());
+            let last =
+                if self.entries.is_empty() { self.snapshot_index() } else { self.last_index() };
+            assert_eq!(entry.index, last + 1, "the log would have a gap");
+            if let Ok(Some(membership)) = Membership::from_entry(&entry) {
+                tally.cold_starts += u64::from(membership.cold);
+                tally.swaps += u64::from(membership.is_joint());
+            }
+            self.entries.insert(entry.index, entry);
+        }
+        if let Some(index) = write.trim {
+            assert!(index <= self.snapshot_index(), "no snapshot covers what is trimmed");
+            tally.trims += 1;
+            self.entries = self.entries.split_off(&(index + 1));
+        }
+        assert!(write.state.term >= self.state.term, "the term has gone back");
+        let end = self.last_index().max(self.snapshot_index());
+        assert!(write.state.commit <= end, "the commit index is beyond the log");
+        self.state = write.state;
+    }
+}
+
+impl Platter {
+    fn lock(&self) -> MutexGuard<'_, (Backup, bool)> {
+        self.0.lock().expect("a panic ends the simulation")
+    }
+}
+
+impl LogReader for Platter {
+    fn entries(
+        &self,
+        shard: ShardId,
+        range: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, DiskError> {
+        let (image, is_broken) = &*self.lock();
+        if *is_broken {
+            return Err(broken());
+        }
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let before = bytes;
+            bytes += entry.data.len();
+            before <= max_bytes
+        };
+        let entries = image.shards[&shard].entries.range(range).map(|(_, entry)| entry);
+        Ok(entries.take_while(fits).cloned().collect())
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.writes += other.writes;
+        self.cold_starts += other.cold_starts;
+        self.swaps += other.swaps;
+        self.truncations += other.truncations;
+        self.installs += other.installs;
+        self.trims += other.trims;
+    }
+}
+
+fn broken() -> DiskError {
+    DiskError::Failed("simulated".into())
+}

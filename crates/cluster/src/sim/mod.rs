@@ -1,0 +1,319 @@
+//! Simulated machines, disks and links for [`Cluster`]s, all driven by one seed.
+//!
+//! [`Hardware`] stands in for every node's [`Driver`](crate::Driver). The caller owns the clusters:
+//!
+//! ```
+//! # use hawser_cluster::{sim::*, *};
+//! # use std::time::Duration;
+//! # let node = Node { id: NodeId(0), name: "a".into(), region: "r".into(), address: "".into() };
+//! # let (nodes, homes, timing) = (vec![node], vec!["r".into()], Timing::default());
+//! # let config = Config { id: NodeId(0), nodes, homes, may_found: true, timing };
+//! let mut hardware = Hardware::new(7, |_from, _to| Duration::from_millis(35));
+//! let mut cluster = hardware.boot(config).unwrap();
+//! let end = hardware.now() + Duration::from_secs(2);
+//! while let Some((_node, input)) = hardware.next(end) {
+//!     input.give_to(&mut cluster, hardware.now());
+//!     while let Some(_event) = cluster.poll_event() {}
+//!     hardware.collect(&mut cluster);
+//! }
+//! assert!(cluster.serving());
+//! ```
+//!
+//! # The fault model
+//!
+//! - Frames may be lost, delayed, duplicated and reordered, which is worse than TCP can do. A link
+//!   may be cut in one direction, close, or stay busy.
+//! - A disk job happens at one moment and is answered at a later one. A crash can fall before,
+//!   between or after. A write is atomic, as the real log's checksums make it.
+//! - A disk may be slow, fail, be emptied, or be put back from a backup of any age.
+//! - A node may be frozen, and then gets all that piled up meanwhile.
+
+mod disk;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+pub use self::disk::{Backup, Disk, Tally};
+use crate::cluster::{Cluster, Frame, StartError};
+use crate::config::Config;
+use crate::ids::NodeId;
+use crate::lane::{Lane, LinkState};
+use crate::storage::{Done, Job};
+
+/// How often a node finds out which of its links are up.
+const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How badly all links behave. Chances are from 0 to 1.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// The chance that a frame is lost.
+    pub loss: f64,
+    /// The chance that a frame comes a second time, up to two seconds late.
+    pub duplication: f64,
+    /// The chance that a frame is up to two seconds late, and others pass it.
+    pub reordering: f64,
+    /// The most that a frame is delayed, keeping its order.
+    pub jitter: Duration,
+    /// The chance that a link closes or is busy, in each tenth of a second.
+    pub hiccups: f64,
+}
+
+/// Something for a node's cluster to handle.
+pub struct Input(Kind);
+
+enum Kind {
+    Timeout,
+    Frame(NodeId, Lane, Bytes),
+    Link(NodeId, LinkState),
+    Job(Job),
+    Done(Done),
+}
+
+impl Input {
+    /// Hands the input over, and runs the cluster's timers as a driver's turn would.
+    pub fn give_to(self, cluster: &mut Cluster, now: Instant) {
+        match self.0 {
+            Kind::Timeout | Kind::Job(_) => {}
+            Kind::Frame(from, lane, bytes) => {
+                cluster.handle_frame(now, from, lane, bytes).expect("no frame is ever corrupted");
+            }
+            Kind::Link(node, state) => {
+                Lane::ALL.into_iter().for_each(|lane| cluster.handle_link(now, node, lane, state));
+            }
+            Kind::Done(done) => cluster.handle_done(now, done),
+        }
+        cluster.handle_timeout(now);
+    }
+}
+
+#[derive(Default)]
+struct Machine {
+    disk: Disk,
+    /// Counts boots and crashes, so that what was meant for one run does not reach the next.
+    run: u64,
+    /// Whether its peers' connections to it are open, as they stay after a power cut.
+    connected: bool,
+    running: bool,
+    frozen_until: Option<Instant>,
+    timer: Option<Instant>,
+    next_dial: Option<Instant>,
+    /// When the disk will be free for another snapshot job.
+    files_free: Option<Instant>,
+}
+
+/// Every node's disk and links, and the clock.
+pub struct Hardware {
+    /// How badly all links behave, from now on.
+    pub weather: Weather,
+    now: Instant,
+    rng: fastrand::Rng,
+    delay: Box<dyn Fn(NodeId, NodeId) -> Duration>,
+    machines: BTreeMap<NodeId, Machine>,
+    agenda: BTreeMap<(Instant, u64), (NodeId, u64, Kind)>,
+    scheduled: u64,
+    cuts: BTreeSet<(NodeId, NodeId)>,
+    last_arrival: BTreeMap<(NodeId, NodeId, Lane), Instant>,
+    sent: (u64, u64),
+}
+
+impl Hardware {
+    /// `delay` gives the one-way time from one node to another.
+    pub fn new(seed: u64, delay: impl Fn(NodeId, NodeId) -> Duration + 'static) -> Self {
+        Self {
+            weather: Weather::default(),
+            // Only differences matter. The offset leaves room to look back.
+            now: Instant::now() + Duration::from_secs(3600),
+            rng: fastrand::Rng::with_seed(seed),
+            delay: Box::new(delay),
+            machines: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            cuts: BTreeSet::new(),
+            last_arrival: BTreeMap::new(),
+            sent: (0, 0),
+        }
+    }
+
+    /// The simulated time.
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    /// How many frames, and how many bytes, all nodes have sent.
+    pub fn sent(&self) -> (u64, u64) {
+        self.sent
+    }
+
+    /// A node's disk, which starts empty.
+    pub fn disk(&mut self, node: NodeId) -> &mut Disk {
+        &mut self.machine(node).disk
+    }
+
+    /// Starts a node from its disk.
+    pub fn boot(&mut self, config: Config) -> Result<Cluster, StartError> {
+        let (node, now, seed) = (config.id, self.now, self.rng.u64(..));
+        let machine = self.machine(node);
+        assert!(!machine.running, "node {node} is already running");
+        let cluster = Cluster::new(config, machine.disk.recover()?, seed, now)?;
+        let (disk, run) = (std::mem::take(&mut machine.disk), machine.run + 1);
+        *machine = Machine { disk, run, connected: true, running: true, ..Machine::default() };
+        machine.timer = Some(now);
+        self.schedule(now, node, Kind::Timeout);
+        Ok(cluster)
+    }
+
+    /// Ends a node's process, whose cluster the caller should drop. Its peers see their connections
+    /// close.
+    pub fn kill(&mut self, node: NodeId) {
+        let machine = self.machine(node);
+        (machine.running, machine.connected, machine.run) = (false, false, machine.run + 1);
+    }
+
+    /// Like [`kill`](Self::kill), but the node's connections only fall silent.
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.kill(node);
+        self.machine(node).connected = true;
+        self.disk(node).cut_power();
+    }
+
+    /// Gives a node no input for a while. Its disk carries on.
+    pub fn freeze(&mut self, node: NodeId, time: Duration) {
+        let until = Some(self.now + time);
+        let machine = self.machine(node);
+        machine.frozen_until = machine.frozen_until.max(until);
+    }
+
+    /// Whether a node is frozen, in which case the caller should leave its cluster alone.
+    pub fn is_frozen(&self, node: NodeId) -> bool {
+        self.machines.get(&node).is_some_and(|machine| machine.frozen_until > Some(self.now))
+    }
+
+    /// Silently loses what one node sends to another.
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.cuts.insert((from, to));
+    }
+
+    /// Ends every cut.
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    /// Moves the clock to the next input, or to `until` if there is none before.
+    pub fn next(&mut self, until: Instant) -> Option<(NodeId, Input)> {
+        while let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= until) {
+            let ((now, order), (node, run, kind)) = entry.remove_entry();
+            self.now = now;
+            let machine = self.machine(node);
+            if machine.run != run || !machine.running {
+                continue;
+            }
+            match (kind, machine.frozen_until.filter(|thaw| *thaw > now)) {
+                (Kind::Job(job), _) => self.perform(node, job),
+                (Kind::Timeout, _) if machine.timer != Some(now) => {}
+                (Kind::Timeout, Some(thaw)) => {
+                    machine.timer = Some(thaw);
+                    self.schedule(thaw, node, Kind::Timeout);
+                }
+                (kind, Some(thaw)) => drop(self.agenda.insert((thaw, order), (node, run, kind))),
+                (kind, None) => {
+                    machine.timer.take_if(|_| matches!(kind, Kind::Timeout));
+                    return Some((node, Input(kind)));
+                }
+            }
+        }
+        self.now = self.now.max(until);
+        None
+    }
+
+    /// Takes a cluster's frames and jobs, and sets its timer. Call it after any use of the cluster.
+    pub fn collect(&mut self, cluster: &mut Cluster) {
+        let (node, now) = (cluster.id(), self.now);
+        if self.machine(node).next_dial <= Some(now) {
+            self.machine(node).next_dial = Some(now + DIAL_INTERVAL);
+            self.dial(cluster);
+        }
+        while let Some(job) = cluster.poll_job(now) {
+            let latency = self.disk(node).latency;
+            let mut at = now + self.up_to(latency);
+            if !matches!(job, Job::Write(_)) {
+                let free = self.machine(node).files_free.get_or_insert(now);
+                at = at.max(*free);
+                *free = at;
+            }
+            self.schedule(at, node, Kind::Job(job));
+        }
+        while let Some(frame) = cluster.poll_frame(now) {
+            self.transmit(node, frame);
+        }
+        let at = cluster.poll_timeout().max(now);
+        if self.machine(node).timer.is_none_or(|timer| at < timer) {
+            self.machine(node).timer = Some(at);
+            self.schedule(at, node, Kind::Timeout);
+        }
+    }
+
+    fn perform(&mut self, node: NodeId, job: Job) {
+        let is_write = matches!(job, Job::Write(_));
+        let (now, latency) = (self.now, self.disk(node).latency);
+        if let Some(done) = self.disk(node).perform(job, now) {
+            let at = if is_write { now + self.up_to(latency) } else { now };
+            self.schedule(at, node, Kind::Done(done));
+        }
+    }
+
+    fn dial(&mut self, cluster: &mut Cluster) {
+        let (node, now) = (cluster.id(), self.now);
+        for peer in cluster.links().iter().map(|peer| peer.id).collect::<Vec<_>>() {
+            let state = match (self.machine(peer).connected, self.chance(self.weather.hiccups)) {
+                (true, false) => LinkState::Ready,
+                (true, true) if self.rng.bool() => LinkState::Busy,
+                _ => LinkState::Down,
+            };
+            if state == LinkState::Down {
+                self.schedule(now + (self.delay)(peer, node), node, Kind::Link(peer, state));
+            } else {
+                Lane::ALL.into_iter().for_each(|lane| cluster.handle_link(now, peer, lane, state));
+            }
+        }
+    }
+
+    fn transmit(&mut self, from: NodeId, Frame { to, lane, bytes }: Frame) {
+        self.sent = (self.sent.0 + 1, self.sent.1 + bytes.len() as u64);
+        let Weather { loss, duplication, reordering, jitter, .. } = self.weather;
+        if self.cuts.contains(&(from, to)) || self.chance(loss) {
+            return;
+        }
+        let earliest = self.now + (self.delay)(from, to) + self.up_to(jitter);
+        let last = self.last_arrival.entry((from, to, lane)).or_insert(earliest);
+        *last = earliest.max(*last);
+        let mut at = *last;
+        if self.chance(duplication) {
+            let late = at + self.up_to(Duration::from_secs(2));
+            self.schedule(late, to, Kind::Frame(from, lane, bytes.clone()));
+        }
+        if self.chance(reordering) {
+            at += self.up_to(Duration::from_secs(2));
+        }
+        self.schedule(at, to, Kind::Frame(from, lane, bytes));
+    }
+
+    fn schedule(&mut self, at: Instant, node: NodeId, kind: Kind) {
+        self.scheduled += 1;
+        let run = self.machine(node).run;
+        self.agenda.insert((at, self.scheduled), (node, run, kind));
+    }
+
+    fn machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.entry(node).or_default()
+    }
+
+    fn chance(&mut self, chance: f64) -> bool {
+        chance > 0.0 && self.rng.f64() < chance
+    }
+
+    fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_micros(self.rng.u64(0..=most.as_micros() as u64))
+    }
+}

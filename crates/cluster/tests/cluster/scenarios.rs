@@ -1,0 +1,353 @@
+//! One fault at a time, on the simulated clock: how long things take, and what must not happen.
+
+use std::time::Duration;
+
+use hawser_cluster::sim::{Backup, Weather};
+use hawser_cluster::*;
+
+use crate::world::{World, ms, node, secs};
+
+fn ids(range: std::ops::Range<u16>) -> Vec<NodeId> {
+    range.map(NodeId).collect()
+}
+
+/// The longest stall that `fault` causes when done to shard 0's leader, over several seeds.
+fn worst_stall(name: &str, fault: impl Fn(&mut World, NodeId)) -> Duration {
+    let stall = |seed| {
+        let mut world = World::serving(seed, 9, 9);
+        let leader = world.leader(0).unwrap();
+        fault(&mut world, leader);
+        world.run(secs(4));
+        world.longest_stall()
+    };
+    let mut stalls: Vec<_> = (0..8).map(stall).collect();
+    stalls.sort();
+    println!("{name}: {:.2?}, median {:.2?}, to {:.2?}", stalls[0], stalls[4], stalls[7]);
+    stalls[7]
+}
+
+#[test]
+fn a_lost_leader_is_replaced_within_a_second_and_a_half() {
+    let region =
+        |world: &mut World, _| [0, 3, 6].into_iter().for_each(|id| world.cut_power(NodeId(id)));
+    let stalls = [
+        worst_stall("kill", World::kill),
+        worst_stall("power cut", World::cut_power),
+        worst_stall("pause", |world, id| world.hardware.freeze(id, secs(8))),
+        worst_stall("partition", |world, id| world.partition(&[id], true, true)),
+        worst_stall("mute", |world, id| world.partition(&[id], true, false)),
+        worst_stall("deaf", |world, id| world.partition(&[id], false, true)),
+        worst_stall("stuck disk", |world, id| world.hardware.disk(id).latency = secs(50)),
+        worst_stall("broken disk", |world, id| world.hardware.disk(id).broken = true),
+        worst_stall("region", region),
+    ];
+    assert!(stalls.iter().all(|stall| *stall < ms(1500)), "{stalls:?}");
+}
+
+#[test]
+fn handing_over_stalls_writes_for_half_a_second_at_most() {
+    assert!(worst_stall("hand over", |world, id| world.cluster(id).hand_over()) < ms(500));
+}
+
+#[test]
+fn nineteen_of_forty_may_die_for_good() {
+    let mut world = World::serving(1, 40, 42);
+    world.load = Some(ms(100));
+    let mut nodes = ids(0..40);
+    world.rng.shuffle(&mut nodes);
+    nodes.drain(..19).for_each(|id| world.cut_power(id));
+    world.run(secs(3));
+    let stall = world.longest_stall();
+    println!("19 of 40: {stall:.2?}");
+    assert!(stall < secs(2), "{stall:?}");
+    world.drain(&nodes, secs(1));
+    assert_eq!(world.cluster(nodes[0]).status().spare_nodes, 0);
+}
+
+#[test]
+fn leaders_start_at_home_evenly_and_return_there() {
+    let mut world = World::serving(2, 9, 9);
+    let at_home =
+        |world: &World| (0..9).all(|shard| world.leader(shard) == Some(NodeId(shard as u16)));
+    assert!(at_home(&world));
+    world.kill(NodeId(0));
+    world.run(secs(2));
+    assert!([3, 6].contains(&world.leader(0).unwrap().0), "the home region comes first");
+    [3, 6].into_iter().for_each(|id| world.kill(NodeId(id)));
+    world.run(secs(2));
+    [0, 3, 6].into_iter().for_each(|id| world.start(NodeId(id)));
+    world.run_until("leaders are home", secs(8), at_home);
+}
+
+#[test]
+fn a_cut_off_node_stops_serving_and_the_others_do_not() {
+    for (outward, inward) in [(true, true), (true, false), (false, true)] {
+        let mut world = World::serving(3, 9, 9);
+        let serves = |world: &World, id: &NodeId| world.processes[id].cluster.serving();
+        world.partition(&[NodeId(0)], outward, inward);
+        for step in 0..100 {
+            world.run(ms(50));
+            assert!(ids(1..9).iter().all(|id| serves(&world, id)));
+            assert!(step < 26 || !serves(&world, &NodeId(0)));
+        }
+        world.hardware.heal();
+        world.run_until("it serves again", secs(2), World::all_serve);
+    }
+}
+
+#[test]
+fn a_node_that_wakes_from_a_pause_does_not_serve_stale_state() {
+    let mut world = World::serving(4, 3, 1);
+    world.hardware.freeze(NodeId(1), secs(5));
+    world.run(secs(5) + ms(1));
+    assert!(!world.cluster(NodeId(1)).serving());
+    world.run_until("it serves again", secs(2), World::all_serve);
+}
+
+#[test]
+fn a_flapping_or_half_cut_follower_unseats_nobody() {
+    let mut world = World::serving(5, 5, 1);
+    let elections = world.elections;
+    for round in 0..18 {
+        world.partition(&[NodeId(3), NodeId(4)], round % 3 != 0, round % 3 != 1);
+        world.run(ms(300 * round));
+        world.hardware.heal();
+        world.run(ms(700));
+    }
+    world.hardware.cut(NodeId(0), NodeId(3));
+    world.run(secs(20));
+    assert_eq!(world.elections, elections);
+}
+
+#[test]
+fn a_flapping_leader_is_trusted_less_each_time() {
+    let mut world = World::serving(6, 5, 1);
+    let elections = world.elections;
+    for _ in 0..15 {
+        world.partition(&[NodeId(0)], true, true);
+        world.run(secs(2));
+        world.hardware.heal();
+        world.run(secs(5));
+    }
+    assert!(world.elections - elections <= 5, "{} elections", world.elections - elections);
+}
+
+#[test]
+fn a_loaded_machine_holds_no_elections() {
+    let mut world = World::serving(7, 9, 9);
+    let elections = world.elections;
+    world.hardware.weather = Weather { jitter: ms(100), ..Weather::default() };
+    for round in 0..40 {
+        // Each node stalls briefly, and now and then the whole machine does for long.
+        for id in ids(0..9) {
+            let stall = if round % 10 == 9 { 3000 } else { world.rng.u64(..300) };
+            world.hardware.freeze(id, ms(stall));
+        }
+        world.run(ms(if round % 10 == 9 { 3500 } else { 500 }));
+    }
+    assert_eq!(world.elections, elections);
+}
+
+#[test]
+fn without_a_majority_nothing_is_applied() {
+    let mut world = World::serving(8, 4, 2);
+    world.partition(&ids(0..2), true, true);
+    world.run(ms(300));
+    let tips = |world: &World| world.histories.iter().map(|it| it.tip()).collect::<Vec<_>>();
+    let before = tips(&world);
+    world.run(secs(20));
+    assert_eq!(tips(&world), before);
+    world.hardware.heal();
+    world.drain(&ids(0..4), secs(5));
+}
+
+#[test]
+fn a_rolling_restart_stalls_writes_for_under_a_second() {
+    let mut world = World::serving(9, 9, 9);
+    for id in ids(0..9) {
+        world.cluster(id).hand_over();
+        world.run_until("it leads nothing", secs(1), |it| {
+            it.processes[&id].cluster.has_handed_over()
+        });
+        world.kill(id);
+        world.start(id);
+        let took = world.run_until("it is back", secs(3), World::all_serve);
+        println!("node {id} served again after {took:?}");
+    }
+    assert!(world.longest_stall() < secs(1));
+}
+
+#[test]
+fn growing_from_three_to_nine_and_back_stalls_writes_for_under_a_second() {
+    let mut world = World::serving(10, 3, 3);
+    for id in 3..9 {
+        world.start(NodeId(id));
+        world.cluster(NodeId(id % 3)).change_nodes(Change::Add(node(id))).unwrap();
+    }
+    world.run_until("nine serve", secs(10), World::all_serve);
+    world.run(secs(1));
+    assert_eq!(world.cluster(NodeId(8)).status().spare_nodes, 4);
+
+    world.cluster(NodeId(8)).change_nodes(Change::Drain(NodeId(0))).unwrap();
+    world.run(secs(3));
+    assert!(!world.cluster(NodeId(0)).serving() && world.leader(0) != Some(NodeId(0)));
+    for id in ids(0..6) {
+        world.cluster(NodeId(7)).change_nodes(Change::Remove(id)).unwrap();
+    }
+    world.run_until("six have no votes", secs(10), |world| {
+        world.processes[&NodeId(7)].cluster.status().nodes[..6].iter().all(|it| it.votes == 0)
+    });
+    ids(0..6).into_iter().for_each(|id| world.kill(id));
+    world.run(secs(2));
+    let stall = world.longest_stall();
+    assert!(stall < secs(1), "{stall:?}");
+    world.drain(&ids(6..9), secs(1));
+}
+
+#[test]
+fn changes_that_make_no_sense_are_refused() {
+    let mut world = World::serving(11, 1, 1);
+    let mut refusal = |change| world.cluster(NodeId(0)).change_nodes(change).unwrap_err();
+    assert_eq!(refusal(Change::Remove(NodeId(0))), ChangeError::Last(NodeId(0)));
+    assert_eq!(refusal(Change::Drain(NodeId(5))), ChangeError::Unknown(NodeId(5)));
+    assert_eq!(
+        refusal(Change::Add(Node { id: NodeId(5), ..node(0) })),
+        ChangeError::Taken(NodeId(0))
+    );
+}
+
+#[test]
+fn a_cold_start_waits_for_a_missing_node_until_it_is_declared_dead() {
+    let mut world = World::serving(12, 5, 2);
+    ids(0..5).into_iter().for_each(|id| world.cut_power(id));
+    ids(1..5).into_iter().for_each(|id| world.start(id));
+    world.run(secs(20));
+    assert_eq!(world.leader(0), None);
+    let waiting = Some(ColdStart::Missing(vec![NodeId(0)]));
+    assert_eq!(world.cluster(NodeId(4)).status().cold_start, waiting);
+    world.cluster(NodeId(4)).change_nodes(Change::DeclareDead(NodeId(0))).unwrap();
+    world.drain(&ids(1..5), secs(3));
+    world.run(secs(1));
+    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(0)), Some(Standing::Dead));
+}
+
+#[test]
+fn a_power_cut_to_all_loses_nothing_though_a_minority_of_disks_go_back() {
+    let mut world = World::serving(13, 5, 2);
+    let old = world.hardware.disk(NodeId(0)).backup();
+    world.partition(&ids(3..5), true, true);
+    world.run(secs(3));
+    ids(0..5).into_iter().for_each(|id| world.cut_power(id));
+    world.hardware.heal();
+    world.hardware.disk(NodeId(0)).restore(old);
+    world.hardware.disk(NodeId(1)).restore(Backup::default());
+    ids(0..5).into_iter().for_each(|id| world.start(id));
+    world.drain(&ids(0..5), secs(3));
+}
+
+#[test]
+fn emptied_nodes_neither_found_a_cluster_nor_resume_one_as_a_majority() {
+    let mut world = World::serving(14, 3, 1);
+    world.partition(&ids(2..3), true, true);
+    for id in ids(0..2) {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(Backup::default());
+        world.start(id);
+    }
+    world.run(secs(20));
+    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Missing(ids(2..3))));
+    world.hardware.heal();
+    world.run(secs(20));
+    assert_eq!(world.leader(0), None);
+    assert_eq!(world.cluster(NodeId(2)).status().cold_start, Some(ColdStart::Emptied(ids(0..2))));
+}
+
+/// Only nodes 0 and 1 hold the latest entries. Node 0 is down, and node 1's disk goes back.
+fn tempt_a_stale_node_to_lead(reuses_ids: bool) {
+    let mut world = World::serving(19, 3, 1);
+    world.reuses_ids = reuses_ids;
+    let old = world.hardware.disk(NodeId(1)).backup();
+    world.run(secs(1));
+    world.partition(&ids(2..3), true, true);
+    world.run(secs(2));
+    ids(0..2).into_iter().for_each(|id| world.cut_power(id));
+    world.hardware.disk(NodeId(1)).restore(old);
+    world.start(NodeId(1));
+    world.hardware.heal();
+    world.run(secs(20));
+    assert_eq!(world.leader(0), None);
+    world.start(NodeId(0));
+    world.drain(&ids(0..3), secs(3));
+}
+
+#[test]
+fn a_rolled_back_node_does_not_vote() {
+    tempt_a_stale_node_to_lead(false);
+}
+
+#[test]
+#[should_panic = "broken promise"]
+fn the_checker_catches_a_vote_under_an_old_id() {
+    tempt_a_stale_node_to_lead(true);
+}
+
+#[test]
+fn a_far_follower_catches_up_however_fast_the_log_is_trimmed() {
+    let mut world = World::new(20, 5, 2);
+    (world.snapshots, world.config.timing.trim_delay) = (1.0, Duration::ZERO);
+    ids(0..5).into_iter().for_each(|id| world.start(id));
+    world.run(secs(2));
+    world.kill(NodeId(2));
+    world.run(secs(2));
+    world.start(NodeId(2));
+    world.run_until("it serves under load", secs(3), World::all_serve);
+}
+
+#[test]
+fn another_clusters_disk_is_never_mixed_in() {
+    let foreign = World::serving(15, 3, 1).hardware.disk(NodeId(2)).backup();
+    let mut world = World::serving(16, 3, 1);
+
+    world.cut_power(NodeId(2));
+    world.hardware.disk(NodeId(2)).restore(foreign);
+    world.start(NodeId(2));
+    // What it replays from that disk is no part of this cluster's history.
+    world.processes.get_mut(&NodeId(2)).unwrap().replicas.clear();
+    world.run(secs(5));
+    assert!(!world.cluster(NodeId(2)).status().shards[0].voter);
+    ids(0..2).into_iter().for_each(|id| world.kill(id));
+    ids(0..2).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Foreign(ids(2..3))));
+}
+
+#[test]
+fn one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed() {
+    let mut world = World::serving(17, 3, 1);
+    let assert_ahead_by = |world: &mut World, offset: Duration| {
+        world.run(ms(250));
+        let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed() + offset);
+        for id in ids(0..3) {
+            assert!(world.cluster(id).wall_time(now).abs_diff(truth) < ms(100));
+        }
+    };
+    let month = secs(30 * 86_400);
+    world.clock_offsets.insert(NodeId(0), month);
+    assert_ahead_by(&mut world, Duration::ZERO);
+    world.clock_offsets.extend([(NodeId(1), month), (NodeId(2), month)]);
+    assert_ahead_by(&mut world, month);
+    world.clock_offsets.remove(&NodeId(1));
+    assert_ahead_by(&mut world, month);
+}
+
+#[test]
+fn an_idle_link_carries_one_small_frame_a_heartbeat() {
+    let mut world = World::serving(18, 9, 9);
+    world.load = None;
+    world.run(secs(1));
+    let before = world.hardware.sent();
+    world.run(secs(1));
+    let (frames, bytes) = (world.hardware.sent().0 - before.0, world.hardware.sent().1 - before.1);
+    assert_eq!(frames, 9 * 8 * 10);
+    assert!(bytes / frames < 100, "{} bytes a frame", bytes / frames);
+}
