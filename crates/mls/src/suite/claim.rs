@@ -59,7 +59,7 @@ impl Claim {
         key.and_then(|key| key.verify(&self.signature, &self.message)).is_ok()
     }
 
-    /// AWS-LC takes a sixth less time, and does not build for browsers.
+    /// AWS-LC is faster, but does not build for browsers.
     #[cfg(not(target_family = "wasm"))]
     fn passes_fast_check(&self) -> bool {
         use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
