@@ -84,3 +84,17 @@ fn a_gap_still_shows_after_its_pointer_is_folded_into_a_page() {
     let page = world.answer(&question(0, Ask::Last { at_most: 0 })).unwrap();
     assert_eq!(page.expired_through, Some(2));
 }
+
+#[test]
+fn a_segment_stays_until_its_latest_record_is_due() {
+    let mut world = World::new(3, 1, uncached(), 6);
+    world.append(SHARD, &[(stream(0), 10)]);
+    world.time_ms += 1000;
+    world.append(SHARD, &[(stream(0), 10)]);
+    world.store_all();
+    for (before_time_ms, kept) in [(world.time_ms, 2), (world.time_ms + 1, 0)] {
+        world.expire(before_time_ms);
+        world.cluster.run_for(seconds(1));
+        assert_eq!(world.answer(&question(0, FROM_START)).unwrap().records.len(), kept);
+    }
+}
