@@ -126,6 +126,13 @@ impl Fleet {
         eventually("a leader", || self.shard(asked, group)["leader"].as_str()?[1..].parse().ok())
     }
 
+    pub(crate) fn resident_kib(&self, node: usize) -> u64 {
+        let id = self.processes[node].as_ref().unwrap().id();
+        let status = fs::read_to_string(format!("/proc/{id}/status")).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+        line.trim_end_matches("kB").trim().parse().unwrap()
+    }
+
     pub(crate) fn metric(&self, node: usize, name: &str) -> u64 {
         let (_, text) = self.get(node, "/metrics").unwrap();
         let prefix = format!("hawser_{name} ");

@@ -4,6 +4,7 @@ mod bad_input;
 mod faults;
 mod fleet;
 mod line;
+mod load;
 mod operating;
 mod phone;
 mod talking;

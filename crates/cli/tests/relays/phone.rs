@@ -259,13 +259,14 @@ impl Phone {
         Post { group: GROUP, ciphertext: ciphertext.unwrap().into() }
     }
 
-    /// Sends messages without waiting for them to be saved.
+    /// Sends messages in one frame, without waiting for them to be saved.
     pub(crate) fn post(&mut self, texts: &[impl AsRef<str>]) {
+        let sent = self.outbox.len();
         for text in texts {
-            let post = Request::from(self.seal(text.as_ref()));
-            self.outbox.push(post.clone());
-            self.line.send(vec![post]);
+            let post = self.seal(text.as_ref());
+            self.outbox.push(post.into());
         }
+        self.line.send(self.outbox[sent..].into());
     }
 
     /// Sends messages, and waits until all that it has sent is saved.
