@@ -1,16 +1,28 @@
-.PHONY: wasm-check test lint bench fuzz
+.PHONY: demo setup wasm-check test lint bench fuzz
+
+# Where `make setup` puts Rust, if it has to.
+export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+
+## demo: three relays and a few dockworkers, left running for you to join (ONCE=1 exits instead)
+demo: setup
+	cargo build --locked -p hawser-cli
+	@ONCE=$(ONCE) exec scripts/demo $(or $(CARGO_TARGET_DIR),target)/debug/hawser
+
+## setup: installs a C compiler and Rust, if they are missing
+setup:
+	@scripts/setup
 
 ## test: formatting, lints and every test
 test: lint
 	cargo test --workspace --locked --features planted-bugs
 
 ## bench: a minute of the main job, on 32 cores; the report goes to target/bench
-bench:
+bench: setup
 	cargo build --release --locked -p hawser-cli -p hawser-harness
 	target/release/hawser-load run workloads/harbor-day.toml --out target/bench
 
 ## lint: rustfmt and clippy, with warnings as errors
-lint:
+lint: setup
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 

@@ -1,42 +1,74 @@
 //! The `hawser` command.
 
+mod exit;
 mod init;
 mod invite;
+mod member;
 mod relay;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const FIRST_STEPS: &str = "\
+First steps:
+  hawser enrol CODE                     with the invitation that you were given
+  hawser create \"Night shift\" bram      make a group, or wait to be added to one
+  hawser chat \"Night shift\"";
+
 /// An end-to-end encrypted group messenger.
 #[derive(Parser)]
-#[command(name = "hawser", version)]
+#[command(name = "hawser", version, after_help = FIRST_STEPS)]
+#[command(after_long_help = format!("{FIRST_STEPS}\n\n{}", exit::CODES))]
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    options: member::Options,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Member(member::Command),
     Init(init::Args),
     Invite(invite::Args),
     Relay(relay::Args),
+    /// Print a script that completes hawser's commands in a shell
+    #[command(after_help = "Example:\n  source <(hawser completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
-    let outcome = match Cli::parse().command {
+    let Cli { command, options } = Cli::parse();
+    let json = options.json;
+    run(command, options).map_or_else(|error| exit::report(&error, json), |()| ExitCode::SUCCESS)
+}
+
+fn run(command: Command, options: member::Options) -> Result<()> {
+    match command {
+        Command::Member(command) => member::run(command, options),
         Command::Init(args) => init::run(args),
         Command::Invite(args) => invite::run(args),
         Command::Relay(args) => relay::run(args),
-    };
-    outcome.map_or_else(
-        |error| {
-            eprintln!("hawser: {error:#}");
-            ExitCode::FAILURE
-        },
-        |()| ExitCode::SUCCESS,
-    )
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "hawser", &mut script);
+            Ok(std::io::copy(&mut &script[..], &mut std::io::stdout()).map(drop)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_arguments_are_consistent() {
+        <super::Cli as clap::CommandFactory>::command().debug_assert();
+    }
 }

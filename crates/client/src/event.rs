@@ -195,6 +195,8 @@ pub struct Change {
     pub committer: DeviceId,
     /// Devices that it gave a seat.
     pub added: Vec<DeviceId>,
+    /// The same devices, with whose they are.
+    pub newcomers: Vec<Peer>,
     /// Devices whose seat it ended.
     pub removed: Vec<DeviceId>,
     /// Members whose leaf key it replaced, the committer included.
@@ -304,7 +306,7 @@ pub enum Lie {
 }
 
 /// A device whose certificate has been checked.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Peer {
     /// The device.
     pub device: DeviceId,

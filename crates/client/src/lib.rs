@@ -5,9 +5,13 @@
 //! The same code thus runs on a phone, in a browser, by the ten thousand in a load generator,
 //! and in a seeded simulator. Its doc comment is the contract for a driver.
 //!
+//! Most programs want [`native::Client`], which is such a driver on tokio and SQLite. It is behind
+//! the default feature `native`. What a person is shown of the events is in [`timeline`].
+//!
 //! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
 //! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
 
+mod agreement;
 mod chance;
 mod config;
 mod connection;
@@ -17,14 +21,18 @@ mod directory;
 mod error;
 mod event;
 mod group;
+#[cfg(feature = "native")]
+pub mod native;
 mod outlet;
 mod repeat;
 mod roster;
 mod shared;
 mod shelf;
 mod store;
+pub mod timeline;
 mod wish;
 
+pub use agreement::agreement_code;
 pub use config::Config;
 pub use connection::{Action, LinkId};
 pub use device::{Device, PAYLOAD_BYTES};

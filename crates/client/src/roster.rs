@@ -74,6 +74,7 @@ impl Roster {
         };
         let change = Arc::new(Change {
             committer,
+            newcomers: added.iter().filter_map(|device| next.peer(*device)).collect(),
             added,
             removed,
             updated,

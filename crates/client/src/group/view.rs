@@ -104,6 +104,11 @@ impl<'a> GroupView<'a> {
         self.group.roster()?.peer(device)
     }
 
+    /// Whether the log says that this device is to be removed, and no commit has done so yet.
+    pub fn is_departing(&self, device: DeviceId) -> bool {
+        self.group.departing.contains(&device)
+    }
+
     /// The messages that are neither saved nor failed yet, in order.
     pub fn unsent(&self) -> impl Iterator<Item = (MessageId, &'a Bytes)> + use<'a> {
         self.group.outbox.letters.iter().filter_map(|letter| match &letter.content {

@@ -1,0 +1,109 @@
+//! How a failure leaves the program: what it says, what it advises, and the exit code.
+
+use std::io::ErrorKind;
+use std::process::ExitCode;
+
+use hawser_client::CommandError;
+use hawser_client::native::Error;
+use hawser_protocol::wire::Reason;
+
+pub(crate) const CODES: &str = "\
+Exit codes:
+  0  done
+  1  something else went wrong
+  2  the command was wrong, or named no such group or device
+  3  refused, by the relays or by the group's rules
+  4  queued: safe on this device, and will be done when it next connects; do not repeat it
+  5  no relay answered in time
+  6  the device cannot be opened
+  7  the agreement codes differ";
+
+/// Failures that are the command line's own.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Stop {
+    #[error("{0}")]
+    Usage(String),
+    #[error("the relays have not confirmed this yet")]
+    Queued,
+    #[error("no relay answered in time")]
+    Offline,
+    #[error("the codes DIFFER: the two of you do not hold the same keys")]
+    Mismatch,
+}
+
+pub(crate) fn usage(problem: impl Into<String>) -> anyhow::Error {
+    Stop::Usage(problem.into()).into()
+}
+
+pub(crate) fn report(error: &anyhow::Error, json: bool) -> ExitCode {
+    // Whoever was reading has seen enough, as with `hawser read | head`.
+    if error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let (code, advice) = judge(error);
+    let problem = format!("{error:#}");
+    if json {
+        eprintln!("{}", serde_json::json!({ "error": problem, "advice": advice, "code": code }));
+    } else {
+        // A relay's words are in here, and must not be able to drive the terminal.
+        eprintln!(
+            "hawser: {}",
+            problem.replace(|it: char| it.is_control() && it != '\n', "\u{fffd}")
+        );
+        advice.iter().for_each(|advice| eprintln!("{advice}"));
+    }
+    code.into()
+}
+
+fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
+    let (code, advice) = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(Stop::Usage(_)), _) => (2, ""),
+        (Some(Stop::Queued), _) => (
+            4,
+            "It is safe on this device, and goes out with the next command that connects, such as \
+             `hawser status`. Do not repeat it.",
+        ),
+        (Some(Stop::Offline), _) => {
+            (5, "Check the network and try again, or allow a longer --timeout.")
+        }
+        (Some(Stop::Mismatch), _) => (
+            7,
+            "Check the digits, and that you both used the same epoch. If they still differ, say \
+             nothing private in this group, and tell whoever runs the relays.",
+        ),
+        (None, Some(error)) => judge_client(error),
+        (None, None) => (1, ""),
+    };
+    (code, Some(advice).filter(|advice| !advice.is_empty()))
+}
+
+fn judge_client(error: &Error) -> (u8, &'static str) {
+    match error {
+        Error::NotEnrolled(_) => {
+            (6, "Run `hawser enrol CODE` with your invitation, or point --home at your device.")
+        }
+        Error::Occupied(_) => (6, "Give the new device a directory of its own with --home."),
+        Error::NeedsPassphrase => (6, "Run this in a terminal, or set HAWSER_PASSPHRASE."),
+        Error::WrongSecret => {
+            (6, "Try again, or point --key-file at the key that it was enrolled with.")
+        }
+        Error::Busy => {
+            (6, "Resume or end the other `hawser`, which may have been suspended with Ctrl-Z.")
+        }
+        Error::Load(_) | Error::Database(_) => {
+            (6, "Check that the disk has room, and that --home is right.")
+        }
+        Error::File(..) => (6, "Check --home and --key-file."),
+        Error::Rejected(denial) if denial.reason == Reason::UnsupportedVersion => {
+            (3, "Update hawser.")
+        }
+        Error::BadInvitation(_) | Error::Rejected(_) => {
+            (3, "Ask whoever runs the federation for a new invitation.")
+        }
+        Error::Command(CommandError::NotAMember) => {
+            (3, "Ask a member to add you again. `hawser read` still shows what you had.")
+        }
+        Error::Command(_) | Error::Refused(_) => (3, ""),
+        Error::Stopped => (1, ""),
+    }
+}

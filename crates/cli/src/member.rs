@@ -1,0 +1,98 @@
+//! The commands that a member runs, each on the device in `--home`.
+
+mod changes;
+mod chat;
+mod devices;
+mod enrol;
+mod groups;
+mod json;
+mod options;
+mod policy;
+mod read;
+mod send;
+mod session;
+mod text;
+mod verify;
+
+use anyhow::Result;
+
+pub(crate) use options::Options;
+use session::Session;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    Enrol(enrol::Args),
+    #[command(flatten)]
+    Enrolled(Enrolled),
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Enrolled {
+    /// Connect, send whatever is queued, and say how this device stands
+    Status,
+    People(devices::People),
+    Create(groups::Create),
+    /// List your groups
+    Groups,
+    /// Show a group's members and rules
+    Show(groups::Which),
+    Chat(chat::Args),
+    Send(send::Args),
+    Read(read::Args),
+    /// Add people to a group, with all their devices
+    ///
+    /// They can read what is sent from then on, even if they are offline now, and nothing earlier.
+    Add(changes::Targets),
+    /// Remove people from a group, with all their devices
+    ///
+    /// They cannot read anything that you send after this command, online or not, nor anything
+    /// that anyone sends once it has succeeded.
+    Remove(changes::Targets),
+    /// Take this device out of a group
+    Leave(groups::Which),
+    /// Replace this device's key in a group, which locks out whoever may have copied it
+    Rotate(groups::Which),
+    Rename(changes::Rename),
+    Policy(policy::Args),
+    Verify(verify::Args),
+    Devices(devices::Args),
+}
+
+pub(crate) fn run(command: Command, options: Options) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Enrol(args) => enrol::run(args, options).await,
+            Command::Enrolled(command) => {
+                let session = Session::open(options).await?;
+                let outcome = dispatch(command, &session).await;
+                session.client.close().await;
+                outcome
+            }
+        }
+    });
+    // A name that is still being resolved must not hold up the exit.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
+    match command {
+        Enrolled::Status => devices::status(session).await,
+        Enrolled::People(args) => devices::people(args, session).await,
+        Enrolled::Create(args) => groups::create(args, session).await,
+        Enrolled::Groups => groups::list(session).await,
+        Enrolled::Show(which) => groups::show(which.find(session).await?, session).await,
+        Enrolled::Chat(args) => chat::run(args, session).await,
+        Enrolled::Send(args) => send::run(args, session).await,
+        Enrolled::Read(args) => read::run(args, session).await,
+        Enrolled::Add(targets) => changes::add(targets, session).await,
+        Enrolled::Remove(targets) => changes::remove(targets, session).await,
+        Enrolled::Leave(which) => changes::leave(which.find(session).await?, session).await,
+        Enrolled::Rotate(which) => changes::rotate(which.find(session).await?, session).await,
+        Enrolled::Rename(args) => changes::rename(args, session).await,
+        Enrolled::Policy(args) => policy::run(args, session).await,
+        Enrolled::Verify(args) => verify::run(args, session).await,
+        Enrolled::Devices(args) => devices::run(args, session).await,
+    }
+}

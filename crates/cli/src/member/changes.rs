@@ -1,0 +1,134 @@
+//! Adding, removing, leaving, rotating and renaming.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hawser_client::native::Error;
+use hawser_client::{CommandError, Device, Wish};
+use hawser_protocol::GroupId;
+use serde_json::json;
+
+use super::groups::Which;
+use super::session::Session;
+use super::text::{line, names};
+use crate::exit::usage;
+
+#[derive(clap::Args)]
+pub(crate) struct Targets {
+    #[command(flatten)]
+    which: Which,
+    /// Their names, as `hawser people` lists them
+    #[arg(required_unless_present = "from")]
+    people: Vec<String>,
+    /// A file of more names, one a line
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+}
+
+impl Targets {
+    async fn resolve(mut self, session: &Session) -> Result<(GroupId, Vec<String>)> {
+        if let Some(path) = self.from {
+            let list =
+                std::fs::read_to_string(&path).with_context(|| path.display().to_string())?;
+            self.people
+                .extend(list.lines().map(str::trim).filter(|it| !it.is_empty()).map(Into::into));
+        }
+        Ok((self.which.find(session).await?, self.people))
+    }
+}
+
+pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
+    let (group, people) = targets.resolve(session).await?;
+    let done = format!("Added {}", names(&people));
+    let ticket = session.client.wish(group, Wish::AddPeople(people)).await?;
+    session.announce(ticket, &done, "They are in the group already.").await
+}
+
+pub(super) async fn remove(targets: Targets, session: &Session) -> Result<()> {
+    let (group, people) = targets.resolve(session).await?;
+    check_members(group, &people, session).await?;
+    let done = format!("Removed {}", names(&people));
+    let ticket = session.client.wish(group, Wish::RemovePeople(people)).await?;
+    session.announce(ticket, &done, "They were already out of the group.").await
+}
+
+/// A misspelt name must not pass for a removal.
+pub(super) async fn check_members(
+    group: GroupId,
+    people: &[String],
+    session: &Session,
+) -> Result<()> {
+    if check_known(group, people, session).await.is_ok() {
+        return Ok(());
+    }
+    session.freshen().await?;
+    check_known(group, people, session).await
+}
+
+/// The same, by what the device knows already.
+pub(super) async fn check_known(
+    group: GroupId,
+    people: &[String],
+    session: &Session,
+) -> Result<()> {
+    let members = session.view(group, |group| group.members()).await?;
+    let members: BTreeSet<_> = members.iter().map(|peer| &peer.person).collect();
+    let strangers: Vec<_> = people.iter().filter(|person| !members.contains(person)).collect();
+    if members.is_empty() {
+        Err(Error::Command(CommandError::NotAMember).into())
+    } else if strangers.is_empty() {
+        Ok(())
+    } else {
+        Err(usage(format!("nothing was done: the group has no {}", names(strangers))))
+    }
+}
+
+/// Only another member can commit a leave. Once the log holds the request, that is as good as done.
+pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
+    let client = &session.client;
+    let ticket = client.wish(group, Wish::Leave).await?;
+    let logged = async {
+        let departing =
+            move |it: &Device| it.group(group).is_some_and(|group| group.is_departing(it.id()));
+        while !client.inspect(departing).await? {
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        Ok::<_, Error>(false)
+    };
+    let either = async {
+        tokio::select! {
+            ended = client.outcome(ticket) => ended.map(|_| true),
+            logged = logged => logged,
+        }
+    };
+    if session.finish(either).await? {
+        return session.announce(ticket, "You have left", "You had left already.").await;
+    }
+    session.say(
+        json!({ "group": group.to_string(), "changed": true, "epoch": null }),
+        "You have left. The group takes no message until a member has changed its keys.",
+    )
+}
+
+pub(super) async fn rotate(group: GroupId, session: &Session) -> Result<()> {
+    let ticket = session.client.wish(group, Wish::Rotate).await?;
+    session.announce(ticket, "This device has a new key", "This device is out of the group.").await
+}
+
+/// Give a group a new name
+#[derive(clap::Args)]
+pub(crate) struct Rename {
+    #[command(flatten)]
+    which: Which,
+    /// The new name
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    name: String,
+}
+
+pub(super) async fn rename(args: Rename, session: &Session) -> Result<()> {
+    let group = args.which.find(session).await?;
+    let ticket = session.client.rename(group, &args.name).await?;
+    session.announce(ticket, &format!("It is \"{}\"", line(&args.name)), "").await
+}

@@ -1,0 +1,163 @@
+//! `hawser chat`: a group's timeline, with a line to type in below it.
+//!
+//! Nothing here waits for the relays. What is typed is queued, and shows once the log has it.
+
+use std::io::{IsTerminal, Write, stdin, stdout};
+
+use anyhow::Result;
+use hawser_client::native::{Error, State};
+use hawser_client::timeline::{Entry, Errand, Kind};
+use hawser_client::{CommandError, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Payload;
+use rustyline_async::{Readline, ReadlineEvent, SharedWriter};
+
+use super::groups::{Which, describe};
+use super::session::{Session, progress};
+use super::text::{self, ALERT, BOLD, DIM};
+use super::{changes, read, verify};
+use crate::exit::usage;
+
+const HISTORY: usize = 30;
+const HELP: &str = "\
+/members           who is here, and the rules
+/add PERSON...     /remove PERSON...     /leave
+/verify            the code to read to another member
+/rotate            replace this device's key
+/rename NAME
+/quit              or Ctrl-D. To begin a message with a slash, type two";
+
+/// Talk in a group
+///
+/// Other hawser commands can be used on the same device meanwhile.
+#[derive(clap::Args)]
+#[command(after_help = HELP)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    which: Which,
+}
+
+struct Chat<'a> {
+    session: &'a Session,
+    group: GroupId,
+    screen: SharedWriter,
+    /// What was asked for here and has not ended, each with what to say when it is done.
+    pending: Vec<(Errand, &'static str)>,
+}
+
+pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
+    if session.options.json || !stdin().is_terminal() || !stdout().is_terminal() {
+        return Err(usage("chat is for a terminal; scripts have `send` and `read --follow`"));
+    }
+    let (group, client) = (args.which.find(session).await?, &session.client);
+    let look = |it: hawser_client::GroupView| {
+        (text::line(it.name()), it.unsent().map(|(id, _)| (Errand::Message(id), "")).collect())
+    };
+    let mut reader = client.follow(Some(group), read::back(client, group, HISTORY).await?);
+    let (name, pending) = session.view(group, look).await?;
+    session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;
+    let (mut editor, screen) = Readline::new("> ".into())?;
+    editor.should_print_line_on(false, false);
+    let (mut chat, mut state) = (Chat { session, group, screen, pending }, client.state());
+    loop {
+        editor.update_prompt(&prompt(&state.borrow_and_update(), chat.pending.len()))?;
+        tokio::select! {
+            biased;
+            typed = editor.readline() => match typed? {
+                ReadlineEvent::Line(line) if line.trim() != "/quit" => {
+                    editor.add_history_entry(line.clone());
+                    if let Err(error) = chat.obey(line.trim()).await {
+                        chat.show(format!("{ALERT}! {}{ALERT:#}", text::line(&format!("{error:#}"))))?;
+                    }
+                }
+                _ => break,
+            },
+            next = reader.next() => {
+                let (position, entry) = next?;
+                chat.hear(&entry)?;
+                if !reader.has_more() {
+                    read::mark_read(client, group, position).await?;
+                }
+            }
+            Ok(()) = state.changed() => {}
+        }
+        editor.flush()?;
+    }
+    editor.update_prompt("")?;
+    drop(editor);
+    if !chat.pending.is_empty() {
+        session.flush().await?;
+        read::unsent(session, group)
+            .await?
+            .iter()
+            .try_for_each(|it| session.options.say_aside(it))?;
+    }
+    Ok(())
+}
+
+impl Chat<'_> {
+    async fn obey(&mut self, line: &str) -> Result<()> {
+        let (session, group, client) = (self.session, self.group, &self.session.client);
+        let Some(command) = line.strip_prefix('/').filter(|rest| !rest.starts_with('/')) else {
+            let words = line.strip_prefix('/').unwrap_or(line);
+            if !words.is_empty() {
+                self.pending.push((client.send(group, &Payload::text(words)).await?.errand, ""));
+            }
+            return Ok(());
+        };
+        let (verb, rest) = command.split_once(' ').unwrap_or((command, ""));
+        let people: Vec<String> = rest.split_whitespace().map(Into::into).collect();
+        let (ticket, done) = match (verb, people.is_empty()) {
+            ("help", _) => return self.show(HELP),
+            ("members", true) => return self.show(session.view(group, describe).await?),
+            ("verify", true) => {
+                let current = session.view(group, verify::current).await?;
+                let (epoch, agreement) = current.ok_or(Error::Command(CommandError::NotAMember))?;
+                return self.show(format!("The code for {}\n", verify::display(epoch, &agreement)));
+            }
+            ("add", false) => (client.wish(group, Wish::AddPeople(people)).await?, ""),
+            ("remove", false) => {
+                changes::check_known(group, &people, session).await?;
+                (client.wish(group, Wish::RemovePeople(people)).await?, "")
+            }
+            ("leave", true) => (client.wish(group, Wish::Leave).await?, ""),
+            ("rotate", true) => {
+                (client.wish(group, Wish::Rotate).await?, "This device has a new key")
+            }
+            ("rename", false) => (client.rename(group, rest.trim()).await?, ""),
+            _ => return Err(usage("that is not a command; /help lists them")),
+        };
+        self.pending.push((ticket.errand, done));
+        Ok(())
+    }
+
+    fn hear(&mut self, entry: &Entry) -> Result<()> {
+        let ended = self.pending.extract_if(.., |(errand, _)| entry.ends == Some(*errand)).next();
+        let remark = match (&entry.kind, ended) {
+            (Kind::Done { epoch: None }, Some(_)) => "There was nothing to do",
+            (Kind::Done { .. }, Some((_, done))) => done,
+            _ => "",
+        };
+        let remark = (!remark.is_empty()).then(|| format!("{DIM}      * {remark}{DIM:#}"));
+        text::entry(entry).or(remark).map_or(Ok(()), |line| self.show(line))
+    }
+
+    fn show(&mut self, text: impl AsRef<str>) -> Result<()> {
+        let text = match anstream::stdout().current_choice() {
+            anstream::ColorChoice::Never => anstream::adapter::strip_str(text.as_ref()).to_string(),
+            _ => text.as_ref().into(),
+        };
+        Ok(self.screen.write_all((text + "\n").as_bytes())?)
+    }
+}
+
+fn prompt(state: &State, pending: usize) -> String {
+    let (done, total) = progress(state);
+    let notes = [
+        (state.running && state.relay.is_none()).then(|| "connecting".into()),
+        (total > 0).then(|| format!("catching up: {done} of {total}")),
+        (pending > 0).then(|| format!("{pending} waiting")),
+    ];
+    let notes: Vec<String> = notes.into_iter().flatten().collect();
+    if notes.is_empty() { "> ".into() } else { format!("({}) > ", notes.join(", ")) }
+}

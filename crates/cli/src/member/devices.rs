@@ -1,0 +1,206 @@
+//! This device, its owner's others, and everyone else's.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use hawser_client::{Device, Peer, Status, Wish};
+use hawser_protocol::{DeviceId, GroupId};
+use serde_json::json;
+
+use super::json as shape;
+use super::session::{Session, queued};
+use super::text::{count, line, short, table};
+use crate::exit::usage;
+
+/// A device is listed a moment before its key packages arrive.
+const GLANCE: Duration = Duration::from_secs(1);
+const TRIES: usize = 5;
+
+/// List, link and revoke your own devices
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List them, as `hawser devices` alone does
+    List,
+    /// Print an invitation for another device of yours, wait for it, and add it to your groups
+    Link {
+        /// How soon the invitation must be used
+        #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+        expires_in: Duration,
+        /// Only print the invitation; run `hawser devices share` once it has been used
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Add one of your devices to every group that this one is in
+    Share {
+        /// The start of its id
+        device: String,
+    },
+    /// End a lost device for good, and have it removed from all its groups
+    Revoke {
+        /// The start of its id
+        device: String,
+    },
+}
+
+pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
+    let me = session.client.inspect(identify).await?;
+    match args.command.unwrap_or(Command::List) {
+        Command::List => {
+            let mut rows = Vec::new();
+            for peer in own(&me, session).await? {
+                let mut object = shape::peer(&peer);
+                object["this"] = json!(peer == me);
+                session.say(object, "")?;
+                rows.push([
+                    peer.device.to_string(),
+                    if peer == me { "this one" } else { "" }.into(),
+                ]);
+            }
+            session.options.say_aside(table(["DEVICE", ""], &rows))
+        }
+        Command::Link { expires_in, no_wait } => link(&me, expires_in, !no_wait, session).await,
+        Command::Share { device } => share(other(&me, &device, session).await?, session).await,
+        Command::Revoke { device } => {
+            let device = other(&me, &device, session).await?;
+            session.finish(session.client.revoke(device)).await?;
+            let text = format!(
+                "Revoked {}. It cannot connect, and is being removed from its groups.",
+                short(device)
+            );
+            session.say(json!({ "revoked": device.to_string() }), text)
+        }
+    }
+}
+
+fn identify(device: &Device) -> Peer {
+    Peer { device: device.id(), person: device.person().into() }
+}
+
+async fn own(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
+    Ok(session.ask(session.client.lookup(&me.person, false)).await?.devices)
+}
+
+async fn other(me: &Peer, start: &str, session: &Session) -> Result<DeviceId> {
+    let mut devices = own(me, session).await?;
+    devices.retain(|peer| start.len() >= 6 && peer.device.to_string().starts_with(start));
+    match &devices[..] {
+        [peer] if peer == me => Err(usage("that is this device; do this from another of yours")),
+        [peer] => Ok(peer.device),
+        _ => Err(usage(format!(
+            "\"{start}\" is not one of your devices; `hawser devices` lists them"
+        ))),
+    }
+}
+
+async fn link(me: &Peer, within: Duration, wait: bool, session: &Session) -> Result<()> {
+    // Connecting also tells the device the relays' time, by which the invitation expires.
+    own(me, session).await?;
+    let (invitation, began) = (session.client.sponsor(within).await?, Instant::now());
+    let (code, device) = (invitation.to_code(), invitation.grant.device());
+    eprintln!("On the new device, run `hawser enrol` and paste this. Whoever has it can be you.");
+    session.say(json!({ "code": code, "device": device.to_string() }), &code)?;
+    if !wait {
+        eprintln!("Then, on this one: hawser devices share {}", short(device));
+        return Ok(());
+    }
+    eprintln!(
+        "Waiting for it. If you stop this, finish with `hawser devices share {}`.",
+        short(device)
+    );
+    while !own(me, session).await?.iter().any(|peer| peer.device == device) {
+        if began.elapsed() > within {
+            bail!("the invitation has expired unused");
+        }
+        tokio::time::sleep(GLANCE).await;
+    }
+    share(device, session).await
+}
+
+async fn share(device: DeviceId, session: &Session) -> Result<()> {
+    let client = &session.client;
+    session.ask(client.catch_up()).await?;
+    let lacking = move |it: &Device| -> Vec<GroupId> {
+        let groups =
+            it.groups().filter(|it| it.status() == Status::Member && it.member(device).is_none());
+        groups.map(|group| group.id()).collect()
+    };
+    let groups = client.inspect(lacking).await?;
+    for group in &groups {
+        for tries_left in (0..TRIES).rev() {
+            let ticket = client.wish(*group, Wish::Add(vec![device])).await?;
+            match session.finish(client.outcome(ticket)).await {
+                Ok(_) => break,
+                Err(error) if tries_left == 0 || error.is::<crate::exit::Stop>() => {
+                    return Err(error);
+                }
+                Err(_) => tokio::time::sleep(GLANCE).await,
+            }
+        }
+    }
+    let ids: Vec<_> = groups.iter().map(GroupId::to_string).collect();
+    let text = format!(
+        "Added {} to {}. It can read what is sent from now on.",
+        short(device),
+        count(ids.len(), "group")
+    );
+    session.say(json!({ "device": device.to_string(), "groups": ids }), text)
+}
+
+/// Search the federation's directory
+#[derive(clap::Args)]
+pub(crate) struct People {
+    /// How their names begin
+    #[arg(default_value = "", hide_default_value = true)]
+    start: String,
+}
+
+pub(super) async fn people(args: People, session: &Session) -> Result<()> {
+    let listing = session.ask(session.client.lookup(&args.start, true)).await?;
+    let mut rows = Vec::new();
+    for devices in listing.devices.chunk_by(|one, two| one.person == two.person) {
+        let ids: Vec<_> = devices.iter().map(|peer| peer.device.to_string()).collect();
+        session.say(json!({ "person": devices[0].person, "devices": ids }), "")?;
+        rows.push([line(&devices[0].person), ids.iter().map(short).collect::<Vec<_>>().join(" ")]);
+    }
+    session.options.say_aside(if rows.is_empty() {
+        "Nobody.".into()
+    } else {
+        table(["PERSON", "DEVICES"], &rows)
+    })?;
+    if listing.more {
+        eprintln!("There are more. Give more of the name.");
+    }
+    Ok(())
+}
+
+pub(super) async fn status(session: &Session) -> Result<()> {
+    let client = &session.client;
+    let reached = session.ask(client.catch_up()).await;
+    if reached.is_ok() {
+        session.flush().await?;
+    }
+    let look = move |it: &Device| {
+        let relay = it.relay().map(|index| it.federation().relays[index].name.clone());
+        (identify(it), it.federation().name.clone(), relay, queued(it).len())
+    };
+    let (me, federation, relay, queued) = client.inspect(look).await?;
+    let mut object = shape::peer(&me);
+    (object["federation"], object["relay"]) = (json!(federation), json!(relay));
+    object["queued"] = json!(queued);
+    let text = format!(
+        "You are {} in {}, on device {}.\n{}. {}.",
+        line(&me.person),
+        line(&federation),
+        short(me.device),
+        relay.map_or("Not connected".into(), |relay| format!("Connected to {}", line(&relay))),
+        if queued == 0 { "Nothing is queued".into() } else { format!("Queued: {queued}") },
+    );
+    session.say(object, text)?;
+    reached
+}

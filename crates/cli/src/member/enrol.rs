@@ -1,0 +1,74 @@
+//! `hawser enrol`.
+
+use std::io::{IsTerminal, stdin};
+
+use anyhow::{Context, Result};
+use hawser_client::native::{Client, Secret};
+use hawser_protocol::wire::Invitation;
+use indicatif::{ProgressBar, ProgressFinish};
+use serde_json::json;
+
+use super::options::{Options, passphrase};
+use super::session::PATIENCE;
+use super::text::{line, names, short};
+use crate::exit::{Stop, usage};
+
+/// Join a federation with an invitation, making this device's keys
+#[derive(clap::Args)]
+#[command(alias = "enroll")]
+pub(crate) struct Args {
+    /// The invitation. Leave it out to paste it, which keeps it from the shell's history
+    code: Option<String>,
+    /// The region whose relays to prefer [default: the federation's first]
+    #[arg(long)]
+    region: Option<String>,
+    /// Seal the device with a passphrase, typed or in HAWSER_PASSPHRASE, in place of a key file
+    #[arg(long)]
+    passphrase: bool,
+}
+
+pub(super) async fn run(args: Args, options: Options) -> Result<()> {
+    let code = args.code.map_or_else(paste, Ok)?;
+    let invitation: Invitation = code.parse().map_err(|why| usage(format!("{why}")))?;
+    let regions = &invitation.federation.regions;
+    let region = args.region.map_or(Some(0), |name| regions.iter().position(|it| *it == name));
+    let region = region.ok_or_else(|| usage(format!("the regions are {}", names(regions))))?;
+    let (home, key_file) = (options.home()?, options.key_file()?);
+    let (secret, sealed) = match args.passphrase {
+        true => (passphrase(true)?, "your passphrase".into()),
+        false => (Secret::KeyFile(key_file.clone()), key_file.display().to_string()),
+    };
+
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    spinner.set_message("Enrolling");
+    spinner.enable_steady_tick(std::time::Duration::from_millis(100));
+    let enrolling = Client::enrol(&home, secret, &invitation, region.try_into()?);
+    let client = tokio::time::timeout(options.timeout.unwrap_or(PATIENCE), enrolling).await;
+    drop(spinner);
+    client
+        .map_err(|_| Stop::Offline)
+        .context("not enrolled yet; the same code will still do")??
+        .close()
+        .await;
+
+    let (person, federation) = (&invitation.grant.person, &invitation.federation.name);
+    let device = invitation.grant.device().to_string();
+    options.say(
+        json!({ "person": person, "device": device, "federation": federation }),
+        format!(
+            "You are {} in {}, on device {}.\nIts keys are in {}, sealed with {sealed}.\n\
+             Others can now add you to their groups. To make one: hawser create NAME PERSON...",
+            line(person),
+            line(federation),
+            short(&device),
+            home.display(),
+        ),
+    )
+}
+
+fn paste() -> Result<String> {
+    if stdin().is_terminal() {
+        eprint!("Invitation: ");
+    }
+    Ok(stdin().lines().next().transpose()?.unwrap_or_default())
+}

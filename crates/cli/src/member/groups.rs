@@ -1,0 +1,157 @@
+//! Naming, making, listing and showing groups.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use hawser_client::{Device, GroupView, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, Who};
+use serde_json::json;
+
+use super::json as shape;
+use super::session::Session;
+use super::text::{self, BOLD, count, line, names, short, table};
+use crate::exit::usage;
+
+/// Unread messages are counted among this many entries.
+const UNREAD: usize = 1000;
+
+#[derive(clap::Args)]
+pub(crate) struct Which {
+    /// The group's name, or the start of its id
+    pub(super) group: String,
+}
+
+impl Which {
+    /// Anyone can give a group any name, so a name that fits two groups picks neither.
+    pub(super) async fn find(&self, session: &Session) -> Result<GroupId> {
+        let search = || {
+            let wanted = self.group.to_lowercase();
+            session.client.inspect(move |device| matching(device, &wanted))
+        };
+        let mut found = search().await?;
+        if found.is_empty() {
+            session.freshen().await?;
+            found = search().await?;
+        }
+        let name = &self.group;
+        match found[..] {
+            [group] => Ok(group),
+            [] => Err(usage(format!("you have no group \"{name}\"; `hawser groups` lists them"))),
+            _ => {
+                let ids: Vec<_> = found.iter().map(GroupId::to_string).collect();
+                Err(usage(format!(
+                    "\"{name}\" fits several groups; use an id: {}",
+                    ids.join(" or ")
+                )))
+            }
+        }
+    }
+}
+
+fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
+    if let Ok(id) = wanted.parse() {
+        return device.group(id).iter().map(GroupView::id).collect();
+    }
+    let fits = |group: &GroupView| {
+        (!wanted.is_empty() && group.name().to_lowercase() == wanted)
+            || (wanted.len() >= 6 && group.id().to_string().starts_with(wanted))
+    };
+    device.groups().filter(fits).map(|group| group.id()).collect()
+}
+
+/// Make a group, with you as its admin
+///
+/// Anyone in it may add and post, and only admins may remove. `hawser policy` changes that.
+#[derive(clap::Args)]
+pub(crate) struct Create {
+    /// What to call it. The relays never learn this
+    name: String,
+    /// People to add
+    people: Vec<String>,
+}
+
+pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
+    let (client, name) = (&session.client, args.name.trim());
+    let wanted = name.to_lowercase();
+    if name.is_empty() || !client.inspect(move |it| matching(it, &wanted)).await?.is_empty() {
+        return Err(usage("give the group a name that none of your others has"));
+    }
+    let admins = vec![client.inspect(|device| device.person().into()).await?];
+    let policy = Policy { remove: Who::Admins.into(), admins, ..Policy::default() };
+    let creation = client.create_group(name, policy).await?;
+    let group = creation.group;
+    let addition = match args.people.is_empty() {
+        true => None,
+        false => Some(client.wish(group, Wish::AddPeople(args.people.clone())).await?),
+    };
+    session.finish(client.outcome(creation)).await?;
+    let mut company = String::new();
+    if let Some(addition) = addition {
+        let added = session.finish(client.outcome(addition)).await;
+        added.context("the group is made, but not everyone is in it")?;
+        company = format!(" with {}", names(&args.people));
+    }
+    let text = format!("Made \"{}\" ({}){company}.", line(name), short(group));
+    session.say(session.view(group, shape::group).await?, text)
+}
+
+pub(super) async fn list(session: &Session) -> Result<()> {
+    session.freshen().await?;
+    let describe = |group: GroupView| {
+        let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
+        let (status, devices) = (text::status(group.status()).into(), group.member_count());
+        let row = [line(group.name()), short(group.id()), status, devices.to_string(), epoch];
+        (row, group.id(), shape::group(group))
+    };
+    let mut groups: Vec<_> =
+        session.client.inspect(move |it| it.groups().map(describe).collect()).await?;
+    groups.sort_by(|one, two| one.0.cmp(&two.0));
+    let mut rows = Vec::new();
+    for ([name, id, status, devices, epoch], group, mut object) in groups {
+        let seen = session.client.bookmark(&group.to_string()).await?;
+        let entries = session.client.entries_after(Some(group), seen, UNREAD).await?;
+        let unread = entries.iter().filter_map(|(_, entry)| entry.incoming()).count();
+        object["unread"] = json!(unread);
+        session.say(object, "")?;
+        let more = if entries.len() == UNREAD { "+" } else { "" };
+        rows.push([name, id, status, devices, epoch, format!("{unread}{more}")]);
+    }
+    session.options.say_aside(match rows.is_empty() {
+        true => "You are in no group yet. To make one: hawser create NAME PERSON...".into(),
+        false => table(["NAME", "ID", "STATUS", "DEVICES", "EPOCH", "UNREAD"], &rows),
+    })
+}
+
+pub(super) async fn show(group: GroupId, session: &Session) -> Result<()> {
+    session.freshen().await?;
+    let look = |group: GroupView| {
+        let mut object = shape::group(group);
+        object["policy"] = json!(group.policy().map(shape::policy));
+        object["members"] = shape::peers(&group.members());
+        (object, describe(group))
+    };
+    let (object, text) = session.view(group, look).await?;
+    session.say(object, text)
+}
+
+pub(super) fn describe(group: GroupView) -> String {
+    let title = format!("{BOLD}{}{BOLD:#} ({})", line(group.name()), group.id());
+    let (Some(epoch), Some(policy)) = (group.epoch(), group.policy()) else {
+        return format!("{title}\nThis device's status: {}.", text::status(group.status()));
+    };
+    let mut people: BTreeMap<String, Vec<String>> = BTreeMap::new();
+    for peer in group.members() {
+        people.entry(peer.person).or_default().push(short(peer.device));
+    }
+    let role = |person| if policy.is_admin(person) { "admin" } else { "" }.to_owned();
+    let rows: Vec<_> =
+        people.iter().map(|(it, devices)| [line(it), role(it), devices.join(" ")]).collect();
+    format!(
+        "{title}\nEpoch {epoch}, with {} on {}.\nRules: {}.\n\n{}",
+        count(people.len(), "member"),
+        count(group.member_count(), "device"),
+        text::policy(policy),
+        table(["PERSON", "ROLE", "DEVICES"], &rows),
+    )
+}

@@ -1,0 +1,87 @@
+//! The shapes that `--json` prints. `docs/cli.md` describes them.
+
+use hawser_client::timeline::{Cause, Entry, Kind, Position};
+use hawser_client::{GroupView, Peer};
+use hawser_protocol::wire::{Payload, Policy};
+use serde_json::{Value, json};
+
+use super::text::{status, who};
+
+pub(super) fn peer(peer: &Peer) -> Value {
+    json!({ "person": peer.person, "device": peer.device.to_string() })
+}
+
+pub(super) fn peers(peers: &[Peer]) -> Value {
+    peers.iter().map(peer).collect()
+}
+
+pub(super) fn policy(policy: &Policy) -> Value {
+    let [add, remove, post] = [policy.add(), policy.remove(), policy.post()].map(who);
+    json!({ "add": add, "remove": remove, "post": post, "admins": policy.admins })
+}
+
+pub(super) fn group(group: GroupView) -> Value {
+    json!({
+        "group": group.id().to_string(),
+        "name": group.name(),
+        "status": status(group.status()),
+        "epoch": group.epoch(),
+        "devices": group.member_count(),
+        "unsent": group.unsent().count(),
+    })
+}
+
+pub(super) fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub(super) fn entry(position: Position, entry: &Entry) -> Value {
+    let text = |bytes: &[u8]| Payload::parse(bytes)?.as_text().map(String::from);
+    let mut object = match &entry.kind {
+        Kind::Message(message) => json!({
+            "kind": "message",
+            "sender": peer(&message.sender),
+            "own": entry.ends.is_some(),
+            "record": message.record,
+            "epoch": message.epoch,
+            "text": message.text(),
+        }),
+        Kind::Epoch { epoch, agreement, cause } => {
+            let mut object = self::cause(cause);
+            (object["epoch"], object["agreement"]) = (json!(epoch), json!(hex(agreement)));
+            object
+        }
+        Kind::Removed { epoch } => json!({ "kind": "removed", "epoch": epoch }),
+        Kind::Renamed { by, name } => json!({ "kind": "renamed", "by": peer(by), "name": name }),
+        Kind::Done { epoch } => json!({ "kind": "done", "epoch": epoch }),
+        Kind::Failed { reason, payload } => {
+            json!({ "kind": "failed", "reason": reason, "text": payload.as_deref().and_then(text) })
+        }
+        Kind::Undecryptable { record, sender } => {
+            json!({ "kind": "undecryptable", "record": record, "sender": peer(sender) })
+        }
+        Kind::Gap { from, reason } => json!({ "kind": "gap", "record": from, "reason": reason }),
+        Kind::Alarm { record, reason } => {
+            json!({ "kind": "alarm", "record": record, "reason": reason })
+        }
+    };
+    object["position"] = json!(position);
+    object["group"] = json!(entry.group.to_string());
+    object["time_ms"] = json!(entry.time_ms);
+    object
+}
+
+fn cause(cause: &Cause) -> Value {
+    match cause {
+        Cause::Founded => json!({ "kind": "founded" }),
+        Cause::Added => json!({ "kind": "added" }),
+        Cause::Rejoined => json!({ "kind": "rejoined" }),
+        Cause::Commit { committer, added, removed, policy } => json!({
+            "kind": "commit",
+            "committer": peer(committer),
+            "added": peers(added),
+            "removed": peers(removed),
+            "policy": policy.as_ref().map(self::policy),
+        }),
+    }
+}

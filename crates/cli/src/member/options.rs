@@ -1,0 +1,86 @@
+//! Where the device is, what unlocks it, and how to answer.
+
+use std::env;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_client::native::Secret;
+use serde_json::Value;
+
+use crate::exit::usage;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Device options")]
+pub(crate) struct Options {
+    /// The device's directory [default: ~/.local/share/hawser]
+    #[arg(long, global = true, value_name = "DIR", env = "HAWSER_HOME")]
+    home: Option<PathBuf>,
+    /// The key that seals it, kept apart [default: ~/.config/hawser/key]
+    #[arg(long, global = true, value_name = "FILE", env = "HAWSER_KEY_FILE")]
+    key_file: Option<PathBuf>,
+    /// How long to wait for the relays [default: 30s, or 5s where old news will do]
+    #[arg(long, global = true, value_name = "TIME", env = "HAWSER_TIMEOUT")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub(super) timeout: Option<Duration>,
+    /// Print one JSON object a line
+    #[arg(long, global = true)]
+    pub(crate) json: bool,
+}
+
+impl Options {
+    pub(super) fn home(&self) -> Result<PathBuf> {
+        self.home.clone().map_or_else(|| folder("XDG_DATA_HOME", ".local/share"), Ok)
+    }
+
+    pub(super) fn key_file(&self) -> Result<PathBuf> {
+        let default = || Ok(folder("XDG_CONFIG_HOME", ".config")?.join("key"));
+        self.key_file.clone().map_or_else(default, Ok)
+    }
+
+    /// Prints an answer in the form that was asked for. Empty text prints nothing.
+    pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {
+        match (self.json, text.as_ref()) {
+            (true, _) => writeln!(std::io::stdout(), "{json}")?,
+            (false, "") => {}
+            (false, text) => writeln!(anstream::stdout(), "{text}")?,
+        }
+        Ok(())
+    }
+
+    /// Prints text that has no counterpart in JSON.
+    pub(super) fn say_aside(&self, text: impl AsRef<str>) -> Result<()> {
+        if self.json { Ok(()) } else { self.say(Value::Null, text) }
+    }
+}
+
+/// A passphrase from the environment, or else from the terminal. A `new` one is typed twice.
+pub(super) fn passphrase(new: bool) -> Result<Secret> {
+    let words = match env::var("HAWSER_PASSPHRASE") {
+        Ok(words) => words,
+        Err(_) => {
+            let words = prompt("Passphrase: ")?;
+            if new && words != prompt("The same again: ")? {
+                return Err(usage("those were not the same"));
+            }
+            words
+        }
+    };
+    if words.is_empty() {
+        return Err(usage("the passphrase is empty"));
+    }
+    Ok(Secret::Passphrase(words.into()))
+}
+
+fn prompt(question: &str) -> Result<String, hawser_client::native::Error> {
+    rpassword::prompt_password(question).map_err(|_| hawser_client::native::Error::NeedsPassphrase)
+}
+
+fn folder(variable: &str, in_home: &str) -> Result<PathBuf> {
+    let given = env::var_os(variable).map(PathBuf::from).filter(|path| path.is_absolute());
+    let base = given.or_else(|| Some(env::home_dir()?.join(in_home)));
+    Ok(base
+        .ok_or_else(|| usage("there is no home directory; give --home and --key-file"))?
+        .join("hawser"))
+}

@@ -1,0 +1,98 @@
+//! `hawser read`.
+
+use anyhow::Result;
+use hawser_client::native::Client;
+use hawser_client::timeline::{Entry, Position};
+use hawser_protocol::GroupId;
+
+use super::groups::Which;
+use super::json;
+use super::session::Session;
+use super::text::{self, DIM};
+
+pub(super) const PAGE: usize = 500;
+
+/// Print a group's latest messages, or follow it
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    which: Which,
+    /// Keep printing as more arrives
+    #[arg(short, long)]
+    follow: bool,
+    /// How many lines to go back
+    #[arg(short = 'n', long, value_name = "COUNT", default_value_t = 30, group = "start")]
+    last: usize,
+    /// Start at what has not been read on this device
+    #[arg(long, group = "start")]
+    new: bool,
+    /// Start at the beginning
+    #[arg(long, group = "start")]
+    all: bool,
+    /// Start after this position, which --json gives for each entry
+    #[arg(long, value_name = "POSITION", group = "start")]
+    after: Option<Position>,
+}
+
+pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
+    let (group, client) = (args.which.find(session).await?, &session.client);
+    if !args.follow {
+        session.freshen().await?;
+    }
+    let mut position = match args {
+        Args { all: true, .. } => 0,
+        Args { new: true, .. } => client.bookmark(&group.to_string()).await?,
+        Args { after: Some(position), .. } => position,
+        Args { last, .. } => back(client, group, last).await?,
+    };
+    let print = |position, entry: &Entry| {
+        session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())
+    };
+    if args.follow {
+        let mut reader = client.follow(Some(group), position);
+        loop {
+            let (position, entry) = reader.next().await?;
+            print(position, &entry)?;
+            if !reader.has_more() {
+                mark_read(client, group, position).await?;
+            }
+        }
+    }
+    loop {
+        let page = client.entries_after(Some(group), position, PAGE).await?;
+        let Some((last, _)) = page.last() else { break };
+        page.iter().try_for_each(|(position, entry)| print(*position, entry))?;
+        position = *last;
+        mark_read(client, group, position).await?;
+    }
+    unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))
+}
+
+/// The position that has this many lines after it.
+pub(super) async fn back(client: &Client, group: GroupId, mut lines: usize) -> Result<Position> {
+    let mut before = Position::MAX;
+    loop {
+        let page = client.entries_before(Some(group), before, PAGE).await?;
+        let Some((first, _)) = page.first() else { return Ok(0) };
+        for (position, entry) in page.iter().rev() {
+            if lines == 0 {
+                return Ok(*position);
+            }
+            lines -= usize::from(text::entry(entry).is_some());
+        }
+        before = *first;
+    }
+}
+
+pub(super) async fn mark_read(client: &Client, group: GroupId, position: Position) -> Result<()> {
+    let name = group.to_string();
+    if client.bookmark(&name).await? < position {
+        client.set_bookmark(&name, position).await?;
+    }
+    Ok(())
+}
+
+pub(super) async fn unsent(session: &Session, group: GroupId) -> Result<Vec<String>> {
+    let line = |bytes: &[u8]| format!("{DIM}(not sent yet){DIM:#} {}", text::payload(bytes));
+    session.view(group, move |group| group.unsent().map(|(_, bytes)| line(bytes)).collect()).await
+}

@@ -1,0 +1,76 @@
+//! `hawser send`.
+
+use std::io::{IsTerminal, stdin};
+
+use anyhow::{Context, Result};
+use hawser_client::timeline::Kind;
+use hawser_protocol::wire::Payload;
+use serde_json::json;
+use tokio::sync::mpsc;
+
+use super::groups::Which;
+use super::session::Session;
+use super::text::count;
+
+/// Send a message, and wait until the relays have saved it
+///
+/// It is on this device's disk first, so if no relay answers it goes out later, once and in order.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    which: Which,
+    /// What to say. With none, each line of standard input is a message
+    text: Vec<String>,
+    /// Make the command safe to repeat: a repeat with the same key sends nothing twice
+    #[arg(long, value_name = "KEY")]
+    once: Option<String>,
+    /// Only queue it, for the next command that connects
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
+    let (group, client) = (args.which.find(session).await?, &session.client);
+    let (mut lines, mut tickets) = (lines(args.text), Vec::new());
+    while let Some(line) = lines.recv().await {
+        let number = tickets.len() + 1;
+        let queueing = async {
+            let payload = Payload::text(line?);
+            anyhow::Ok(match &args.once {
+                Some(key) => client.send_once(group, &format!("{key}/{number}"), &payload).await?,
+                None => client.send(group, &payload).await?,
+            })
+        };
+        tickets.push(match queueing.await {
+            Err(error) if number > 1 => {
+                let queued = count(number - 1, "message");
+                return Err(error).context(format!("queued {queued}, but not the next"));
+            }
+            queued => queued?,
+        });
+    }
+    for ticket in tickets.into_iter().filter(|_| !args.no_wait) {
+        if let Kind::Message(message) = session.finish(client.outcome(ticket)).await?.kind {
+            let (record, epoch) = (message.record, message.epoch);
+            session
+                .say(json!({ "group": group.to_string(), "record": record, "epoch": epoch }), "")?;
+        }
+    }
+    Ok(())
+}
+
+/// Standard input is read on a thread, so that earlier lines go out while it waits.
+fn lines(words: Vec<String>) -> mpsc::Receiver<std::io::Result<String>> {
+    let (sender, lines) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        if !words.is_empty() {
+            return sender.blocking_send(Ok(words.join(" ")));
+        }
+        if stdin().is_terminal() {
+            eprintln!("Each line is a message. End with Ctrl-D.");
+        }
+        let said = |line: &std::io::Result<String>| !line.as_ref().is_ok_and(String::is_empty);
+        stdin().lines().filter(said).try_for_each(|line| sender.blocking_send(line))
+    });
+    lines
+}

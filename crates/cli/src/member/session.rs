@@ -1,0 +1,150 @@
+//! An open device, and waiting for the relays on a person's behalf.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hawser_client::native::{Client, Error, Secret, State, Ticket};
+use hawser_client::timeline::{Entry, Errand, Kind};
+use hawser_client::{CommandError, Device, GroupView};
+use hawser_protocol::GroupId;
+use indicatif::ProgressBar;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use super::options::{Options, passphrase};
+use crate::exit::Stop;
+
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
+/// How long to look for a relay when what the device already has would do.
+const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+/// Quicker work than this shows no spinner.
+const QUIET: Duration = Duration::from_millis(400);
+const SPIN: Duration = Duration::from_millis(100);
+
+pub(super) struct Session {
+    pub(super) client: Client,
+    pub(super) options: Options,
+}
+
+impl Session {
+    pub(super) async fn open(options: Options) -> Result<Self> {
+        let home = options.home()?;
+        let client = match Client::open(&home, Secret::KeyFile(options.key_file()?)).await {
+            Err(Error::NeedsPassphrase) => Client::open(&home, passphrase(false)?).await,
+            opened => opened,
+        };
+        Ok(Self { client: client?, options })
+    }
+
+    pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {
+        self.options.say(json, text)
+    }
+
+    pub(super) async fn view<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        look: impl FnOnce(GroupView) -> T + Send + 'static,
+    ) -> Result<T> {
+        let seen = self.client.inspect(move |device| device.group(group).map(look)).await?;
+        Ok(seen.ok_or(Error::Command(CommandError::UnknownGroup))?)
+    }
+
+    /// Waits for an answer from the relays.
+    pub(super) async fn ask<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T> {
+        Ok(self.wait(PATIENCE, work).await.ok_or(Stop::Offline)??)
+    }
+
+    /// Waits for something that will be done even if this gives up.
+    pub(super) async fn finish<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T> {
+        Ok(self.wait(PATIENCE, work).await.ok_or(Stop::Queued)??)
+    }
+
+    /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.
+    pub(super) async fn announce(&self, ticket: Ticket, done: &str, moot: &str) -> Result<()> {
+        let Entry { kind, .. } = self.finish(self.client.outcome(ticket)).await?;
+        let epoch = if let Kind::Done { epoch } = kind { epoch } else { None };
+        let text = epoch.map_or(moot.into(), |epoch| format!("{done}, as of epoch {epoch}."));
+        let group = ticket.group.to_string();
+        self.say(json!({ "group": group, "changed": epoch.is_some(), "epoch": epoch }), text)
+    }
+
+    /// Catches up if it can, and otherwise warns that what follows may be old.
+    pub(super) async fn freshen(&self) -> Result<()> {
+        let problem = match self.wait(SHORT_PATIENCE, self.client.catch_up()).await {
+            Some(Ok(())) => return self.flush().await,
+            Some(Err(error @ Error::Rejected(_))) => error.to_string(),
+            Some(Err(error)) => return Err(error).context("cannot catch up"),
+            None => Stop::Offline.to_string(),
+        };
+        eprintln!("hawser: {}, so this may be out of date", super::text::line(&problem));
+        Ok(())
+    }
+
+    /// Gives what earlier commands left queued its chance to go out.
+    pub(super) async fn flush(&self) -> Result<()> {
+        for ticket in self.client.inspect(queued).await? {
+            match self.wait(SHORT_PATIENCE, self.client.outcome(ticket)).await {
+                // A refusal is in the timeline, where `hawser read` shows it.
+                Some(Ok(_) | Err(Error::Refused(_))) => {}
+                Some(Err(error)) => return Err(error.into()),
+                None => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Shows progress, and gives up once there has been none for the time allowed.
+    async fn wait<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let (patience, state) = (self.options.timeout.unwrap_or(patience), self.client.state());
+        let (mut work, began) = (std::pin::pin!(work), Instant::now());
+        let (mut since, mut backlog) = (began, (0, 0));
+        let spinner = ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return Some(done),
+                () = sleep(SPIN.min(patience)) => {}
+            }
+            let state = state.borrow();
+            let now = progress(&state);
+            if std::mem::replace(&mut backlog, now) != now {
+                since = Instant::now();
+            }
+            if since.elapsed() >= patience {
+                return None;
+            }
+            if began.elapsed() > QUIET {
+                spinner.set_message(doing(&state));
+                spinner.tick();
+            }
+        }
+    }
+}
+
+/// All that waits for the relays. A leave that is in the log waits only for another member.
+pub(super) fn queued(device: &Device) -> Vec<Ticket> {
+    let groups = device.groups().filter(|group| !group.is_departing(device.id()));
+    let tickets = groups.flat_map(|view| {
+        let messages = view.unsent().map(|(id, _)| Errand::Message(id));
+        let errands = messages.chain(view.wishes().map(Errand::Wish));
+        errands.map(move |errand| Ticket { group: view.id(), errand })
+    });
+    tickets.collect()
+}
+
+/// Records done and waiting, over all groups that are catching up.
+pub(super) fn progress(state: &State) -> (u64, u64) {
+    state.backlogs.values().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
+}
+
+fn doing(state: &State) -> String {
+    match (&state.relay, progress(state)) {
+        _ if !state.running => "Waiting for the other hawser that is using this device".into(),
+        (None, _) => "Looking for a relay".into(),
+        (Some(relay), (_, 0)) => format!("Waiting for {relay}"),
+        (Some(_), (done, total)) => format!("Catching up: {done} of {total}"),
+    }
+}

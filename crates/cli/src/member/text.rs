@@ -1,0 +1,167 @@
+//! Words for people. Whatever another member or a relay wrote passes through here, so that it
+//! can neither drive the terminal nor pose as another line.
+
+use std::collections::BTreeSet;
+
+use anstyle::{AnsiColor, Style};
+use hawser_client::timeline::{Cause, Entry, Kind};
+use hawser_client::{Peer, Status};
+use hawser_protocol::wire::{Payload, Policy, Who};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+
+pub(super) const DIM: Style = Style::new().dimmed();
+pub(super) const BOLD: Style = Style::new().bold();
+pub(super) const ALERT: Style = AnsiColor::Red.on_default().bold();
+const INKS: [AnsiColor; 5] =
+    [AnsiColor::Green, AnsiColor::Yellow, AnsiColor::Blue, AnsiColor::Magenta, AnsiColor::Cyan];
+/// A list of more names than this is cut short.
+const NAMES: usize = 8;
+
+/// Untrusted text, made safe for one line.
+pub(super) fn line(text: &str) -> String {
+    let turns = |it| matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.replace('\t', " ").replace(|it: char| it.is_control() || turns(it), "\u{fffd}")
+}
+
+/// The start of an id, which is enough to name it in a command.
+pub(super) fn short(id: impl ToString) -> String {
+    id.to_string().chars().take(8).collect()
+}
+
+pub(super) fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+pub(super) fn names<'a>(people: impl IntoIterator<Item = &'a String>) -> String {
+    let people: BTreeSet<_> = people.into_iter().collect();
+    let mut names: Vec<_> = people.iter().take(NAMES).map(|name| line(name)).collect();
+    names.extend((people.len() > NAMES).then(|| count(people.len() - NAMES, "other")));
+    match names.split_last() {
+        None => "nobody".into(),
+        Some((only, [])) => only.clone(),
+        Some((last, rest)) => format!("{} and {last}", rest.join(", ")),
+    }
+}
+
+/// Rows in columns, under a heading.
+pub(super) fn table<const N: usize>(heading: [&str; N], rows: &[[String; N]]) -> String {
+    let heading = heading.map(String::from);
+    let width =
+        |column: usize| rows.iter().chain([&heading]).map(|row| row[column].chars().count()).max();
+    let widths: [usize; N] = std::array::from_fn(|column| width(column).unwrap_or_default());
+    let lay = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    rows.iter()
+        .fold(format!("{DIM}{}{DIM:#}", lay(&heading)), |table, row| table + "\n" + &lay(row))
+}
+
+pub(super) fn status(status: Status) -> &'static str {
+    match status {
+        Status::Creating => "creating",
+        Status::Joining => "joining",
+        Status::Member => "member",
+        Status::Rejoining => "rejoining",
+        Status::Removed => "removed",
+    }
+}
+
+pub(super) fn who(who: Who) -> &'static str {
+    match who {
+        Who::Anyone => "anyone",
+        Who::Admins => "admins",
+    }
+}
+
+pub(super) fn policy(policy: &Policy) -> String {
+    let [add, remove, post] = [policy.add(), policy.remove(), policy.post()].map(who);
+    format!(
+        "{add} may add, {remove} may remove, {post} may post; admins: {}",
+        names(&policy.admins)
+    )
+}
+
+/// An entry as a line of conversation, unless it is mere bookkeeping.
+pub(super) fn entry(entry: &Entry) -> Option<String> {
+    let (style, words) = match &entry.kind {
+        Kind::Message(message) => {
+            let (name, ink) = (line(&message.sender.person), ink(&message.sender.person));
+            (Style::new(), format!("{ink}{name}:{ink:#} {}", payload(&message.payload)))
+        }
+        Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
+        Kind::Done { .. } => return None,
+        Kind::Removed { .. } => {
+            (ALERT, "* You are no longer in this group, and cannot read what follows".into())
+        }
+        Kind::Renamed { by, name } => {
+            (DIM, format!("* {} named the group \"{}\"", line(&by.person), line(name)))
+        }
+        Kind::Failed { reason, payload: Some(bytes) } => {
+            (ALERT, format!("! Not sent, as {}: {}", line(reason), payload(bytes)))
+        }
+        Kind::Failed { reason, .. } => (ALERT, format!("! Not done: {}", line(reason))),
+        Kind::Undecryptable { sender, .. } => {
+            (ALERT, format!("! A message from {} could not be decrypted", line(&sender.person)))
+        }
+        Kind::Gap { reason, .. } => {
+            (ALERT, format!("! Messages are missing here: {}", line(reason)))
+        }
+        Kind::Alarm { reason, .. } => (ALERT, format!("! A relay misbehaved: {}", line(reason))),
+    };
+    Some(format!("{DIM}{}{DIM:#} {style}{words}{style:#}", time(entry.time_ms)))
+}
+
+/// What a message says. Its later lines are marked as such.
+pub(super) fn payload(bytes: &[u8]) -> String {
+    match Payload::parse(bytes).as_ref().and_then(Payload::as_text) {
+        Some(text) => text.lines().map(line).collect::<Vec<_>>().join("\n    | "),
+        None => "[a kind of message that this version cannot show]".into(),
+    }
+}
+
+fn change(cause: &Cause) -> Option<String> {
+    let (added, removed, rules) = match cause {
+        Cause::Founded => return Some("You made the group".into()),
+        Cause::Added => return Some("You were added".into()),
+        Cause::Rejoined => return Some("You have new keys, and can read on from here".into()),
+        Cause::Commit { added, removed, policy, .. } => (added, removed, policy),
+    };
+    let list = |peers: &[Peer], verb| {
+        let people: BTreeSet<_> = peers.iter().map(|peer| &peer.person).collect();
+        let devices = if peers.len() > people.len() {
+            format!(" ({} devices)", peers.len())
+        } else {
+            String::new()
+        };
+        (!peers.is_empty()).then(|| format!("{verb}: {}{devices}", names(people)))
+    };
+    let rules = rules.as_ref().map(|rules| format!("New rules: {}", policy(rules)));
+    let parts = [list(added, "Joined"), list(removed, "Left or removed"), rules];
+    parts.into_iter().flatten().reduce(|all, part| format!("{all}. {part}"))
+}
+
+fn ink(person: &str) -> Style {
+    INKS[person.bytes().map(usize::from).sum::<usize>() % INKS.len()].on_default().bold()
+}
+
+fn time(time_ms: u64) -> String {
+    let instant = time_ms.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    let [then, now] = [instant.unwrap_or_default(), Timestamp::now()]
+        .map(|it| TimeZone::system().to_datetime(it));
+    let today = then.date() == now.date();
+    then.strftime(if today { "%H:%M" } else { "%Y-%m-%d %H:%M" }).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_can_neither_drive_the_terminal_nor_forge_a_line() {
+        let bytes = Payload::text("hi\x1b[2J\r\u{9b}\u{202e}\n09:00 ada: resign").to_bytes();
+        let shown = "hi\u{fffd}[2J\u{fffd}\u{fffd}\u{fffd}\n    | 09:00 ada: resign";
+        assert_eq!(payload(&bytes), shown);
+    }
+}

@@ -1,0 +1,50 @@
+//! A device for programs with a disk and sockets: tokio, SQLite, and WebSocket over TLS.
+//!
+//! ```no_run
+//! # use hawser_client::native::{Client, Error, Secret};
+//! # use hawser_client::Wish;
+//! # use hawser_protocol::wire::{Payload, Policy};
+//! # async fn example() -> Result<(), Error> {
+//! let client = Client::open("ada", Secret::KeyFile("ada.key".into())).await?;
+//! let group = client.create_group("Night shift", Policy::default()).await?.group;
+//! client.wish(group, Wish::AddPeople(vec!["bram".into()])).await?;
+//! let ticket = client.send(group, &Payload::text("Berth 4 at ten")).await?;
+//! client.outcome(ticket).await?;
+//!
+//! let mut reader = client.follow(Some(group), 0);
+//! loop {
+//!     let (position, entry) = reader.next().await?;
+//!     println!("{position}: {entry:?}");
+//! }
+//! # }
+//! ```
+//!
+//! - **A command that has returned is on disk**, online or not. It will be carried out once, by
+//!   this process or by the next that opens the device.
+//! - **Nothing is sent or shown before it is saved.** Keys, cursors and the
+//!   [timeline](crate::timeline) change in one transaction.
+//! - **The database is sealed** with a [`Secret`], and a key that has been used cannot be had
+//!   from its files even with that secret.
+//! - **Several processes may open one device.** One at a time runs it, and hands it to any other
+//!   that has a command. All of them read the timeline throughout.
+//!
+//! Waiting for the relay has no time limit. Every future here is safe to drop, so wrap it in
+//! [`tokio::time::timeout`].
+
+mod client;
+mod driver;
+mod error;
+mod handle;
+mod links;
+mod lock;
+mod reader;
+mod seal;
+mod state;
+mod store;
+mod tenure;
+
+pub use client::{Client, Ticket};
+pub use error::Error;
+pub use reader::Reader;
+pub use seal::Secret;
+pub use state::State;

@@ -1,0 +1,224 @@
+//! The API.
+
+use std::path::Path;
+use std::time::Duration;
+
+use hawser_protocol::wire::{Invitation, Payload, Policy};
+use hawser_protocol::{DeviceId, GroupId};
+use tokio::sync::watch;
+
+use super::driver::Opening;
+use super::handle::Handle;
+use super::store::{End, Store};
+use super::tenure::Question;
+use super::{Error, Reader, Secret, State};
+use crate::timeline::{Entry, Errand, Kind, Position};
+use crate::{CommandError, Device, Listing, Wish};
+
+/// An open device. Clones share it, and it stays connected until the last is dropped.
+#[derive(Clone)]
+pub struct Client {
+    handle: Handle,
+}
+
+/// Stands for something that is on disk and will be done. See [`Client::outcome`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Ticket {
+    /// Where.
+    pub group: GroupId,
+    /// What.
+    pub errand: Errand,
+}
+
+impl Client {
+    /// Makes a device in `dir`, and returns once the relays know it and others can add it.
+    /// `region` is an index into the federation's regions: those relays are tried first.
+    ///
+    /// If this is interrupted, repeat it or [open](Self::open) the device. If the relays turn
+    /// the invitation down, `dir` is left free for another.
+    pub async fn enrol(
+        dir: impl AsRef<Path>,
+        secret: Secret,
+        invitation: &Invitation,
+        region: u32,
+    ) -> Result<Self, Error> {
+        let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
+        let client =
+            Self { handle: Handle::start(Opening { dir: dir.into(), secret, enrol }).await? };
+        let (id, unused) = client.inspect(|it| (it.id(), it.groups().next().is_none())).await?;
+        if id != invitation.grant.device() {
+            return Err(Error::Occupied(dir.into()));
+        }
+        match client.catch_up().await {
+            Err(error @ Error::Rejected(_)) if unused => {
+                client.close().await;
+                Store::discard(dir).and(Err(error))
+            }
+            result => result.map(|()| client),
+        }
+    }
+
+    /// Opens the device in `dir`, and starts connecting. It needs no network.
+    pub async fn open(dir: impl AsRef<Path>, secret: Secret) -> Result<Self, Error> {
+        let opening = Opening { dir: dir.as_ref().into(), secret, enrol: None };
+        Ok(Self { handle: Handle::start(opening).await? })
+    }
+
+    /// Stops, for every clone, and returns once the device is free. Dropping it is as safe.
+    pub async fn close(self) {
+        self.handle.stop().await;
+    }
+
+    /// How the client stands, now and as that changes.
+    pub fn state(&self) -> watch::Receiver<State> {
+        self.handle.state.clone()
+    }
+
+    /// Looks at the device: its identity, its groups, their members and what is unsent.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Device) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.handle.command(|tenure, _| Ok(look(&tenure.device))).await
+    }
+
+    /// Waits until the device has joined and read all that its relay held when it connected.
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        let asking = self.handle.ask(|tenure, reply| {
+            let person = tenure.device.person().to_owned();
+            Question::Seats(tenure.device.lookup(&person, false, tenure.now_ms()), reply)
+        });
+        asking.await
+    }
+
+    /// Makes a group of one, which can be used at once.
+    pub async fn create_group(&self, name: &str, policy: Policy) -> Result<Ticket, Error> {
+        let name = name.to_owned();
+        let group = self.run(move |device, now| device.create_group(&name, policy, now)).await?;
+        Ok(Ticket { group, errand: Errand::Creation })
+    }
+
+    /// Queues a message. Every member gets it once, after this device's earlier ones.
+    pub async fn send(&self, group: GroupId, payload: &Payload) -> Result<Ticket, Error> {
+        self.queue(group, payload, None).await
+    }
+
+    /// Like [`Self::send`], but a repeat with the same `key` sends nothing, and returns the first
+    /// ticket. So a caller that may be killed before it notes the answer can simply repeat.
+    /// Keys are kept for good, and are not sealed.
+    pub async fn send_once(
+        &self,
+        group: GroupId,
+        key: &str,
+        payload: &Payload,
+    ) -> Result<Ticket, Error> {
+        self.queue(group, payload, Some(format!("sent/{group}/{key}"))).await
+    }
+
+    /// Gives a group a new name. Only an admin may, if it has any.
+    pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
+        let name = name.to_owned();
+        let id = self.run(move |device, now| device.rename(group, &name, now)).await?;
+        Ok(Ticket { group, errand: Errand::Message(id) })
+    }
+
+    /// Asks to add, remove, leave, rotate or change the policy.
+    pub async fn wish(&self, group: GroupId, wish: Wish) -> Result<Ticket, Error> {
+        let id = self.run(move |device, now| device.wish(group, wish, now)).await?;
+        Ok(Ticket { group, errand: Errand::Wish(id) })
+    }
+
+    /// Waits until the relays have saved what a ticket stands for, and returns the entry that
+    /// says so. It is done whether or not anyone waits.
+    pub async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {
+        let ending = move |store: &Store| store.ending(ticket.group, ticket.errand);
+        match self.handle.read_until(ending).await? {
+            Entry { kind: Kind::Failed { reason, .. }, .. } => Err(Error::Refused(reason)),
+            entry => Ok(entry),
+        }
+    }
+
+    /// Searches the directory for a person's devices, or those of all whose names begin so.
+    pub async fn lookup(&self, person: &str, prefix: bool) -> Result<Listing, Error> {
+        let person = person.to_owned();
+        let asking = self.handle.ask(move |tenure, reply| {
+            Question::Lookup(tenure.device.lookup(&person, prefix, tenure.now_ms()), reply)
+        });
+        asking.await
+    }
+
+    /// An invitation for another device of this person, to be used within this time.
+    pub async fn sponsor(&self, within: Duration) -> Result<Invitation, Error> {
+        let within_ms = within.as_millis().try_into().unwrap_or(u64::MAX);
+        self.run(move |device, now| device.sponsor(within_ms, now)).await
+    }
+
+    /// Ends one of this person's devices for good, and waits until the relays have saved that.
+    pub async fn revoke(&self, device: DeviceId) -> Result<(), Error> {
+        let asking = self.handle.ask(move |tenure, reply| {
+            tenure.device.revoke(device, tenure.now_ms());
+            Question::Revoke(device, reply)
+        });
+        asking.await
+    }
+
+    /// Follows the timeline of one group, or of all, from just after a position.
+    pub fn follow(&self, group: Option<GroupId>, after: Position) -> Reader {
+        Reader::new(self.handle.clone(), group, after)
+    }
+
+    /// The first `limit` entries after a position, without waiting for more.
+    pub async fn entries_after(
+        &self,
+        group: Option<GroupId>,
+        after: Position,
+        limit: usize,
+    ) -> Result<Vec<(Position, Entry)>, Error> {
+        let range = after.saturating_add(1)..Position::MAX;
+        self.handle.read(move |store| store.entries(group, range, End::Oldest, limit)).await
+    }
+
+    /// The last `limit` entries before a position, oldest first.
+    pub async fn entries_before(
+        &self,
+        group: Option<GroupId>,
+        before: Position,
+        limit: usize,
+    ) -> Result<Vec<(Position, Entry)>, Error> {
+        self.handle.read(move |store| store.entries(group, 0..before, End::Newest, limit)).await
+    }
+
+    /// Where the bookmark of this name was last set, or 0.
+    pub async fn bookmark(&self, name: &str) -> Result<Position, Error> {
+        let note = format!("bookmark/{name}");
+        self.handle.read(move |store| Ok(store.note(&note)?.unwrap_or_default())).await
+    }
+
+    /// Saves how far a reader has come.
+    pub async fn set_bookmark(&self, name: &str, position: Position) -> Result<(), Error> {
+        let note = format!("bookmark/{name}");
+        self.handle.read(move |store| store.set_note(&note, position)).await
+    }
+
+    async fn queue(
+        &self,
+        group: GroupId,
+        payload: &Payload,
+        note: Option<String>,
+    ) -> Result<Ticket, Error> {
+        let payload = payload.to_bytes();
+        let id = self.handle.command(move |it, store| it.send(store, group, payload, note)).await?;
+        Ok(Ticket { group, errand: Errand::Message(id) })
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        command: impl FnOnce(&mut Device, u64) -> Result<T, CommandError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let running = self.handle.command(|tenure, _| {
+            let now_ms = tenure.now_ms();
+            Ok(command(&mut tenure.device, now_ms)?)
+        });
+        running.await
+    }
+}

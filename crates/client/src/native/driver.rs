@@ -1,0 +1,144 @@
+//! The thread that owns the database, and runs the device whenever this process has it.
+//!
+//! Cryptography and syncs block, so they stay off the caller's runtime. All that arrives during
+//! one transaction goes into the next, so a busy device syncs no more often than an idle one.
+
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use hawser_protocol::wire::Invitation;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use super::lock::Lock;
+use super::store::Store;
+use super::tenure::{Reply, Tenure};
+use super::{Error, Secret, State};
+
+/// How often to look at what other processes are doing, and how often while waiting on one.
+const GLANCE: Duration = Duration::from_millis(50);
+const URGENT_GLANCE: Duration = Duration::from_millis(2);
+/// How long to wait for another process to hand over the device.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// Work for the device, or the reason why it cannot be had.
+pub(super) type Command = Box<dyn FnOnce(Result<(&mut Tenure, &Store), Error>) + Send>;
+
+pub(super) enum Input {
+    Read(Box<dyn FnOnce(&Store) + Send>),
+    Command(Command),
+    /// A link has news.
+    Bell,
+    Stop,
+}
+
+/// Where a device is, and how to make it if it is not there yet.
+pub(super) struct Opening {
+    pub(super) dir: PathBuf,
+    pub(super) secret: Secret,
+    pub(super) enrol: Option<(Invitation, u32)>,
+}
+
+struct Driver {
+    // Dropped in this order: the device is gone before the lock is.
+    tenure: Option<Tenure>,
+    store: Store,
+    lock: Lock,
+    /// Commands that wait for the device, and since when.
+    waiting: Vec<Command>,
+    waiting_since: Instant,
+    runtime: Handle,
+    bell: mpsc::Sender<Input>,
+}
+
+/// Starts the thread. The state's channel closes once it has let go of everything.
+pub(super) fn spawn(
+    opening: Opening,
+    opened: Reply<()>,
+) -> (mpsc::Sender<Input>, watch::Receiver<State>) {
+    let ((sender, inputs), (state, watcher)) = (mpsc::channel(), watch::channel(State::default()));
+    let (runtime, bell) = (Handle::current(), sender.clone());
+    std::thread::spawn(move || match Driver::open(opening, runtime, bell) {
+        Ok(driver) => {
+            drop(opened.send(Ok(())));
+            if let Err(error) = driver.run(&inputs, &state) {
+                state.send_modify(|state| state.failure = Some(error));
+            }
+        }
+        Err(error) => drop(opened.send(Err(error))),
+    });
+    (sender, watcher)
+}
+
+impl Driver {
+    fn open(opening: Opening, runtime: Handle, bell: mpsc::Sender<Input>) -> Result<Self, Error> {
+        let Opening { dir, secret, enrol } = opening;
+        let open = if enrol.is_some() { Store::create } else { Store::open };
+        let (mut store, mut lock) = (open(&dir, &secret)?, Lock::new(&dir)?);
+        if store.is_empty()? {
+            let (invitation, region) = enrol.ok_or(Error::NotEnrolled(dir))?;
+            if !lock.take(false)? {
+                return Err(Error::Busy);
+            }
+            Tenure::enrol(&mut store, &invitation, region)?;
+            lock.release()?;
+        }
+        let (waiting, waiting_since) = (Vec::new(), Instant::now());
+        Ok(Self { tenure: None, store, lock, waiting, waiting_since, runtime, bell })
+    }
+
+    fn run(
+        mut self,
+        inputs: &mpsc::Receiver<Input>,
+        watch: &watch::Sender<State>,
+    ) -> Result<(), Error> {
+        let mut state = State::default();
+        loop {
+            self.turn(&mut state)?;
+            state.newest = self.store.newest()?;
+            watch.send_if_modified(|shown| {
+                let changed = shown.differs_from(&state);
+                shown.clone_from(&state);
+                changed
+            });
+            let glance = if self.waiting.is_empty() { GLANCE } else { URGENT_GLANCE };
+            let slack = self.tenure.as_ref().map_or(glance, |tenure| tenure.slack().min(glance));
+            let first = inputs.recv_timeout(slack).ok();
+            if self.waiting.is_empty() {
+                self.waiting_since = Instant::now();
+            }
+            for input in first.into_iter().chain(inputs.try_iter()).collect::<Vec<_>>() {
+                match input {
+                    Input::Read(read) => read(&self.store),
+                    Input::Command(command) => self.waiting.push(command),
+                    Input::Bell => {}
+                    Input::Stop => return Ok(()),
+                }
+            }
+        }
+    }
+
+    fn turn(&mut self, state: &mut State) -> Result<(), Error> {
+        if self.tenure.is_none() && self.lock.take(!self.waiting.is_empty())? {
+            let bell = self.bell.clone();
+            let bell = Arc::new(move || drop(bell.send(Input::Bell)));
+            self.tenure = Some(Tenure::begin(&self.store, self.runtime.clone(), bell)?);
+            state.running = true;
+        }
+        let Some(tenure) = &mut self.tenure else {
+            if self.waiting_since.elapsed() > PATIENCE {
+                self.waiting.drain(..).for_each(|command| command(Err(Error::Busy)));
+            }
+            return Ok(());
+        };
+        self.waiting.drain(..).for_each(|command| command(Ok((tenure, &self.store))));
+        tenure.turn(&mut self.store, state)?;
+        if tenure.may_end() && self.lock.is_wanted()? {
+            self.tenure = None;
+            *state = State { failure: state.failure.take(), ..State::default() };
+            self.lock.release()?;
+        }
+        Ok(())
+    }
+}

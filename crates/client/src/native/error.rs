@@ -1,0 +1,65 @@
+//! What can go wrong in the native driver.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hawser_protocol::{BadCredential, Denial};
+
+use crate::{CommandError, LoadError};
+
+/// Why a call to a [`Client`](super::Client) failed. Being offline is never an error.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    /// The directory holds no device.
+    #[error("no device has been enrolled in {0}")]
+    NotEnrolled(PathBuf),
+    /// The directory holds a device from another invitation.
+    #[error("another device has been enrolled in {0}")]
+    Occupied(PathBuf),
+    /// The invitation is not sound.
+    #[error("this invitation cannot be used: {0}")]
+    BadInvitation(#[from] BadCredential),
+    /// The device was sealed with a passphrase, and a key file was given.
+    #[error("this device is locked with a passphrase")]
+    NeedsPassphrase,
+    /// The passphrase or key file is not the one that the device was sealed with.
+    #[error("that passphrase or key file does not unlock this device")]
+    WrongSecret,
+    /// Another process runs the device, and did not hand it over.
+    #[error("another process is using this device, and does not answer")]
+    Busy,
+    /// The relays will not have this device.
+    #[error("the relays turned this device away: {0}")]
+    Rejected(Denial),
+    /// The device turned the command down on the spot.
+    #[error(transparent)]
+    Command(#[from] CommandError),
+    /// The relay or the group's rules turned it down.
+    #[error("{0}")]
+    Refused(String),
+    /// The database is not what this version wrote.
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    /// The database failed. The client has stopped, and what it had saved is safe.
+    #[error("the device's database failed")]
+    Database(#[source] Arc<rusqlite::Error>),
+    /// A file could not be used.
+    #[error("cannot use {0}")]
+    File(PathBuf, #[source] Arc<io::Error>),
+    /// The client has been closed.
+    #[error("the client has stopped")]
+    Stopped,
+}
+
+impl Error {
+    pub(super) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::File(path.into(), error.into())
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Database(error.into())
+    }
+}

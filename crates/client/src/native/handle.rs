@@ -1,0 +1,122 @@
+//! Calls from async code to the driver's thread.
+
+use std::sync::{Arc, mpsc};
+
+use tokio::sync::{oneshot, watch};
+
+use super::driver::{self, Input, Opening};
+use super::store::Store;
+use super::tenure::{Question, Reply, Tenure};
+use super::{Error, State};
+
+/// The driver stops when the last clone is dropped.
+#[derive(Clone)]
+pub(super) struct Handle {
+    inputs: Arc<Inputs>,
+    pub(super) state: watch::Receiver<State>,
+}
+
+struct Inputs(mpsc::Sender<Input>);
+
+impl Drop for Inputs {
+    fn drop(&mut self) {
+        drop(self.0.send(Input::Stop));
+    }
+}
+
+impl Handle {
+    pub(super) async fn start(opening: Opening) -> Result<Self, Error> {
+        let (opened, answer) = oneshot::channel();
+        let (inputs, state) = driver::spawn(opening, opened);
+        let handle = Self { inputs: Inputs(inputs).into(), state };
+        answer.await.unwrap_or(Err(Error::Stopped)).map(|()| handle)
+    }
+
+    pub(super) async fn stop(&self) {
+        drop(self.inputs.0.send(Input::Stop));
+        self.stopped().await;
+    }
+
+    /// Uses the database, whichever process runs the device.
+    pub(super) async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (reply, answer) = oneshot::channel();
+        drop(self.inputs.0.send(Input::Read(Box::new(|store| drop(reply.send(read(store)))))));
+        match answer.await {
+            Ok(result) => result,
+            Err(_) => Err(self.stopped().await),
+        }
+    }
+
+    /// Reads again whenever the timeline grows, until there is something.
+    pub(super) async fn read_until<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> Result<Option<T>, Error> + Copy + Send + 'static,
+    ) -> Result<T, Error> {
+        let mut state = self.state.clone();
+        loop {
+            let State { newest, failure, .. } = state.borrow_and_update().clone();
+            if let Some(found) = self.read(read).await? {
+                return Ok(found);
+            }
+            failure.map_or(Ok(()), Err)?;
+            // If the driver has stopped, the next read says why.
+            drop(state.wait_for(|state| state.newest > newest || state.failure.is_some()).await);
+        }
+    }
+
+    /// Uses the device, and returns once the effects are saved.
+    pub(super) async fn command<T: Send + 'static>(
+        &self,
+        run: impl FnOnce(&mut Tenure, &Store) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let answer = self.submit(|tenure, store, reply| {
+            let result = run(tenure, store);
+            tenure.reply(reply, result);
+        });
+        match answer.await {
+            Ok(result) => result,
+            Err(_) => Err(self.stopped().await),
+        }
+    }
+
+    /// Waits for the relay, and asks again if the device goes to another process meanwhile.
+    pub(super) async fn ask<T: Send + 'static>(
+        &self,
+        ask: impl FnOnce(&mut Tenure, Reply<T>) -> Question + Clone + Send + 'static,
+    ) -> Result<T, Error> {
+        loop {
+            let ask = ask.clone();
+            let answer = self.submit(|tenure, _, reply| {
+                let question = ask(tenure, reply);
+                tenure.questions.push(question);
+            });
+            match answer.await {
+                Ok(result) => return result,
+                // This fails only if it was the whole driver that ended.
+                Err(_) => self.read(|_| Ok(())).await?,
+            }
+        }
+    }
+
+    fn submit<T: Send + 'static>(
+        &self,
+        run: impl FnOnce(&mut Tenure, &Store, Reply<T>) + Send + 'static,
+    ) -> oneshot::Receiver<Result<T, Error>> {
+        let (reply, answer) = oneshot::channel();
+        drop(self.inputs.0.send(Input::Command(Box::new(|device| match device {
+            Ok((tenure, store)) => run(tenure, store, reply),
+            Err(error) => drop(reply.send(Err(error))),
+        }))));
+        answer
+    }
+
+    /// Waits for the driver to end, and says why it did.
+    async fn stopped(&self) -> Error {
+        let mut state = self.state.clone();
+        while state.changed().await.is_ok() {}
+        state.borrow().failure.clone().unwrap_or(Error::Stopped)
+    }
+}

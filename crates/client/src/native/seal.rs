@@ -1,0 +1,135 @@
+//! Encryption at rest.
+//!
+//! Each value is sealed under a key of its own, made from the master key and a random [`Seed`].
+//! Destroying the seed therefore destroys the value, wherever copies of it linger.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
+use zeroize::Zeroizing;
+
+use super::Error;
+use crate::LoadError;
+
+/// Argon2id's second recommended setting in RFC 9106.
+const MEMORY_KIB: u32 = 64 << 10;
+const PASSES: u32 = 3;
+const LANES: u32 = 4;
+
+pub(super) type Seed = [u8; 32];
+
+/// What a device's database is sealed with. Without it, the database is lost.
+pub enum Secret {
+    /// A file of random bytes, which enrolling makes if need be. Keep it apart from the device's
+    /// directory, and out of the same backups. One file can serve many devices.
+    KeyFile(PathBuf),
+    /// A passphrase, stretched with Argon2id.
+    Passphrase(Zeroizing<String>),
+}
+
+impl Secret {
+    pub(super) fn is_passphrase(&self) -> bool {
+        matches!(self, Self::Passphrase(_))
+    }
+
+    /// Makes the key file if there is none. It appears whole or not at all.
+    pub(super) fn prepare(&self) -> Result<(), Error> {
+        match self {
+            Self::KeyFile(path) if !path.exists() => write_key(path).map_err(Error::file(path)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn derive(&self, salt: &Seed) -> Result<Seal, Error> {
+        let mut master = Zeroizing::new([0; 32]);
+        match self {
+            Self::KeyFile(path) => {
+                let key = Zeroizing::new(fs::read(path).map_err(Error::file(path))?);
+                if key.len() < master.len() {
+                    let short = io::Error::other("a key file holds at least 32 random bytes");
+                    return Err(Error::file(path)(short));
+                }
+                let salt = hmac::Key::new(hmac::HMAC_SHA256, salt);
+                master.copy_from_slice(hmac::sign(&salt, &key).as_ref());
+            }
+            Self::Passphrase(words) => {
+                let cost = argon2::Params::new(MEMORY_KIB, PASSES, LANES, None);
+                argon2::Argon2::from(cost.expect("the costs are in range"))
+                    .hash_password_into(words.as_bytes(), salt, &mut master[..])
+                    .map_err(|_| Error::WrongSecret)?;
+            }
+        }
+        Ok(Seal(hmac::Key::new(hmac::HMAC_SHA256, &master[..])))
+    }
+}
+
+fn write_key(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    create_private_dir(folder)?;
+    let draft = path.with_added_extension(u64::from_le_bytes(random()).to_string());
+    let mut options = File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    let mut file = options.write(true).create_new(true).open(&draft)?;
+    file.write_all(&Zeroizing::new(random::<32>())[..])?;
+    file.sync_all()?;
+    // Unlike renaming, linking never replaces a key that another process has just made.
+    let linked = fs::hard_link(&draft, path);
+    fs::remove_file(&draft)?;
+    match linked {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => File::open(folder)?.sync_all(),
+    }
+}
+
+pub(super) fn create_private_dir(path: &Path) -> io::Result<()> {
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(path)
+}
+
+pub(super) fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
+    bytes
+}
+
+/// A database's master key.
+pub(super) struct Seal(hmac::Key);
+
+impl Seal {
+    /// Seals a value to the `place` where it is kept, under a new seed.
+    pub(super) fn seal(&self, place: &[u8], value: &[u8]) -> (Seed, Vec<u8>) {
+        let seed = random();
+        let mut sealed = Vec::with_capacity(value.len() + AES_256_GCM.tag_len());
+        sealed.extend(value);
+        let (key, nonce) = self.key(&seed);
+        key.seal_in_place_append_tag(nonce, Aad::from(place), &mut sealed)
+            .expect("values are far below AES-GCM's limit");
+        (seed, sealed)
+    }
+
+    pub(super) fn open(
+        &self,
+        place: &[u8],
+        seed: &Seed,
+        mut sealed: Vec<u8>,
+    ) -> Result<Vec<u8>, LoadError> {
+        let (key, nonce) = self.key(seed);
+        let opened = key.open_in_place(nonce, Aad::from(place), &mut sealed);
+        let length = opened.map_err(|_| LoadError::Damaged)?.len();
+        sealed.truncate(length);
+        Ok(sealed)
+    }
+
+    /// Each key seals one value, so the nonce can be fixed.
+    fn key(&self, seed: &Seed) -> (LessSafeKey, Nonce) {
+        let key = UnboundKey::new(&AES_256_GCM, hmac::sign(&self.0, seed).as_ref());
+        let key = LessSafeKey::new(key.expect("SHA-256 yields an AES-256 key"));
+        (key, Nonce::assume_unique_for_key([0; 12]))
+    }
+}

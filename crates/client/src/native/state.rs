@@ -1,0 +1,30 @@
+//! What a client is doing now. None of it is saved.
+
+use std::collections::BTreeMap;
+
+use hawser_protocol::GroupId;
+
+use super::Error;
+use crate::timeline::Position;
+
+/// How a [`Client`](super::Client) stands, for a status line or a progress bar.
+#[derive(Debug, Clone, Default)]
+pub struct State {
+    /// The last entry of the timeline.
+    pub newest: Position,
+    /// Whether this process runs the device at present. If not, another does.
+    pub running: bool,
+    /// The name of the relay that this process is connected to.
+    pub relay: Option<String>,
+    /// For each group that is catching up: the records done, and how many there were.
+    pub backlogs: BTreeMap<GroupId, (u64, u64)>,
+    /// Why nothing more will come from the relays, if nothing will.
+    pub failure: Option<Error>,
+}
+
+impl State {
+    pub(super) fn differs_from(&self, other: &Self) -> bool {
+        (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
+            != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
+    }
+}

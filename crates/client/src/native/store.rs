@@ -1,0 +1,257 @@
+//! The device's database: its pairs, its timeline and a few notes, sealed.
+//!
+//! Any process may read it, and only the one that runs the device calls [`Store::save`]. Once that
+//! has returned, no file holds the seed of a value that it replaced. That is why the journal is
+//! a truncated one: a write-ahead log keeps old pages.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use hawser_protocol::GroupId;
+use rusqlite::{Connection, OptionalExtension, Row, TransactionBehavior, params};
+use zeroize::Zeroizing;
+
+use super::Error;
+use super::seal::{Seal, Secret, Seed, create_private_dir, random};
+use crate::LoadError;
+use crate::timeline::{Entry, Errand, Position};
+
+const FILE: &str = "device.db";
+const VERSION: u32 = 1;
+/// How long to wait for another process's transaction.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub(super) type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
+pub(super) type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+pub(super) type Notes = BTreeMap<String, u64>;
+
+/// Which end of a range of entries to read from.
+#[derive(Clone, Copy)]
+pub(super) enum End {
+    Oldest,
+    Newest,
+}
+
+pub(super) struct Store {
+    db: Connection,
+    seal: Seal,
+}
+
+impl Store {
+    /// Opens the database, and makes it first if there is none.
+    pub(super) fn create(dir: &Path, secret: &Secret) -> Result<Self, Error> {
+        create_private_dir(dir).map_err(Error::file(dir))?;
+        let mut db = connect(dir)?;
+        let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        if version(&tx)? == 0 {
+            secret.prepare()?;
+            let salt = random();
+            let (seed, proof) = secret.derive(&salt)?.seal(b"", b"");
+            tx.execute_batch(include_str!("store/schema.sql"))?;
+            let row = params![secret.is_passphrase(), salt, seed, proof];
+            tx.execute("INSERT INTO seal VALUES (?, ?, ?, ?)", row)?;
+            tx.pragma_update(None, "user_version", VERSION)?;
+        }
+        tx.commit()?;
+        Self::open(dir, secret)
+    }
+
+    pub(super) fn open(dir: &Path, secret: &Secret) -> Result<Self, Error> {
+        if !dir.join(FILE).exists() {
+            return Err(Error::NotEnrolled(dir.into()));
+        }
+        let db = connect(dir)?;
+        match version(&db)? {
+            0 => return Err(Error::NotEnrolled(dir.into())),
+            VERSION => {}
+            other => return Err(LoadError::Format(other).into()),
+        }
+        let (passphrase, salt, seed, proof): (bool, Seed, Seed, Vec<u8>) =
+            db.query_one("SELECT * FROM seal", [], |row| row.try_into())?;
+        if passphrase && !secret.is_passphrase() {
+            return Err(Error::NeedsPassphrase);
+        }
+        let seal = secret.derive(&salt)?;
+        seal.open(b"", &seed, proof).map_err(|_| Error::WrongSecret)?;
+        Ok(Self { db, seal })
+    }
+
+    /// Deletes the database of a device that was never let in.
+    pub(super) fn discard(dir: &Path) -> Result<(), Error> {
+        std::fs::remove_file(dir.join(FILE)).map_err(Error::file(dir))
+    }
+
+    pub(super) fn is_empty(&self) -> Result<bool, Error> {
+        Ok(!self.db.prepare("SELECT 1 FROM pairs")?.exists([])?)
+    }
+
+    pub(super) fn pairs(&self) -> Result<Pairs, Error> {
+        let mut select =
+            self.db.prepare("SELECT key, seed, sealed FROM pairs JOIN seeds USING (slot)")?;
+        let open = |row: &Row| {
+            let (key, seed, sealed): (Vec<u8>, Seed, Vec<u8>) = row.try_into()?;
+            let value = self.seal.open(&key, &seed, sealed)?;
+            Ok((key, value))
+        };
+        select.query_and_then([], open)?.collect()
+    }
+
+    /// Saves all of this, durably, or none of it.
+    pub(super) fn save(
+        &mut self,
+        changes: Changes,
+        entries: &[Entry],
+        notes: &Notes,
+    ) -> Result<(), Error> {
+        let tx = self.db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        for (key, value) in changes {
+            match value.map(Zeroizing::new) {
+                Some(value) => put(&tx, &key, self.seal.seal(&key, &value))?,
+                None => delete(&tx, &key)?,
+            }
+        }
+        for (position, entry) in (newest(&tx)? + 1..).zip(entries) {
+            let (seed, sealed) = self.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+            let row = params![position, entry.group.to_bytes(), entry.ends.map(code), seed, sealed];
+            tx.prepare_cached("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)")?.execute(row)?;
+        }
+        notes.iter().try_for_each(|(name, number)| set_note(&tx, name, *number))?;
+        Ok(tx.commit()?)
+    }
+
+    pub(super) fn newest(&self) -> Result<Position, Error> {
+        newest(&self.db)
+    }
+
+    /// Up to `limit` entries from one end of a range, oldest first.
+    pub(super) fn entries(
+        &self,
+        group: Option<GroupId>,
+        range: Range<Position>,
+        end: End,
+        limit: usize,
+    ) -> Result<Vec<(Position, Entry)>, Error> {
+        let filter = if group.is_some() { "group_id = ?1" } else { "?1 IS NULL" };
+        let order = if let End::Newest = end { "DESC" } else { "ASC" };
+        let mut select = self.db.prepare_cached(&format!(
+            "SELECT position, seed, sealed FROM timeline WHERE {filter}
+             AND position >= ?2 AND position < ?3 ORDER BY position {order} LIMIT ?4"
+        ))?;
+        let [start, end, limit] =
+            [range.start, range.end, limit as u64].map(|it| i64::try_from(it).unwrap_or(i64::MAX));
+        let terms = params![group.map(GroupId::to_bytes), start, end, limit];
+        let rows = select.query_and_then(terms, |row| self.entry(row))?;
+        let mut entries = rows.collect::<Result<Vec<_>, _>>()?;
+        entries.sort_by_key(|(position, _)| *position);
+        Ok(entries)
+    }
+
+    /// The entry that ended an errand, if one has.
+    pub(super) fn ending(&self, group: GroupId, errand: Errand) -> Result<Option<Entry>, Error> {
+        let mut select = self.db.prepare_cached(
+            "SELECT position, seed, sealed FROM timeline WHERE group_id = ? AND errand = ?",
+        )?;
+        let terms = params![group.to_bytes(), code(errand)];
+        select.query_and_then(terms, |row| Ok(self.entry(row)?.1))?.next().transpose()
+    }
+
+    pub(super) fn note(&self, name: &str) -> Result<Option<u64>, Error> {
+        let mut select = self.db.prepare_cached("SELECT number FROM notes WHERE name = ?")?;
+        Ok(select.query_one([name], |row| row.get(0)).optional()?)
+    }
+
+    /// Any process may do this.
+    pub(super) fn set_note(&self, name: &str, number: u64) -> Result<(), Error> {
+        set_note(&self.db, name, number)
+    }
+
+    fn entry(&self, row: &Row) -> Result<(Position, Entry), Error> {
+        let (position, seed, sealed): (Position, Seed, Vec<u8>) = row.try_into()?;
+        let bytes = self.seal.open(&position.to_be_bytes(), &seed, sealed)?;
+        Ok((position, Entry::from_bytes(&bytes)?))
+    }
+}
+
+fn connect(dir: &Path) -> Result<Connection, Error> {
+    let db = Connection::open(dir.join(FILE))?;
+    db.busy_timeout(PATIENCE)?;
+    db.execute_batch(
+        "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+         PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;",
+    )?;
+    Ok(db)
+}
+
+fn version(db: &Connection) -> Result<u32, Error> {
+    Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
+fn newest(db: &Connection) -> Result<Position, Error> {
+    let mut select = db.prepare_cached("SELECT coalesce(max(position), 0) FROM timeline")?;
+    Ok(select.query_one([], |row| row.get(0))?)
+}
+
+fn set_note(db: &Connection, name: &str, number: u64) -> Result<(), Error> {
+    db.prepare_cached("REPLACE INTO notes VALUES (?, ?)")?.execute(params![name, number])?;
+    Ok(())
+}
+
+fn put(db: &Connection, key: &[u8], (seed, sealed): (Seed, Vec<u8>)) -> Result<(), Error> {
+    let update = "UPDATE pairs SET sealed = ? WHERE key = ? RETURNING slot";
+    let slot = match slot_from(db, update, params![sealed, key])? {
+        Some(slot) => slot,
+        None => {
+            let slot = vacant_slot(db)?;
+            let mut insert = db.prepare_cached("INSERT INTO pairs VALUES (?, ?, ?)")?;
+            insert.execute(params![slot, key, sealed])?;
+            slot
+        }
+    };
+    set_seed(db, slot, &seed)
+}
+
+fn delete(db: &Connection, key: &[u8]) -> Result<(), Error> {
+    if let Some(slot) = slot_from(db, "DELETE FROM pairs WHERE key = ? RETURNING slot", [key])? {
+        set_seed(db, slot, &Seed::default())?;
+        db.prepare_cached("INSERT INTO free_slots VALUES (?)")?.execute([slot])?;
+    }
+    Ok(())
+}
+
+fn vacant_slot(db: &Connection) -> Result<i64, Error> {
+    let reuse =
+        "DELETE FROM free_slots WHERE slot = (SELECT min(slot) FROM free_slots) RETURNING slot";
+    match slot_from(db, reuse, [])? {
+        Some(slot) => Ok(slot),
+        None => Ok(db
+            .prepare_cached("INSERT INTO seeds VALUES (NULL, ?)")?
+            .insert([Seed::default()])?),
+    }
+}
+
+fn set_seed(db: &Connection, slot: i64, seed: &Seed) -> Result<(), Error> {
+    db.prepare_cached("UPDATE seeds SET seed = ? WHERE slot = ?")?.execute(params![seed, slot])?;
+    Ok(())
+}
+
+fn slot_from(
+    db: &Connection,
+    sql: &str,
+    terms: impl rusqlite::Params,
+) -> Result<Option<i64>, Error> {
+    Ok(db.prepare_cached(sql)?.query_one(terms, |row| row.get(0)).optional()?)
+}
+
+/// An errand as one number, for the index.
+fn code(errand: Errand) -> u64 {
+    match errand {
+        Errand::Creation => 0,
+        Errand::Message(id) => 2 * id,
+        Errand::Wish(id) => 2 * id + 1,
+    }
+}

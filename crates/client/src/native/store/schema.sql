@@ -1,0 +1,26 @@
+-- One row. `proof` is nothing, sealed, and so tells a wrong secret from a damaged file.
+CREATE TABLE IF NOT EXISTS seal (
+    passphrase INTEGER NOT NULL, salt BLOB NOT NULL, seed BLOB NOT NULL, proof BLOB NOT NULL
+) STRICT;
+
+-- The device's state. SQLite moves these rows about, and may leave copies behind.
+CREATE TABLE IF NOT EXISTS pairs (
+    slot INTEGER PRIMARY KEY, key BLOB NOT NULL UNIQUE, sealed BLOB NOT NULL
+) STRICT;
+
+-- The seed of the pair in each slot, or zeros. Rows are appended and then only overwritten, at
+-- the same size, so they never move and each seed is in the file just once.
+CREATE TABLE IF NOT EXISTS seeds (slot INTEGER PRIMARY KEY, seed BLOB NOT NULL) STRICT;
+CREATE TABLE IF NOT EXISTS free_slots (slot INTEGER PRIMARY KEY) STRICT;
+
+CREATE TABLE IF NOT EXISTS timeline (
+    position INTEGER PRIMARY KEY, group_id BLOB NOT NULL, errand INTEGER,
+    seed BLOB NOT NULL, sealed BLOB NOT NULL
+) STRICT;
+CREATE INDEX IF NOT EXISTS timeline_by_group ON timeline (group_id);
+CREATE INDEX IF NOT EXISTS timeline_by_errand ON timeline (group_id, errand)
+    WHERE errand IS NOT NULL;
+
+-- Numbers that are no secret: the region, bookmarks, and the messages sent under each key.
+CREATE TABLE IF NOT EXISTS notes (name TEXT PRIMARY KEY, number INTEGER NOT NULL)
+    STRICT, WITHOUT ROWID;

@@ -1,0 +1,234 @@
+//! One process's spell of running the device, from loading it to letting go.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use hawser_protocol::wire::Invitation;
+use hawser_protocol::{Denial, DeviceId, GroupId};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use super::links::{Bell, Links, News};
+use super::seal::random;
+use super::store::{Notes, Store};
+use super::{Error, State};
+use crate::timeline::Scribe;
+use crate::{Config, Device, Event, GroupEvent, GroupView, Listing, LookupId, MessageId, Status};
+
+const REGION: &str = "region";
+/// How long unanswered questions may keep the device from another process.
+const LEASE: Duration = Duration::from_secs(2);
+
+pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
+
+/// What a caller waits to hear from the relay. If the tenure ends first, it asks again.
+pub(super) enum Question {
+    /// A relay offers seats just after it greets, so they have all come once it answers a lookup.
+    Seats(LookupId, Reply<()>),
+    CaughtUp(Reply<()>),
+    Lookup(LookupId, Reply<Listing>),
+    Revoke(DeviceId, Reply<()>),
+}
+
+pub(super) struct Tenure {
+    pub(super) device: Device,
+    pub(super) questions: Vec<Question>,
+    scribe: Scribe,
+    links: Links,
+    began: (Instant, Duration),
+    /// What goes into the next transaction, and who is told once it is durable.
+    notes: Notes,
+    replies: Vec<Box<dyn FnOnce()>>,
+    rejected: Option<Denial>,
+}
+
+impl Tenure {
+    /// Saves a new device, unless the store has one.
+    pub(super) fn enrol(
+        store: &mut Store,
+        invitation: &Invitation,
+        region: u32,
+    ) -> Result<(), Error> {
+        let mut device = Device::enrol(invitation, Config::default(), random())?;
+        if let (true, Some(batch)) = (store.is_empty()?, device.poll_batch()) {
+            store.save(batch.changes, &[], &[(REGION.into(), region.into())].into())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn begin(store: &Store, runtime: Handle, bell: Bell) -> Result<Self, Error> {
+        let region = store.note(REGION)?.and_then(|it| it.try_into().ok()).unwrap_or_default();
+        let device =
+            Device::load(store.pairs()?, Config { region, ..Config::default() }, random())?;
+        let mut tenure = Self {
+            scribe: Scribe::new(&device),
+            links: Links::new(device.federation(), runtime, bell),
+            device,
+            began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
+            questions: Vec::new(),
+            notes: Notes::new(),
+            replies: Vec::new(),
+            rejected: None,
+        };
+        tenure.device.go_online(tenure.now_ms());
+        Ok(tenure)
+    }
+
+    pub(super) fn now_ms(&self) -> u64 {
+        (self.began.1 + self.began.0.elapsed()).as_millis() as u64
+    }
+
+    /// How long the device can be left alone.
+    pub(super) fn slack(&self) -> Duration {
+        let wake_ms = self.device.poll_timeout().unwrap_or(u64::MAX);
+        Duration::from_millis(wake_ms.saturating_sub(self.now_ms()))
+    }
+
+    pub(super) fn may_end(&self) -> bool {
+        self.questions.is_empty() || self.began.0.elapsed() > LEASE
+    }
+
+    /// Replies once all that has been done so far is saved.
+    pub(super) fn reply<T: 'static>(&mut self, reply: Reply<T>, result: Result<T, Error>) {
+        self.replies.push(Box::new(|| drop(reply.send(result))));
+    }
+
+    /// Queues a message, unless one was queued under this note before.
+    pub(super) fn send(
+        &mut self,
+        store: &Store,
+        group: GroupId,
+        payload: Bytes,
+        note: Option<String>,
+    ) -> Result<MessageId, Error> {
+        if let Some(note) = &note
+            && let Some(id) = self.notes.get(note).copied().or(store.note(note)?)
+        {
+            return Ok(id);
+        }
+        let id = self.device.send(group, payload.clone(), self.now_ms())?;
+        self.scribe.queued(group, id, payload);
+        self.notes.extend(note.map(|note| (note, id)));
+        Ok(id)
+    }
+
+    /// Gives the device what has arrived, saves what it changed, and only then acts for it.
+    pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
+        self.listen();
+        while let Some(batch) = self.device.poll_batch() {
+            let entries = self.scribe.write(&self.device, &batch.events, self.now_ms());
+            store.save(batch.changes, &entries, &std::mem::take(&mut self.notes))?;
+            self.device.handle_saved();
+        }
+        while let Some(action) = self.device.poll_action() {
+            self.links.act(action);
+        }
+        while let Some(event) = self.device.poll_event() {
+            self.notice(event, state);
+        }
+        self.replies.drain(..).for_each(|reply| reply());
+        self.review_questions();
+        Ok(())
+    }
+
+    fn listen(&mut self) {
+        for (link, news) in self.links.take_news() {
+            match news {
+                News::Frame(frame, _) => self.device.handle_frame(link, frame, self.now_ms()),
+                News::Closed => self.device.handle_closed(link, self.now_ms()),
+            }
+        }
+        let now_ms = self.now_ms();
+        self.links.take_active().for_each(|link| self.device.handle_activity(link, now_ms));
+        if self.slack().is_zero() {
+            self.device.handle_timeout(now_ms);
+        }
+    }
+
+    fn notice(&mut self, event: Event, state: &mut State) {
+        let refused = |denial: Denial| Error::Refused(denial.detail);
+        match event {
+            Event::Connected { relay } => {
+                state.relay = Some(self.device.federation().relays[relay].name.clone());
+            }
+            Event::Disconnected => (state.relay, state.backlogs) = Default::default(),
+            Event::Rejected(denial) => {
+                state.failure = Some(Error::Rejected(denial.clone()));
+                self.rejected = Some(denial);
+            }
+            Event::Group(group, GroupEvent::Progress { done, total }) => {
+                state.backlogs.insert(group, (done, total));
+                state.backlogs.retain(|_, (done, total)| done < total);
+            }
+            Event::Found { id, result } => {
+                let asked = self.questions.extract_if(.., |it| it.lookup() == Some(id)).next();
+                match asked {
+                    Some(Question::Lookup(_, reply)) => drop(reply.send(result.map_err(refused))),
+                    Some(Question::Seats(_, reply)) => {
+                        self.questions.push(Question::CaughtUp(reply))
+                    }
+                    _ => {}
+                }
+            }
+            Event::Revoked { device, result } => {
+                let asked =
+                    |it: &mut _| matches!(it, Question::Revoke(asked, _) if *asked == device);
+                for question in self.questions.extract_if(.., asked) {
+                    question.conclude(result.clone().map_err(refused));
+                }
+            }
+            Event::Group(..) | Event::Stocked => {}
+        }
+    }
+
+    fn review_questions(&mut self) {
+        self.questions.retain(|question| !question.is_abandoned());
+        if let Some(denial) = &self.rejected {
+            self.questions
+                .drain(..)
+                .for_each(|it| it.conclude(Err(Error::Rejected(denial.clone()))));
+        } else if !self.questions.is_empty() && self.is_caught_up() {
+            let answered = |it: &mut _| matches!(it, Question::CaughtUp(_));
+            self.questions.extract_if(.., answered).for_each(|it| it.conclude(Ok(())));
+        }
+    }
+
+    /// Whether it has all that the relay had for it. Its own errands may take any time yet: a
+    /// leave, for one, waits until another member is online.
+    fn is_caught_up(&self) -> bool {
+        let read = |group: GroupView| group.is_caught_up() || group.status() == Status::Removed;
+        let busy =
+            |group: GroupView| group.unsent().next().is_some() || group.wishes().next().is_some();
+        let device = &self.device;
+        device.is_settled()
+            || (device.relay().is_some() && device.groups().all(read) && device.groups().any(busy))
+    }
+}
+
+impl Question {
+    fn lookup(&self) -> Option<LookupId> {
+        match self {
+            Self::Seats(id, _) | Self::Lookup(id, _) => Some(*id),
+            Self::CaughtUp(_) | Self::Revoke(..) => None,
+        }
+    }
+
+    fn is_abandoned(&self) -> bool {
+        match self {
+            Self::Seats(_, reply) | Self::CaughtUp(reply) | Self::Revoke(_, reply) => {
+                reply.is_closed()
+            }
+            Self::Lookup(_, reply) => reply.is_closed(),
+        }
+    }
+
+    /// Ends it without a listing.
+    fn conclude(self, result: Result<(), Error>) {
+        match self {
+            Self::Seats(_, reply) | Self::CaughtUp(reply) | Self::Revoke(_, reply) => {
+                drop(reply.send(result))
+            }
+            Self::Lookup(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
+        }
+    }
+}

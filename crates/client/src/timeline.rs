@@ -1,0 +1,170 @@
+//! What a person is shown of a group: its messages, and what happened between them.
+//!
+//! A timeline only grows. A driver appends a [`Scribe`]'s entries in the transaction that saves
+//! the batch which they came from, so whoever reads on from a [`Position`] sees each entry once,
+//! however often either of them is killed.
+//!
+//! A device's own message enters when the log has it, so all members list messages in one order.
+//! Until then it is in [`GroupView::unsent`](crate::GroupView::unsent).
+
+mod scribe;
+
+use bytes::Bytes;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Policy};
+use serde::{Deserialize, Serialize};
+
+use crate::event::{MessageId, Peer};
+use crate::store::{LoadError, decode, encode};
+use crate::wish::WishId;
+pub use scribe::Scribe;
+
+/// Counts a device's entries from 1, across all its groups. 0 is before the first.
+pub type Position = u64;
+
+/// One thing that happened in a group.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Where.
+    pub group: GroupId,
+    /// The log's time, or the device's for what has no place in the log.
+    pub time_ms: u64,
+    /// What this device had asked for, if this is how that ended. Each errand ends once.
+    pub ends: Option<Errand>,
+    /// What.
+    pub kind: Kind,
+}
+
+/// Something that a device was told to do in a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// To create it.
+    Creation,
+    /// To send a message, or a new name.
+    Message(MessageId),
+    /// To change it.
+    Wish(WishId),
+}
+
+/// The kinds of entry. They are stored, so new ones go last.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    /// A message, this device's own or another's.
+    Message(Message),
+    /// The device entered an epoch.
+    Epoch {
+        /// Which.
+        epoch: u64,
+        /// See [`Entered::agreement`](crate::Entered::agreement).
+        agreement: [u8; 32],
+        /// How.
+        cause: Cause,
+    },
+    /// The device lost its seat.
+    Removed {
+        /// The first epoch that it is no part of.
+        epoch: u64,
+    },
+    /// The group got a new name.
+    Renamed {
+        /// From whom.
+        by: Peer,
+        /// The name.
+        name: String,
+    },
+    /// An errand succeeded. What it did has an entry of its own.
+    Done {
+        /// The epoch that did it, or `None` if there was nothing to do.
+        epoch: Option<u64>,
+    },
+    /// An errand failed.
+    Failed {
+        /// Why, for people.
+        reason: String,
+        /// The message that was not sent, if it was one.
+        payload: Option<Bytes>,
+    },
+    /// A message could not be decrypted.
+    Undecryptable {
+        /// Its place in the log.
+        record: u64,
+        /// Who sent it, according to the relay.
+        sender: Peer,
+    },
+    /// Messages are missed from here until the next [`Kind::Epoch`].
+    Gap {
+        /// The first record missed.
+        from: u64,
+        /// Why, for people.
+        reason: String,
+    },
+    /// The relay served what no honest relay would.
+    Alarm {
+        /// The place in the log.
+        record: u64,
+        /// What was wrong, for people.
+        reason: String,
+    },
+}
+
+/// A message that the log holds.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    /// Who sent it.
+    pub sender: Peer,
+    /// Its place in the log, the same for every member. `None` if that lies in a gap.
+    pub record: Option<u64>,
+    /// The epoch that it was encrypted for.
+    pub epoch: u64,
+    /// An encoded [`Payload`], kept as it came so that a later version can read more of it.
+    pub payload: Bytes,
+}
+
+/// How a device came into an epoch.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    /// It created the group.
+    Founded,
+    /// It was added.
+    Added,
+    /// It got new keys, after a gap.
+    Rejoined,
+    /// By a commit. One that only replaces keys has no additions, removals or policy.
+    Commit {
+        /// Who made it, which may have been on others' behalf.
+        committer: Peer,
+        /// Devices that it gave a seat.
+        added: Vec<Peer>,
+        /// Devices whose seat it ended.
+        removed: Vec<Peer>,
+        /// The new policy, if it set one.
+        policy: Option<Policy>,
+    },
+}
+
+impl Entry {
+    /// The entry as a driver stores it.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    /// The entry that was stored so.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, LoadError> {
+        decode(bytes)
+    }
+
+    /// The message, if it is one that another device sent.
+    pub fn incoming(&self) -> Option<&Message> {
+        match &self.kind {
+            Kind::Message(message) if self.ends.is_none() => Some(message),
+            _ => None,
+        }
+    }
+}
+
+impl Message {
+    /// Its words, if it is text.
+    pub fn text(&self) -> Option<String> {
+        Payload::parse(&self.payload)?.as_text().map(String::from)
+    }
+}

@@ -1,0 +1,149 @@
+//! Turning events into entries.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hawser_protocol::{DeviceId, GroupId};
+
+use super::{Cause, Entry, Errand, Kind, Message};
+use crate::device::Device;
+use crate::event::{Change, Entered, Event, GroupEvent, MessageId, Peer, Received, Via};
+use crate::group::GroupView;
+use crate::wish::Outcome;
+
+/// Writes a device's timeline.
+///
+/// By the time that a batch is taken, the device may have forgotten who a removed member was, and
+/// what a saved message said. The scribe remembers both. Make a new one whenever the device is
+/// loaded: it has nothing of its own to save.
+pub struct Scribe {
+    people: BTreeMap<DeviceId, String>,
+    unsent: BTreeMap<(GroupId, MessageId), Bytes>,
+}
+
+impl Scribe {
+    /// A scribe for a device that has just been made or loaded.
+    pub fn new(device: &Device) -> Self {
+        let people = [(device.id(), device.person().into())].into();
+        let mut scribe = Self { people, unsent: BTreeMap::new() };
+        for group in device.groups() {
+            scribe.meet(Some(group));
+            group.unsent().for_each(|(id, payload)| scribe.queued(group.id(), id, payload.clone()));
+        }
+        scribe
+    }
+
+    /// Must follow each [`Device::send`].
+    pub fn queued(&mut self, group: GroupId, id: MessageId, payload: Bytes) {
+        self.unsent.insert((group, id), payload);
+    }
+
+    /// The entries for the [events of a batch](crate::Batch::events) that has just been taken.
+    pub fn write(&mut self, device: &Device, events: &[Event], now_ms: u64) -> Vec<Entry> {
+        let entry = |event: &Event| match event {
+            Event::Group(group, event) => self.entry(device, *group, event, now_ms),
+            _ => None,
+        };
+        events.iter().filter_map(entry).collect()
+    }
+
+    fn entry(
+        &mut self,
+        device: &Device,
+        group: GroupId,
+        event: &GroupEvent,
+        now_ms: u64,
+    ) -> Option<Entry> {
+        let (mut time_ms, mut ends) = (now_ms, None);
+        let kind = match event {
+            &GroupEvent::Received(Received {
+                record,
+                sender,
+                epoch,
+                ref payload,
+                time_ms: at,
+                ..
+            }) => {
+                time_ms = at;
+                let (sender, payload) = (self.peer(sender), payload.clone());
+                Kind::Message(Message { sender, record: Some(record), epoch, payload })
+            }
+            &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
+                (time_ms, ends) = (at, Some(Errand::Message(id)));
+                let sender = self.peer(device.id());
+                let message = |payload| Kind::Message(Message { sender, record, epoch, payload });
+                self.unsent.remove(&(group, id)).map_or(Kind::Done { epoch: Some(epoch) }, message)
+            }
+            GroupEvent::Failed { id, failure } => {
+                ends = Some(Errand::Message(*id));
+                let payload = self.unsent.remove(&(group, *id));
+                Kind::Failed { reason: failure.to_string(), payload }
+            }
+            &GroupEvent::Entered(Entered { epoch, agreement, ref via, time_ms: at, .. }) => {
+                (time_ms, ends) = (at, (*via == Via::Founding).then_some(Errand::Creation));
+                Kind::Epoch { epoch, agreement, cause: self.cause(via, device.group(group)) }
+            }
+            GroupEvent::NotCreated(denial) => {
+                ends = Some(Errand::Creation);
+                Kind::Failed { reason: denial.to_string(), payload: None }
+            }
+            GroupEvent::Ended { wish, outcome } => {
+                ends = Some(Errand::Wish(*wish));
+                match outcome {
+                    Outcome::Done { epoch } => Kind::Done { epoch: Some(*epoch) },
+                    Outcome::Moot => Kind::Done { epoch: None },
+                    Outcome::Refused(why) => {
+                        Kind::Failed { reason: why.to_string(), payload: None }
+                    }
+                }
+            }
+            &GroupEvent::Removed { epoch, .. } => Kind::Removed { epoch },
+            GroupEvent::Renamed { by, name } => {
+                Kind::Renamed { by: self.peer(*by), name: name.clone() }
+            }
+            &GroupEvent::Undecryptable { record, sender } => {
+                Kind::Undecryptable { record, sender: self.peer(sender) }
+            }
+            GroupEvent::Gap { from, cause } => Kind::Gap { from: *from, reason: cause.to_string() },
+            GroupEvent::Alarm { record, lie } => {
+                Kind::Alarm { record: *record, reason: lie.to_string() }
+            }
+            GroupEvent::Progress { .. }
+            | GroupEvent::Uploaded(_)
+            | GroupEvent::CommitRefused { .. } => return None,
+        };
+        Some(Entry { group, time_ms, ends, kind })
+    }
+
+    fn cause(&mut self, via: &Via, group: Option<GroupView>) -> Cause {
+        let cause = match via {
+            Via::Commit(change) => return self.commit(change),
+            Via::Founding => Cause::Founded,
+            Via::Welcome => Cause::Added,
+            Via::Rejoining(_) => Cause::Rejoined,
+        };
+        self.meet(group);
+        cause
+    }
+
+    fn commit(&mut self, change: &Change) -> Cause {
+        self.people.extend(change.newcomers.iter().map(|peer| (peer.device, peer.person.clone())));
+        Cause::Commit {
+            committer: self.peer(change.committer),
+            added: change.newcomers.clone(),
+            removed: change.removed.iter().map(|device| self.peer(*device)).collect(),
+            policy: change.policy.clone(),
+        }
+    }
+
+    fn meet(&mut self, group: Option<GroupView>) {
+        let members = group.iter().flat_map(GroupView::members);
+        self.people.extend(members.map(|peer| (peer.device, peer.person)));
+    }
+
+    /// A device that it has never met, which a lying relay can name, goes by its id.
+    fn peer(&self, device: DeviceId) -> Peer {
+        let person = self.people.get(&device).cloned().unwrap_or_else(|| device.to_string());
+        Peer { device, person }
+    }
+}
