@@ -1,6 +1,8 @@
 //! A leader's own state for one group. None of it is replicated: losing it costs a retry.
 
+mod bench;
 mod moves;
+mod queue;
 mod removals;
 mod repair;
 mod turns;
@@ -13,6 +15,7 @@ use hawser_protocol::wire::{Reason, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 pub(crate) use self::moves::{Move, Task};
+use self::queue::CROWD;
 use self::removals::Removals;
 pub(crate) use self::removals::check_removal;
 use self::repair::Repair;
@@ -54,13 +57,27 @@ impl Desk {
         Self { tip, turns, removals, repair, proposed: None, alarm: None }
     }
 
-    /// What to start, when nothing is under way: removals first, and repair last.
+    /// The wait for what is under way, if anything is.
+    pub(crate) fn under_way(&self, now: Instant) -> Option<Move> {
+        let urgent = !self.removals.is_empty() || !self.tip.departure.devices.is_empty();
+        self.turns.under_way(urgent, now)
+    }
+
+    /// What to start, when nothing is under way: removals first, then other changes, then repair,
+    /// and last whatever a device on the bench wants.
     pub(crate) fn next(&mut self, tree: &Tree, now: Instant) -> Move {
         let going = self.removals.targets(&self.tip);
-        self.turns.next(&going, now).unwrap_or_else(|| match going.is_empty() {
-            true => self.repair.next(tree, now),
+        if let Some(next) = self.turns.next(&going, tree.public.member_count(), now) {
+            return next;
+        }
+        let next = match going.is_empty() {
+            true => self.repair.next(tree, |device| !self.turns.is_benched(device, now), now),
             false => self.removals.search(now),
-        })
+        };
+        match next {
+            Move::Wait(_) => self.turns.spare(!going.is_empty()).unwrap_or(next),
+            _ => next,
+        }
     }
 
     /// Leases the current epoch to a device.
@@ -87,10 +104,9 @@ impl Desk {
         }
         let blanked = (turn.proposals.len() + turn.remove.len()) * tree.public.depth() as usize;
         let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count());
-        let lease = LEASE + LEASE_PER_OPERATION * operations as u32;
-        turn.lease_ms = lease.as_millis() as u32;
+        let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
         let grant = Grant { remove: turn.remove.clone(), repair: turn.repair };
-        self.turns.lease(holder, grant, now + lease);
+        turn.lease_ms = self.turns.lease(holder, grant, usual, now).as_millis() as u32;
         turn
     }
 
@@ -129,9 +145,16 @@ impl Desk {
         self.removals.prune(&self.tip, state);
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
         self.turns.committed(
+            change.as_ref().map(|change| change.committer),
             |device| served.binary_search(&device).is_err() && self.tip.seat(device).is_ok(),
             |device| self.removals.is_asker(device),
+            now,
         );
+        let touched =
+            |change: &Change| change.added.len() + change.removed.len() + change.updated.len();
+        if change.as_ref().map_or(0, touched) >= CROWD {
+            self.repair.note_damage(now);
+        }
         if change.is_some_and(|change| change.closes_window) {
             self.turns.space(now);
         }

@@ -8,7 +8,7 @@ pub(crate) enum Move {
     /// Nothing until this time, or until something happens.
     Wait(Option<Instant>),
     /// Ask these devices for their proposals.
-    Collect { crowd: Vec<Origin>, until: Instant },
+    Collect(Vec<Origin>),
     /// Ask the nodes who is online.
     Canvass { until: Instant },
     /// Give this device a turn.

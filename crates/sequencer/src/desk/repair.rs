@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use hawser_protocol::DeviceId;
+
 use super::moves::{Move, Task};
 use crate::origin::Origin;
 use crate::trees::Tree;
@@ -21,6 +23,9 @@ const BUDGET_BYTES: f64 = 512.0;
 const BUDGET_SPAN: Duration = Duration::from_secs(60 * 60);
 /// A group in which nothing has happened for this long is left alone.
 const IDLE: Duration = Duration::from_secs(60);
+/// More damage would undo a repair, so it waits for this long a lull, but not for ever.
+const LULL: Duration = Duration::from_secs(3);
+const LONGEST_DELAY: Duration = Duration::from_secs(20);
 /// How long the nodes have to say who is online, and how long that is believed.
 const CANVASS: Duration = Duration::from_millis(200);
 const FRESH: Duration = Duration::from_secs(3);
@@ -28,6 +33,8 @@ const FRESH: Duration = Duration::from_secs(3);
 pub(crate) struct Repair {
     mending: bool,
     active_at: Instant,
+    /// When the latest run of commits that did much damage began and ended.
+    damaged: Option<(Instant, Instant)>,
     /// When everything spent so far will have come back.
     repaid_at: Instant,
     canvassed_at: Option<Instant>,
@@ -36,12 +43,19 @@ pub(crate) struct Repair {
 
 impl Repair {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { mending: false, active_at: now, repaid_at: now, canvassed_at: None, present: vec![] }
+        let (mending, damaged, canvassed_at, present) = Default::default();
+        Self { mending, active_at: now, damaged, repaid_at: now, canvassed_at, present }
     }
 
     /// A member has sent a message or made a change.
     pub(crate) fn note_activity(&mut self, now: Instant) {
         self.active_at = now;
+    }
+
+    /// A commit has changed many leaves.
+    pub(crate) fn note_damage(&mut self, now: Instant) {
+        let run = self.damaged.filter(|(_, last)| now < *last + LULL);
+        self.damaged = Some((run.map_or(now, |(first, _)| first), now));
     }
 
     pub(crate) fn note_present(&mut self, present: &[Origin]) {
@@ -56,14 +70,23 @@ impl Repair {
         self.repaid_at = self.repaid_at.max(now) + BUDGET_SPAN.mul_f64(share);
     }
 
-    /// What to do for a group in which nobody is waiting to commit.
-    pub(crate) fn next(&mut self, tree: &Tree, now: Instant) -> Move {
+    /// What to do for a group in which nobody is waiting to commit. Only the `reliable` are invited.
+    pub(crate) fn next(
+        &mut self,
+        tree: &Tree,
+        reliable: impl Fn(DeviceId) -> bool,
+        now: Instant,
+    ) -> Move {
         let limit = if self.mending { STOP } else { START };
         self.mending = tree.public.mean_path_cost() > limit * f64::from(tree.public.depth());
         if !self.mending || now > self.active_at + IDLE || self.repaid_at > now + BUDGET_SPAN {
             self.present = Vec::new();
             self.canvassed_at = None;
             return Move::Wait(None);
+        }
+        let settled = self.damaged.map(|(first, last)| (last + LULL).min(first + LONGEST_DELAY));
+        if settled.is_some_and(|at| now < at) {
+            return Move::Wait(settled);
         }
         let Some(canvassed_at) = self.canvassed_at.filter(|at| now < *at + FRESH) else {
             self.present.clear();
@@ -73,6 +96,7 @@ impl Repair {
         if now < canvassed_at + CANVASS {
             return Move::Wait(Some(canvassed_at + CANVASS));
         }
+        self.present.retain(|origin| reliable(origin.device));
         match self.best(tree) {
             Some(place) => Move::Invite(self.present.swap_remove(place), Task::Repair),
             None => Move::Wait(Some(canvassed_at + FRESH)),

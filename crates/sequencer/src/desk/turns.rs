@@ -12,46 +12,34 @@ use bytes::Bytes;
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Need;
 
+use super::bench::Bench;
 use super::moves::{Move, Task};
+use super::queue::{Queue, Waiter};
 use crate::origin::Origin;
 
-/// Folding blanks the tree while turns mend it, so fewer than this take turns.
-const CROWD: usize = 6;
 /// The worst round trip from a leader to a phone, and a little more.
 const COLLECTION: Duration = Duration::from_millis(250);
+/// How long a collection lasts if much of the crowd is slow, and no removal is waiting.
+const SLOW_COLLECTION: Duration = Duration::from_millis(750);
 /// After a removal, the time that a distant sender needs to encrypt again and be heard.
-const SPACING: Duration = Duration::from_millis(250);
-/// A device that has waited this long is no longer passed over for a nearer one.
+const SPACING: Duration = Duration::from_millis(200);
+/// A device that has waited this long is no longer passed over for a nearer one, nor a crowd for
+/// a removal.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The most that one turn folds in.
-const FOLDED_BYTES: usize = 2 << 20;
-
-struct Waiter {
-    origin: Origin,
-    need: Need,
-    since: Instant,
-    part: Part,
-}
-
-/// A waiter's part in this epoch's collection.
-#[derive(Default, PartialEq, Eq)]
-enum Part {
-    #[default]
-    None,
-    Invited,
-    Proposed(Vec<Bytes>),
-    /// Its proposals have been given to a holder.
-    Handed(Vec<Bytes>),
-}
+/// In a group this small no fold is slow or dear, so a crowd is collected at once.
+const SMALL_GROUP: usize = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Open,
     Collecting {
-        until: Instant,
+        since: Instant,
+        invited: usize,
     },
+    /// A stretched lease yields to a removal from `due` on.
     Leased {
         holder: DeviceId,
+        due: Instant,
         until: Instant,
     },
     /// A commit is being validated or replicated.
@@ -67,10 +55,10 @@ pub(crate) struct Grant {
 
 pub(crate) struct Turns {
     phase: Phase,
-    /// The longest-waiting first.
-    queue: Vec<Waiter>,
+    queue: Queue,
     /// Devices that want nothing, but are online and could commit a removal.
     volunteers: Vec<Origin>,
+    bench: Bench,
     /// This epoch's turns. One that has lapsed can still win.
     grants: Vec<(DeviceId, Grant)>,
     collected: bool,
@@ -80,27 +68,18 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub(crate) fn new(now: Instant) -> Self {
-        let (queue, volunteers, grants) = Default::default();
-        Self { phase: Phase::Open, queue, volunteers, grants, collected: false, spaced_until: now }
+        let (queue, volunteers, bench, grants, collected) = Default::default();
+        Self { phase: Phase::Open, queue, volunteers, bench, grants, collected, spaced_until: now }
     }
 
     /// Notes what a device needs. It keeps its place in the queue if it has one.
     pub(crate) fn ask(&mut self, origin: Origin, need: Need, now: Instant) {
-        match (self.waiter(origin.device), need) {
-            (_, Need::Nothing) => self.queue.retain(|waiter| waiter.origin.device != origin.device),
-            // Its proposals were left out once, so it is still owed a turn of its own.
-            (Some(waiter), Need::Proposal) if waiter.need == Need::Turn => waiter.origin = origin,
-            (Some(waiter), _) => (waiter.origin, waiter.need) = (origin, need),
-            (None, _) => self.queue.push(Waiter { origin, need, since: now, part: Part::None }),
-        }
+        self.queue.ask(origin, need, now);
     }
 
     /// Notes a device's proposals for the current epoch.
     pub(crate) fn propose(&mut self, origin: Origin, proposals: Vec<Bytes>, now: Instant) {
-        self.ask(origin, if proposals.is_empty() { Need::Nothing } else { Need::Proposal }, now);
-        if let Some(waiter) = self.waiter(origin.device) {
-            waiter.part = Part::Proposed(proposals);
-        }
+        self.queue.propose(origin, proposals, now);
     }
 
     pub(crate) fn volunteer(&mut self, origin: Origin) {
@@ -109,66 +88,99 @@ impl Turns {
     }
 
     /// The device gives back its turn, if it has one.
-    pub(crate) fn pass(&mut self, device: DeviceId) {
+    pub(crate) fn pass(&mut self, device: DeviceId, now: Instant) {
         self.volunteers.retain(|volunteer| volunteer.device != device);
         if matches!(self.phase, Phase::Leased { holder, .. } if holder == device) {
             self.phase = Phase::Open;
+            self.bench.send(device, now);
         }
     }
 
-    /// The wait for what is under way, if anything is.
-    pub(crate) fn under_way(&self, now: Instant) -> Option<Move> {
+    /// Whether a device has lately wasted a turn.
+    pub(crate) fn is_benched(&self, device: DeviceId, now: Instant) -> bool {
+        self.bench.holds(device, now)
+    }
+
+    /// The wait for what is under way, if anything is. It is `urgent` if a removal is waiting.
+    pub(crate) fn under_way(&self, urgent: bool, now: Instant) -> Option<Move> {
         let until = match self.phase {
+            Phase::Open => return None,
             Phase::Committing => return Some(Move::Wait(None)),
+            Phase::Leased { holder, .. }
+                if self.bench.holds(holder, now) && self.is_wanted(urgent, now) =>
+            {
+                return None;
+            }
+            Phase::Leased { due, .. } if urgent => due,
             Phase::Leased { until, .. } => until,
-            Phase::Collecting { until } if self.queue.iter().any(is_silent) => until,
-            Phase::Collecting { .. } | Phase::Open => return None,
+            Phase::Collecting { since, invited } => match self.queue.silent() {
+                0 => return None,
+                silent if urgent || 4 * silent <= invited => since + COLLECTION,
+                _ => since + SLOW_COLLECTION,
+            },
         };
         (now < until).then_some(Move::Wait(Some(until)))
     }
 
     /// Decides what to start, given the devices (in order) that the next commit should remove.
-    /// `None` means that no known device could or would commit.
-    pub(crate) fn next(&mut self, going: &[DeviceId], now: Instant) -> Option<Move> {
-        // Those that are only slow will ask again.
-        self.queue.retain(|waiter| !is_silent(waiter));
-        self.phase = Phase::Open;
-        let stays = |origin: &Origin| going.binary_search(&origin.device).is_err();
-        self.queue.retain(|waiter| stays(&waiter.origin));
-        self.volunteers.retain(stays);
+    /// `None` means that no known device could or would commit, but for those on the bench.
+    pub(crate) fn next(
+        &mut self,
+        going: &[DeviceId],
+        members: usize,
+        now: Instant,
+    ) -> Option<Move> {
+        if let Phase::Leased { holder, .. } = std::mem::replace(&mut self.phase, Phase::Open) {
+            self.bench.send(holder, now);
+        }
+        self.queue.drop_silent();
+        let stays = |device: DeviceId| going.binary_search(&device).is_err();
+        self.queue.retain(stays);
+        self.volunteers.retain(|volunteer| stays(volunteer.device));
 
-        if let Some(crowd) = self.collect(now) {
-            Some(Move::Collect { crowd, until: now + COLLECTION })
+        let is_due = |since| going.is_empty() || now >= since + PATIENCE;
+        if !self.collected
+            && self.queue.has_crowd()
+            && (members <= SMALL_GROUP || self.queue.gathered_since(now).is_some_and(is_due))
+        {
+            let crowd = self.queue.invite_crowd();
+            self.phase = Phase::Collecting { since: now, invited: crowd.len() };
+            self.collected = true;
+            Some(Move::Collect(crowd))
         } else if going.is_empty() {
-            self.next_holder(self.collected, now)
+            self.next_holder(now)
         } else if now < self.spaced_until {
-            self.rejoiner().or(Some(Move::Wait(Some(self.spaced_until))))
+            self.rejoiner(now).or(Some(Move::Wait(Some(self.spaced_until))))
         } else {
-            self.next_remover(now).or_else(|| self.rejoiner())
+            self.next_remover(now).or_else(|| self.rejoiner(now))
         }
     }
 
-    /// Starts a turn.
-    pub(crate) fn lease(&mut self, holder: DeviceId, grant: Grant, until: Instant) {
-        self.phase = Phase::Leased { holder, until };
+    /// A turn for a device on the bench, when [`Self::next`] has found no other.
+    pub(crate) fn spare(&self, removing: bool) -> Option<Move> {
+        let volunteer = self.volunteers.last().filter(|_| removing);
+        (volunteer.map(|origin| Move::Invite(*origin, Task::Change)))
+            .or_else(|| self.queue.iter().next().map(invite))
+    }
+
+    /// Starts a turn that should take this long, and returns how long it may take.
+    pub(crate) fn lease(
+        &mut self,
+        holder: DeviceId,
+        grant: Grant,
+        usual: Duration,
+        now: Instant,
+    ) -> Duration {
+        let lease = usual * self.bench.stretch(holder);
+        self.phase = Phase::Leased { holder, due: now + usual, until: now + lease };
         self.forget(holder);
         self.grants.push((holder, grant));
+        lease
     }
 
     /// The others' proposals, for this device to fold in.
     pub(crate) fn hand_proposals(&mut self, holder: DeviceId) -> Vec<Bytes> {
-        let (mut handed, mut bytes) = (Vec::new(), 0);
-        for waiter in self.queue.iter_mut().filter(|waiter| waiter.origin.device != holder) {
-            if let Part::Proposed(proposals) | Part::Handed(proposals) = &mut waiter.part {
-                bytes += proposals.iter().map(Bytes::len).sum::<usize>();
-                if bytes > FOLDED_BYTES {
-                    break;
-                }
-                handed.extend_from_slice(proposals);
-                waiter.part = Part::Handed(std::mem::take(proposals));
-            }
-        }
-        handed
+        self.queue.hand_proposals(holder)
     }
 
     /// A commit has come. Returns what it must do, or `None` if its sender has to wait.
@@ -177,9 +189,9 @@ impl Turns {
         let grant = match (granted, self.phase) {
             (Some(_), Phase::Committing) => return None,
             (Some((_, grant)), _) => grant.clone(),
-            (None, Phase::Open) if quiet && self.queue.is_empty() => Grant::default(),
+            (None, Phase::Open) if quiet && self.queue.iter().next().is_none() => Grant::default(),
             (None, _) => {
-                if self.waiter(origin.device).is_none() {
+                if !self.queue.iter().any(|waiter| waiter.origin.device == origin.device) {
                     self.ask(origin, Need::Turn, now);
                 }
                 return None;
@@ -195,8 +207,9 @@ impl Turns {
     }
 
     /// The commit was refused, and its sender's turn is over.
-    pub(crate) fn refused(&mut self, committer: DeviceId) {
+    pub(crate) fn refused(&mut self, committer: DeviceId, now: Instant) {
         self.phase = Phase::Open;
+        self.bench.send(committer, now);
         self.forget(committer);
     }
 
@@ -204,18 +217,19 @@ impl Turns {
     /// only some are still known to be online.
     pub(crate) fn committed(
         &mut self,
+        committer: Option<DeviceId>,
         still_waits: impl Fn(DeviceId) -> bool,
         still_volunteers: impl Fn(DeviceId) -> bool,
+        now: Instant,
     ) {
         (self.phase, self.collected) = (Phase::Open, false);
         self.grants.clear();
         self.volunteers.retain(|volunteer| still_volunteers(volunteer.device));
-        self.queue.retain(|waiter| still_waits(waiter.origin.device));
-        for waiter in &mut self.queue {
-            // A holder may leave proposals out, so folding alone could starve a device.
-            if matches!(std::mem::take(&mut waiter.part), Part::Handed(_)) {
-                waiter.need = Need::Turn;
-            }
+        self.queue.retain(still_waits);
+        match (committer, self.queue.end_epoch()) {
+            (Some(committer), true) => self.bench.send(committer, now),
+            (Some(committer), false) => self.bench.pardon(committer),
+            (None, _) => {}
         }
     }
 
@@ -224,32 +238,18 @@ impl Turns {
         self.spaced_until = now + SPACING;
     }
 
-    fn collect(&mut self, now: Instant) -> Option<Vec<Origin>> {
-        let foldable = |waiter: &Waiter| waiter.need == Need::Proposal && waiter.part == Part::None;
-        if self.collected || self.queue.iter().filter(|waiter| foldable(waiter)).count() < CROWD {
-            return None;
-        }
-        (self.phase, self.collected) = (Phase::Collecting { until: now + COLLECTION }, true);
-        let crowd = self.queue.iter_mut().filter(|waiter| foldable(waiter)).map(|waiter| {
-            waiter.part = Part::Invited;
-            waiter.origin
-        });
-        Some(crowd.collect())
-    }
-
     /// The first in the queue, or a nearer device if others' changes depend on this turn.
-    fn next_holder(&self, hurry: bool, now: Instant) -> Option<Move> {
-        let first = self.queue.first()?;
-        let near = self.queue.iter().find(|waiter| waiter.origin.near && !is_rejoining(waiter));
-        let chosen = near.filter(|_| hurry && now < first.since + PATIENCE).unwrap_or(first);
-        let task = if is_rejoining(chosen) { Task::Rejoin } else { Task::Change };
-        Some(Move::Invite(chosen.origin, task))
+    fn next_holder(&self, now: Instant) -> Option<Move> {
+        let first = self.waiters(now).next()?;
+        let hurry = self.collected && !is_overdue(first, now);
+        let near = self.waiters(now).find(|waiter| waiter.origin.near && !waiter.is_rejoining());
+        Some(invite(near.filter(|_| hurry).unwrap_or(first)))
     }
 
     fn next_remover(&self, now: Instant) -> Option<Move> {
-        let waiters = self.queue.iter().filter(|waiter| !is_rejoining(waiter));
-        let overdue = waiters.clone().next().filter(|first| now >= first.since + PATIENCE);
-        let mut able = waiters.map(|w| w.origin).chain(self.volunteers.iter().rev().copied());
+        let waiters = self.waiters(now).filter(|waiter| !waiter.is_rejoining());
+        let overdue = waiters.clone().next().filter(|first| is_overdue(first, now));
+        let mut able = waiters.map(|waiter| waiter.origin).chain(self.willing(now));
         let holder = (overdue.map(|waiter| waiter.origin))
             .or_else(|| able.clone().find(|origin| origin.near))
             .or_else(|| able.next())?;
@@ -257,26 +257,37 @@ impl Turns {
     }
 
     /// An external commit can remove nobody else, so it goes between removals.
-    fn rejoiner(&self) -> Option<Move> {
-        let waiter = self.queue.iter().find(|waiter| is_rejoining(waiter))?;
-        Some(Move::Invite(waiter.origin, Task::Rejoin))
+    fn rejoiner(&self, now: Instant) -> Option<Move> {
+        self.waiters(now).find(|waiter| waiter.is_rejoining()).map(invite)
     }
 
-    fn waiter(&mut self, device: DeviceId) -> Option<&mut Waiter> {
-        self.queue.iter_mut().find(|waiter| waiter.origin.device == device)
+    /// Whether a device that is not on the bench could use the epoch.
+    fn is_wanted(&self, urgent: bool, now: Instant) -> bool {
+        self.waiters(now).next().is_some() || (urgent && self.willing(now).next().is_some())
+    }
+
+    /// The waiters that are not on the bench.
+    fn waiters(&self, now: Instant) -> impl Iterator<Item = &Waiter> + Clone {
+        self.queue.iter().filter(move |waiter| !self.bench.holds(waiter.origin.device, now))
+    }
+
+    /// The volunteers that are not on the bench, the latest first.
+    fn willing(&self, now: Instant) -> impl Iterator<Item = Origin> + Clone {
+        let volunteers = self.volunteers.iter().rev().copied();
+        volunteers.filter(move |origin| !self.bench.holds(origin.device, now))
     }
 
     fn forget(&mut self, device: DeviceId) {
-        self.queue.retain(|waiter| waiter.origin.device != device);
+        self.queue.retain(|other| other != device);
         self.volunteers.retain(|volunteer| volunteer.device != device);
         self.grants.retain(|(holder, _)| *holder != device);
     }
 }
 
-fn is_silent(waiter: &Waiter) -> bool {
-    waiter.part == Part::Invited
+fn is_overdue(waiter: &Waiter, now: Instant) -> bool {
+    !waiter.has_proposed() && now >= waiter.since + PATIENCE
 }
 
-fn is_rejoining(waiter: &Waiter) -> bool {
-    waiter.need == Need::Rejoin
+fn invite(waiter: &Waiter) -> Move {
+    Move::Invite(waiter.origin, if waiter.is_rejoining() { Task::Rejoin } else { Task::Change })
 }

@@ -50,8 +50,9 @@ impl Sequencer {
         if self.reign(shard).is_ok_and(|current| current.number == reign)
             && let Err(denial) = verdict.and_then(|verdict| self.accept(*offer, verdict))
         {
+            let now = self.now.instant;
             if let Ok(desk) = self.desk(about.group) {
-                desk.turns.refused(origin.device);
+                desk.turns.refused(origin.device, now);
             }
             self.refuse(origin, about, denial);
             self.schedule(about.group);

@@ -32,7 +32,7 @@ impl Sequencer {
         desk.tip.seat(origin.device)?;
         desk.turns.ask(origin, need, now);
         match (ask.removals.is_empty(), need) {
-            (true, Need::Nothing) => desk.turns.pass(origin.device),
+            (true, Need::Nothing) => desk.turns.pass(origin.device, now),
             (true, _) | (false, Need::Rejoin) => {}
             (false, _) => desk.turns.volunteer(origin),
         }
@@ -119,7 +119,7 @@ impl Sequencer {
         let now = self.now.instant;
         let Ok(desk) = self.desk(group) else { return };
         let epoch = desk.tip.epoch();
-        match desk.turns.under_way(now) {
+        match desk.under_way(now) {
             Some(Move::Wait(until)) => self.set_alarm(group, until),
             _ => self.with_tree(group, epoch, Errand::Schedule),
         }
@@ -130,7 +130,7 @@ impl Sequencer {
         let now = self.now.instant;
         let desk = self.desk(group)?;
         let epoch = desk.tip.epoch();
-        if epoch != tree.epoch() || desk.turns.under_way(now).is_some() {
+        if epoch != tree.epoch() || desk.under_way(now).is_some() {
             return Ok(());
         }
         if desk.removals.are_overdue(now) {
@@ -140,9 +140,9 @@ impl Sequencer {
         let desk = self.desk(group)?;
         match desk.next(tree, now) {
             Move::Wait(until) => self.set_alarm(group, until),
-            Move::Collect { crowd, until } => {
+            Move::Collect(crowd) => {
                 crowd.into_iter().for_each(|to| self.notify(to, Collect { group, epoch }));
-                self.set_alarm(group, Some(until));
+                self.schedule(group);
             }
             Move::Canvass { until } => {
                 self.out.push_back(Output::Canvass(group));

@@ -8,4 +8,5 @@ mod history;
 mod node;
 mod phone;
 mod removals;
+mod repair;
 mod turns;

@@ -1,8 +1,9 @@
 //! Who commits next.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Need, Reason, Turn, notice::Kind};
+use hawser_protocol::wire::{Commit, Need, Reason, Turn, notice::Kind};
 
 use crate::dock::Dock;
 
@@ -57,13 +58,17 @@ fn crowd(dock: &mut Dock) -> (usize, Turn) {
     (0..=last).for_each(|phone| dock.ask(phone, Need::Proposal));
     let first = dock.only_turn();
     dock.take(first);
-    for phone in 1..last {
+    answer_collection(dock, 1..last);
+    dock.node.wait(Duration::from_millis(300));
+    dock.only_turn()
+}
+
+fn answer_collection(dock: &mut Dock, phones: Range<usize>) {
+    for phone in phones {
         assert!(matches!(dock.node.notices(dock.id(phone))[..], [Kind::Collect(_)]));
         let propose = dock.phones[phone].propose_update();
         dock.node.request(dock.id(phone), propose);
     }
-    dock.node.wait(Duration::from_millis(300));
-    dock.only_turn()
 }
 
 #[test]
@@ -90,35 +95,100 @@ fn a_device_whose_proposal_is_left_out_gets_a_turn_of_its_own() {
     assert_eq!(dock.only_turn().0, 28);
 }
 
-/// Takes every repair turn for a while, and returns how many there were.
-fn repairs(dock: &mut Dock) -> usize {
-    let mut count = 0;
-    for _ in 0..100 {
-        dock.node.wait(Duration::from_millis(100));
-        for turn in dock.turns() {
-            assert!(turn.1.repair);
+#[test]
+fn a_crowd_that_its_holder_leaves_out_is_folded_by_another() {
+    let mut dock = Dock::open(30);
+    let (holder, mut turn) = crowd(&mut dock);
+    turn.proposals.clear();
+    dock.take((holder, turn));
+    dock.ask(holder, Need::Turn);
+    answer_collection(&mut dock, 2..29);
+    let turn = dock.only_turn();
+    assert!(turn.0 != holder && turn.1.proposals.len() == 26);
+}
+
+#[test]
+fn a_large_groups_crowd_is_left_to_gather() {
+    let mut dock = Dock::open(101);
+    (0..20).for_each(|phone| dock.ask(phone, Need::Proposal));
+    let first = dock.only_turn();
+    dock.take(first);
+    let second = dock.only_turn();
+    dock.node.wait(Duration::from_millis(150));
+    dock.take(second);
+    answer_collection(&mut dock, 2..20);
+    assert_eq!(dock.only_turn().1.proposals.len(), 17);
+}
+
+#[test]
+fn a_removal_does_not_wait_for_a_large_groups_crowd() {
+    let mut dock = Dock::open(101);
+    (0..20).for_each(|phone| dock.ask(phone, Need::Proposal));
+    let first = dock.only_turn();
+    dock.ask_to_remove(25, 26);
+    dock.node.wait(Duration::from_millis(150));
+    dock.take(first);
+    let (_, turn) = dock.only_turn();
+    assert_eq!((turn.remove, turn.proposals.len()), (vec![dock.id(26)], 0));
+}
+
+/// Lets a turn's lease run out.
+fn lapse(dock: &mut Dock, turn: &Turn) {
+    dock.node.wait(Duration::from_millis(u64::from(turn.lease_ms) + 1));
+}
+
+#[test]
+fn a_hog_costs_the_group_one_lease_however_often_it_asks() {
+    let wastes: [fn(&mut Dock, &Turn); 3] = [
+        lapse,
+        |dock, _| dock.ask(0, Need::Nothing),
+        |dock, _| {
+            let commit = Commit { commit: vec![0; 8].into(), ..dock.build(0, vec![]) };
+            assert!(dock.refusal(0, commit).is_some());
+        },
+    ];
+    for waste in wastes {
+        let mut dock = Dock::open(6);
+        dock.ask(0, Need::Turn);
+        let (_, turn) = dock.only_turn();
+        waste(&mut dock, &turn);
+        for phone in 1..4 {
+            dock.ask(0, Need::Turn);
+            assert_eq!(dock.only_turn().0, 0, "it may have what nobody else wants");
+            dock.ask(0, Need::Turn);
+            dock.ask(phone, Need::Turn);
+            let turn = dock.only_turn();
+            assert_eq!(turn.0, phone, "but nobody waits for it");
             dock.take(turn);
-            count += 1;
+        }
+        dock.ask_to_remove(4, 5);
+        let turn = dock.turns().into_iter().find(|(_, turn)| !turn.remove.is_empty());
+        assert_eq!(turn.unwrap().0, 4);
+    }
+}
+
+#[test]
+fn a_slow_phone_gets_through_a_group_that_is_never_quiet() {
+    const SLOWNESS_MS: u32 = 1000;
+    let mut dock = Dock::open(3);
+    let mut lapses = 0;
+    for _ in 0..100 {
+        (0..3).for_each(|phone| dock.ask(phone, Need::Turn));
+        match dock.only_turn() {
+            (0, turn) if turn.lease_ms > SLOWNESS_MS => {
+                dock.node.wait(Duration::from_millis(SLOWNESS_MS.into()));
+                dock.take((0, turn));
+                return assert_eq!(lapses, 2);
+            }
+            (0, turn) => {
+                lapse(&mut dock, &turn);
+                lapses += 1;
+            }
+            turn => {
+                dock.node.wait(Duration::from_millis(200));
+                dock.take(turn);
+            }
         }
     }
-    count
-}
-
-#[test]
-fn repair_mends_a_fresh_tree_and_then_stops() {
-    let mut dock = Dock::open(128);
-    let cost = |dock: &Dock| dock.phones[0].mls().public().mean_path_cost();
-    assert!(cost(&dock) > 40.0);
-    dock.node.online = (0..128).step_by(4).map(|phone| dock.id(phone)).collect();
-    assert!((1..=12).contains(&repairs(&mut dock)));
-    assert!(cost(&dock) <= 21.0);
-    assert_eq!(repairs(&mut dock), 0);
-}
-
-#[test]
-fn repair_leaves_an_idle_group_alone() {
-    let mut dock = Dock::open(128);
-    dock.node.wait(Duration::from_secs(70));
-    dock.node.online = (0..128).map(|phone| dock.id(phone)).collect();
-    assert_eq!(repairs(&mut dock), 0);
+    panic!("it starved");
 }

@@ -1,0 +1,158 @@
+//! The devices that wait to change a group, and the proposals that they have sent in this epoch.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::Need;
+
+use crate::origin::Origin;
+
+/// Folding blanks the tree while turns mend it, so fewer than this take turns.
+pub(super) const CROWD: usize = 6;
+/// The most that one turn folds in. A removal may have to wait for all of it to be checked.
+const FOLDED_DEVICES: usize = 400;
+const FOLDED_BYTES: usize = 2 << 20;
+/// Each fold costs every member a dear path, so a crowd is left to gather for this long, or until
+/// nobody has joined it for a moment.
+const GATHERING: Duration = Duration::from_millis(1200);
+const LULL: Duration = Duration::from_millis(100);
+
+pub(super) struct Waiter {
+    pub(super) origin: Origin,
+    pub(super) need: Need,
+    pub(super) since: Instant,
+    part: Part,
+    /// A holder has left its proposals out before.
+    slighted: bool,
+}
+
+/// A waiter's part in this epoch's collection.
+#[derive(Default, PartialEq, Eq)]
+enum Part {
+    #[default]
+    None,
+    Invited,
+    Proposed(Vec<Bytes>),
+    /// Its proposals have been given to a holder.
+    Handed(Vec<Bytes>),
+}
+
+/// The longest-waiting first.
+#[derive(Default)]
+pub(super) struct Queue(Vec<Waiter>);
+
+impl Queue {
+    /// Notes what a device needs. It keeps its place if it has one.
+    pub(super) fn ask(&mut self, origin: Origin, need: Need, now: Instant) {
+        match (self.waiter(origin.device), need) {
+            (_, Need::Nothing) => self.retain(|device| device != origin.device),
+            // Its proposals were left out, so it is still owed a turn of its own.
+            (Some(waiter), Need::Proposal) if waiter.need == Need::Turn => waiter.origin = origin,
+            (Some(waiter), _) => (waiter.origin, waiter.need) = (origin, need),
+            (None, _) => {
+                self.0.push(Waiter { origin, need, since: now, part: Part::None, slighted: false });
+            }
+        }
+    }
+
+    /// Notes a device's proposals for the current epoch.
+    pub(super) fn propose(&mut self, origin: Origin, proposals: Vec<Bytes>, now: Instant) {
+        self.ask(origin, if proposals.is_empty() { Need::Nothing } else { Need::Proposal }, now);
+        if let Some(waiter) = self.waiter(origin.device) {
+            waiter.part = Part::Proposed(proposals);
+        }
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Waiter> + Clone {
+        self.0.iter()
+    }
+
+    pub(super) fn retain(&mut self, stays: impl Fn(DeviceId) -> bool) {
+        self.0.retain(|waiter| stays(waiter.origin.device));
+    }
+
+    pub(super) fn has_crowd(&self) -> bool {
+        self.0.iter().filter(|waiter| waiter.is_foldable()).count() >= CROWD
+    }
+
+    /// Since when the crowd has been waiting, if it has finished gathering.
+    pub(super) fn gathered_since(&self, now: Instant) -> Option<Instant> {
+        let crowd = self.0.iter().filter(|waiter| waiter.is_foldable());
+        let (first, last) = (crowd.clone().next()?.since, crowd.clone().next_back()?.since);
+        let full = crowd.count() >= FOLDED_DEVICES;
+        (full || now >= last + LULL || now >= first + GATHERING).then_some(first)
+    }
+
+    /// Returns the devices to ask for their proposals.
+    pub(super) fn invite_crowd(&mut self) -> Vec<Origin> {
+        let crowd = self.0.iter_mut().filter(|waiter| waiter.is_foldable()).take(FOLDED_DEVICES);
+        let invited = crowd.map(|waiter| {
+            waiter.part = Part::Invited;
+            waiter.origin
+        });
+        invited.collect()
+    }
+
+    /// How many of the invited have not answered.
+    pub(super) fn silent(&self) -> usize {
+        self.0.iter().filter(|waiter| waiter.part == Part::Invited).count()
+    }
+
+    /// Those that are only slow will ask again.
+    pub(super) fn drop_silent(&mut self) {
+        self.0.retain(|waiter| waiter.part != Part::Invited);
+    }
+
+    /// The others' proposals, for this device to fold in.
+    pub(super) fn hand_proposals(&mut self, holder: DeviceId) -> Vec<Bytes> {
+        let (mut handed, mut bytes) = (Vec::new(), 0);
+        for waiter in self.0.iter_mut().filter(|waiter| waiter.origin.device != holder) {
+            if let Part::Proposed(proposals) | Part::Handed(proposals) = &mut waiter.part {
+                bytes += proposals.iter().map(Bytes::len).sum::<usize>();
+                if bytes > FOLDED_BYTES {
+                    break;
+                }
+                handed.extend_from_slice(proposals);
+                waiter.part = Part::Handed(std::mem::take(proposals));
+            }
+        }
+        handed
+    }
+
+    /// Drops the proposals of an epoch that has ended, once those that it served have left.
+    /// Returns whether its commit left out a whole crowd.
+    ///
+    /// Folding alone could starve a device, so one that was left out gets a turn of its own. A
+    /// crowd would take too long over that, so it is first folded once more.
+    pub(super) fn end_epoch(&mut self) -> bool {
+        let is_left_out = |waiter: &Waiter| matches!(waiter.part, Part::Handed(_));
+        let crowd = self.0.iter().filter(|waiter| is_left_out(waiter)).count() >= CROWD;
+        for waiter in &mut self.0 {
+            if is_left_out(waiter) && (std::mem::replace(&mut waiter.slighted, true) || !crowd) {
+                waiter.need = Need::Turn;
+            }
+            waiter.part = Part::None;
+        }
+        crowd
+    }
+
+    fn waiter(&mut self, device: DeviceId) -> Option<&mut Waiter> {
+        self.0.iter_mut().find(|waiter| waiter.origin.device == device)
+    }
+}
+
+impl Waiter {
+    pub(super) fn is_rejoining(&self) -> bool {
+        self.need == Need::Rejoin
+    }
+
+    /// Whether any holder can serve it in this epoch.
+    pub(super) fn has_proposed(&self) -> bool {
+        matches!(self.part, Part::Proposed(_) | Part::Handed(_))
+    }
+
+    fn is_foldable(&self) -> bool {
+        self.need == Need::Proposal && self.part == Part::None
+    }
+}

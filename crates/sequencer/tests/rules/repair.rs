@@ -1,0 +1,66 @@
+//! Mending a tree, and knowing when to stop.
+
+use std::time::Duration;
+
+use crate::dock::Dock;
+
+/// Takes every repair turn for a while, and returns how many there were.
+fn repairs(dock: &mut Dock) -> usize {
+    let mut count = 0;
+    for _ in 0..100 {
+        dock.node.wait(Duration::from_millis(100));
+        for turn in dock.turns() {
+            assert!(turn.1.repair);
+            dock.take(turn);
+            count += 1;
+        }
+    }
+    count
+}
+
+#[test]
+fn repair_mends_a_fresh_tree_and_then_stops() {
+    let mut dock = Dock::open(128);
+    let cost = |dock: &Dock| dock.phones[0].mls().public().mean_path_cost();
+    assert!(cost(&dock) > 40.0);
+    dock.node.online = (0..128).step_by(4).map(|phone| dock.id(phone)).collect();
+    assert!((1..=12).contains(&repairs(&mut dock)));
+    assert!(cost(&dock) <= 21.0);
+    assert_eq!(repairs(&mut dock), 0);
+}
+
+#[test]
+fn repair_leaves_an_idle_group_alone() {
+    let mut dock = Dock::open(128);
+    dock.node.wait(Duration::from_secs(70));
+    dock.node.online = (0..128).map(|phone| dock.id(phone)).collect();
+    assert_eq!(repairs(&mut dock), 0);
+}
+
+#[test]
+fn repair_waits_until_the_damage_is_over() {
+    let mut dock = Dock::open(128);
+    dock.node.online = (0..64).map(|phone| dock.id(phone)).collect();
+    for batch in 0..3 {
+        dock.node.wait(Duration::from_secs(2));
+        assert_eq!(dock.turns(), []);
+        let going = (0..8).map(|n| dock.phones[0].remove(dock.id(100 + 8 * batch + n)));
+        dock.commit(0, going.collect());
+    }
+    assert!(repairs(&mut dock) > 0);
+}
+
+#[test]
+fn a_mender_that_vanishes_costs_one_lease() {
+    let mut dock = Dock::open(128);
+    dock.node.online = (0..128).step_by(4).map(|phone| dock.id(phone)).collect();
+    let (vanished, turn) = loop {
+        dock.node.wait(Duration::from_millis(10));
+        if let Some(turn) = dock.turns().pop() {
+            break turn;
+        }
+    };
+    dock.node.wait(Duration::from_millis(u64::from(turn.lease_ms) + 1));
+    let (next, turn) = dock.only_turn();
+    assert!(next != vanished && turn.repair);
+}
