@@ -13,7 +13,7 @@ use hawser_protocol::Trust;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::notice::Kind;
 use hawser_protocol::wire::record::Body;
-use hawser_protocol::wire::{Notice, Record};
+use hawser_protocol::wire::{MessageBody, Notice, Record};
 use hawser_workload::{Change, DeviceId, GroupId, Part, Plan};
 use rayon::prelude::*;
 
@@ -49,10 +49,6 @@ impl Espionage {
         {
             copies.push(keys.clone());
         }
-    }
-
-    pub(crate) fn copied_keys(&self) -> impl Iterator<Item = &Group> {
-        self.keys.values().flat_map(|(_, copies)| copies)
     }
 }
 
@@ -108,14 +104,11 @@ fn attack(
     let epoch = last.epoch().0 + 1;
     let mut loot = Loot::default();
     copies.iter().for_each(|keys| loot.take_from(keys));
-    let messages = log.values().filter_map(|record| match &record.body {
-        Some(Body::Message(message)) => Some(message),
-        _ => None,
-    });
 
     let mut controls = Vec::new();
     let me = last.own_member().id();
-    let mut before = messages.clone().filter(|message| message.epoch == epoch - 1);
+    let mut before =
+        log.values().filter_map(message_in).filter(|message| message.epoch == epoch - 1);
     if let Some(message) = before.find(|message| message.sender.to_bytes() != me.0) {
         let read = last.clone().decrypt(&message.ciphertext).is_ok();
         controls.push(read && loot.opens_message(&message.ciphertext));
@@ -137,7 +130,10 @@ fn attack(
         guesses += commit.path_encryptions() * loot.private_keys();
         before < GUESSES
     });
-    let later = messages.filter(|message| message.epoch >= epoch);
+    // By place in the log, so that a stale message let in after the removal counts as well.
+    let removes =
+        |record: &&Record| matches!(&record.body, Some(Body::Commit(c)) if c.epoch == epoch);
+    let later = log.values().skip_while(|record| !removes(record)).filter_map(message_in);
     let outcomes: Vec<bool> = (affordable.map(|commit| loot.opens_commit(&commit)))
         .chain(later.map(|message| loot.opens_message(&message.ciphertext)))
         .collect();
@@ -149,6 +145,13 @@ fn attack(
         tried: outcomes.len() as u32,
         opened: outcomes.iter().filter(|&&opened| opened).count() as u32,
     })
+}
+
+fn message_in(record: &Record) -> Option<&MessageBody> {
+    match &record.body {
+        Some(Body::Message(message)) => Some(message),
+        _ => None,
+    }
 }
 
 /// Follows the public state through the log, as anyone can.

@@ -138,6 +138,7 @@ pub(crate) struct Role {
     pub(crate) number: DeviceId,
     pub(crate) device: Device,
     pub(crate) independent: bool,
+    pub(crate) signing_key: SigningKey,
     pub(crate) dealt: Vec<Dealt>,
 }
 
@@ -163,8 +164,9 @@ pub(crate) fn deal(plan: &Plan, part: Part, keys: &Keys) -> anyhow::Result<(Name
         };
         let (identity, seed) =
             (identities[number.index()].clone(), keys.stream("device", number.0));
+        let signing_key = identity.key().clone();
         let device = Device::new(identity, federation.clone(), config, seed.get_seed());
-        Role { number, device, independent, dealt: Vec::new() }
+        Role { number, device, independent, signing_key, dealt: Vec::new() }
     };
     let mut roles: Vec<_> = ours.clone().into_par_iter().map(DeviceId).map(role).collect();
 

@@ -3,6 +3,7 @@
 //! A process may hold only so many descriptors, and each phone needs its own connection, so a run
 //! has as many crowds as that takes. A crowd takes its cues from standard input and nowhere else.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::ops::Range;
@@ -34,6 +35,7 @@ const LOOKAHEAD: Duration = Duration::from_millis(100);
 
 /// Serves the conductor until it says that the run is over.
 pub(crate) fn serve() -> anyhow::Result<()> {
+    rustix::thread::set_name(c"hawser-crowd")?;
     let mut cues = BufReader::new(io::stdin());
     let mut crowd = Crowd::gather(&cue::read(&mut cues)?)?;
     let mut answer = Answer::Done;
@@ -245,13 +247,11 @@ impl Crowd {
         let phones = &mut self.stopped;
         let spies: Vec<Box<Espionage>> =
             phones.iter_mut().filter_map(|phone| phone.take_espionage()).collect();
-        let keys = phones.iter().flat_map(|phone| phone.sampled_keys());
-        let keys = keys.chain(spies.iter().flat_map(|spy| spy.copied_keys()));
-        let secrets = keys.flat_map(|keys| keys.raw_secrets()).map(|secret| secret.to_vec());
+        let secrets: HashSet<_> = phones.iter_mut().flat_map(Phone::take_secrets).collect();
         Findings {
             independent_devices: self.independent_devices,
             lag_p99: self.around.lag.p99(),
-            secrets: secrets.collect(),
+            secrets: secrets.into_iter().collect(),
             attacks: attack::mount(&spies, &self.around.names, &self.trust),
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! It touches no socket, so any thread can run it.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,7 +10,6 @@ use std::time::Instant;
 use bytes::Bytes;
 use hawser_checker::Recorder;
 use hawser_client::{Action, Device, Event, GroupEvent, LinkId, Status};
-use hawser_mls::Group;
 use hawser_protocol::wire::{Message, RelayFrame};
 use hawser_workload::{DeviceId, GroupId};
 
@@ -20,11 +20,16 @@ use crate::attack::Espionage;
 use crate::cast::{Dealt, Role};
 use crate::census::Census;
 
+/// A phone stops noting the secrets of each epoch once it has this many.
+const SECRETS: usize = 1000;
+
 pub(crate) struct Phone {
     number: DeviceId,
     device: Device,
     around: Arc<Surroundings>,
     independent: bool,
+    /// What the relays' disks are searched for. Only independent phones keep any.
+    secrets: HashSet<Vec<u8>>,
     /// Groups that it has been dealt, until set-up has it take them up.
     dealt: Vec<Dealt>,
     seats: Vec<Seat>,
@@ -42,6 +47,11 @@ impl Phone {
             number: role.number,
             device: role.device,
             independent: role.independent,
+            secrets: role
+                .independent
+                .then(|| role.signing_key.to_bytes().to_vec())
+                .into_iter()
+                .collect(),
             dealt: role.dealt,
             espionage: espionage.map(Box::new),
             seats: Vec::new(),
@@ -152,9 +162,11 @@ impl Phone {
 
     fn entered(&mut self, group: GroupId) {
         let id = self.around.names.group_id(group);
-        let view = self.device.group(id);
-        if let (Some(espionage), Some(keys)) = (&mut self.espionage, view.and_then(|v| v.keys())) {
-            espionage.copy_keys(id, keys);
+        if let Some(keys) = self.device.group(id).and_then(|view| view.keys()) {
+            self.espionage.iter_mut().for_each(|espionage| espionage.copy_keys(id, keys));
+            if self.independent && self.secrets.len() < SECRETS {
+                self.secrets.extend(keys.raw_secrets().iter().map(|secret| secret.to_vec()));
+            }
         }
         self.run_errands(group);
     }
@@ -206,9 +218,11 @@ impl Phone {
         }
     }
 
-    /// The keys of its groups, if it is one of the phones whose secrets are searched for.
-    pub(crate) fn sampled_keys(&self) -> impl Iterator<Item = &Group> {
-        self.device.groups().filter(|_| self.independent).filter_map(|view| view.keys())
+    /// If it is independent: the secrets that it noted, and all that it holds now.
+    pub(crate) fn take_secrets(&mut self) -> impl Iterator<Item = Vec<u8>> {
+        let keys = self.device.groups().filter(|_| self.independent).filter_map(|view| view.keys());
+        let held = keys.flat_map(|keys| keys.raw_secrets()).map(|secret| secret.to_vec());
+        self.secrets.drain().chain(held)
     }
 
     pub(crate) fn take_espionage(&mut self) -> Option<Box<Espionage>> {

@@ -20,6 +20,8 @@ use crate::script::Zero;
 
 /// How often a fault that waits for a commit looks to see whether the run is over.
 const GLANCE: Duration = Duration::from_millis(100);
+/// Longer than an election.
+const HINDSIGHT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 struct Condition {
@@ -122,14 +124,19 @@ impl<'a> Director<'a> {
             let sound = |node: usize| !conditions[node].down && conditions[node].partitions == 0;
             self.stage.orderer((self.group_id)(group), sound)
         };
+        // If an election is going on at the instant, the last orderer is struck.
+        let mut orderer = None;
+        for early in [HINDSIGHT, GLANCE] {
+            self.sleep_until(fault.at - early).then_some(())?;
+            orderer = find_orderer().or(orderer);
+        }
         self.sleep_until(fault.at).then_some(())?;
-        let Some(mid_commit) = fault.mid_commit else { return Some(find_orderer()) };
+        let Some(mid_commit) = fault.mid_commit else { return Some(orderer) };
         let commit = self.commits.next(mid_commit.group);
-        let mut orderer = find_orderer();
         // Asking takes time, so it is done while waiting rather than after.
         while commit.recv_timeout(GLANCE) == Err(RecvTimeoutError::Timeout) {
             self.sleep_until(Time::ZERO).then_some(())?;
-            orderer = find_orderer();
+            orderer = find_orderer().or(orderer);
         }
         self.sleep_until(self.zero.now() + mid_commit.delay).then_some(orderer)
     }

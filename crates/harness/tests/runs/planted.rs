@@ -8,11 +8,13 @@ fn run(bug: &str) -> Outcome {
 }
 
 #[track_caller]
-fn breaks(bug: &str, promise: &str) {
+fn breaks(bug: &str, promises: &[&str]) {
     let run = run(bug).exited_with(1);
     let report = run.report();
-    let mut violations = report["violations"].as_array().unwrap().iter();
-    assert!(violations.any(|violation| violation["promise"] == promise), "{}", run.said());
+    let broken = report["violations"].as_array().unwrap();
+    for promise in promises {
+        assert!(broken.iter().any(|violation| violation["promise"] == *promise), "{}", run.said());
+    }
 }
 
 #[test]
@@ -22,35 +24,35 @@ fn with_no_bug_every_promise_survives_a_total_power_cut() {
 
 #[test]
 fn a_fork_is_caught() {
-    breaks("fork", "P3");
+    breaks("fork", &["P3"]);
 }
 
 #[test]
 fn a_loss_is_caught() {
-    breaks("loss", "P9");
+    breaks("loss", &["P9"]);
 }
 
 #[test]
 fn a_duplicate_is_caught() {
-    breaks("duplicate", "P10");
+    breaks("duplicate", &["P10"]);
 }
 
 #[test]
 fn a_reordering_is_caught() {
-    breaks("reordering", "P10");
+    breaks("reordering", &["P10"]);
 }
 
 #[test]
-fn a_stale_message_let_past_a_removal_is_caught() {
-    breaks("stale_message", "P7");
+fn a_stale_message_let_past_a_removal_is_caught_and_read_by_the_attacker() {
+    breaks("stale_message", &["P6", "P7"]);
 }
 
 #[test]
 fn a_skipped_sync_is_caught() {
-    breaks("skipped_sync", "P1");
+    breaks("skipped_sync", &["P1"]);
 }
 
 #[test]
 fn a_leaked_plaintext_is_caught() {
-    breaks("leak", "P8");
+    breaks("leak", &["P8"]);
 }
