@@ -43,8 +43,13 @@ impl Network {
         }
         let cores = thread::available_parallelism()?.get();
         let threads = routes.len().div_ceil(ROUTES_PER_THREAD).max(cores / 10).min(cores).max(1);
-        for left in (1..=threads).rev() {
-            let share = routes.split_off(routes.len() - routes.len() / left);
+        // A node writes to all its peers at once, so its routes go to different threads.
+        let mut shares: Vec<_> = (0..threads).map(|_| Vec::new()).collect();
+        routes
+            .into_iter()
+            .enumerate()
+            .for_each(|(index, route)| shares[index % threads].push(route));
+        for share in shares {
             let proxy = Proxy::new(share, weather.clone())?;
             let run = || proxy.run().expect("the proxy's own polling works");
             thread::Builder::new().name("proxy".into()).spawn(run)?;

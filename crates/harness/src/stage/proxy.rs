@@ -71,6 +71,8 @@ struct End {
     life: u32,
     /// Its socket may have more for us.
     readable: bool,
+    /// Its socket will end after what it holds, and so will not be announced again.
+    hung_up: bool,
     /// Its socket has ended, and we have read it all.
     closed: bool,
     /// In order of arrival. An empty one is the end of the stream.
@@ -124,7 +126,9 @@ impl Proxy {
                 };
                 let (key, side) = (end / 2, end % 2);
                 let Some(connection) = self.connections.get_mut(key) else { continue };
-                connection.ends[side].readable |= event.is_readable() || event.is_error();
+                let end = &mut connection.ends[side];
+                end.hung_up |= event.is_read_closed() || event.is_error();
+                end.readable |= event.is_readable() || end.hung_up;
                 self.advance(key, side);
                 self.advance(key, 1 - side);
             }
@@ -153,6 +157,7 @@ impl Proxy {
                 node: nodes[side],
                 life: self.weather.lives[nodes[side]].load(Relaxed),
                 readable: false,
+                hung_up: false,
                 closed: false,
                 in_flight: VecDeque::new(),
                 in_flight_bytes: 0,
@@ -226,6 +231,7 @@ impl End {
                 Ok(length) => {
                     self.in_flight.push_back((due, buffer[..length].to_vec()));
                     self.in_flight_bytes += length;
+                    self.readable = length == buffer.len() || self.hung_up;
                 }
             }
         }
