@@ -11,7 +11,7 @@ const DATE_PRECISION: u32 = 500;
 const MESSAGES_PER_ROUND: usize = 64;
 
 pub(crate) struct Round {
-    /// How far back the relays' clocks stand.
+    /// How far back the relays' clocks stand. No step is made older than the plan says.
     pub(crate) age: Duration,
     pub(crate) steps: Vec<(GroupId, PastKind)>,
 }
@@ -20,9 +20,9 @@ pub(crate) fn rounds(plan: &Plan) -> Vec<Round> {
     let groups = (0..plan.groups().len() as u32).map(GroupId);
     let mut pasts: Vec<_> = groups.map(|group| (group, plan.past(group))).collect();
     pasts.retain(|(_, steps)| !steps.is_empty());
-    let mut rounds = Vec::new();
+    let mut rounds = Vec::<Round>::new();
     while let Some(age) = pasts.iter().filter_map(|(_, left)| Some(left.first()?.age)).max() {
-        let mut steps = Vec::new();
+        let (mut steps, mut youngest) = (Vec::new(), age);
         for (group, left) in &mut pasts {
             let cutoff = age.saturating_sub(plan.past(*group)[0].age / DATE_PRECISION);
             let due = left.iter().take_while(|step| step.age >= cutoff);
@@ -30,10 +30,13 @@ pub(crate) fn rounds(plan: &Plan) -> Vec<Round> {
             let messages = due.clone().take_while(is_message).take(MESSAGES_PER_ROUND).count();
             let (now, later) = left.split_at(messages.max(due.take(1).count()));
             steps.extend(now.iter().map(|step| (*group, step.kind.clone())));
+            youngest = now.last().map_or(youngest, |step| step.age.min(youngest));
             *left = later;
         }
-        rounds.push(Round { age, steps });
+        rounds.push(Round { age: youngest, steps });
     }
+    // The clocks never go back.
+    (1..rounds.len()).for_each(|at| rounds[at].age = rounds[at].age.min(rounds[at - 1].age));
     rounds
 }
 

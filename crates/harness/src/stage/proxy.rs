@@ -148,6 +148,7 @@ impl Proxy {
     fn open(&mut self, route: usize, dialler: TcpStream) -> io::Result<()> {
         let Route { nodes, destination, delay, .. } = self.routes[route];
         let first_token = self.routes.len() + self.connections.vacant_key() * 2;
+        let lives = nodes.map(|node| self.weather.lives[node].load(Relaxed));
         let end = |side: usize, mut stream: TcpStream| -> io::Result<End> {
             stream.set_nodelay(true)?;
             let interest = Interest::READABLE | Interest::WRITABLE;
@@ -155,7 +156,7 @@ impl Proxy {
             Ok(End {
                 stream,
                 node: nodes[side],
-                life: self.weather.lives[nodes[side]].load(Relaxed),
+                life: lives[side],
                 readable: false,
                 hung_up: false,
                 closed: false,

@@ -27,3 +27,19 @@ fn an_unknown_key_is_named_and_nothing_runs() {
     command.arg("run").arg(workload("workloads/smoke.toml")).args(["--set", "traffic.speed=3"]);
     assert!(Outcome::of(&mut command).exited_with(2).said().contains("traffic.speed"));
 }
+
+#[test]
+fn every_kind_of_fault_strikes_and_breaks_no_promise() {
+    let ordeal = workload("crates/harness/tests/ordeal.toml");
+    let report = Outcome::of(load().arg("run").arg(ordeal)).exited_with(0).report();
+    let faults = report["faults"].as_array().unwrap().iter();
+    let struck = faults.filter(|fault| !fault["nodes"].as_array().unwrap().is_empty());
+    let kinds: BTreeSet<_> = struck.map(|fault| fault["kind"].as_str().unwrap()).collect();
+    assert_eq!(kinds, ["kill", "partition", "pause", "power_loss", "restore", "wipe"].into());
+    for promise in ["P6", "P8", "P11"] {
+        assert!(
+            report["promises"][promise]["checked_against"].is_string(),
+            "{promise} was not tried"
+        );
+    }
+}
