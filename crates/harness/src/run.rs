@@ -42,7 +42,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         let _ = fs::remove_file(out.join(stale));
     }
     let span = past::span(&plan);
-    let stage = Stage::start(&plan, &options.stage, &out.join("relays"), span)?;
+    let mut stage = Stage::start(&plan, &options.stage, &out.join("relays"), span)?;
     let cores = options.client_cores.clone().unwrap_or_default();
     let casting = Casting {
         script: options.script.clone(),

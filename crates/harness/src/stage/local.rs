@@ -6,11 +6,12 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use hawser_checker::RelayUse;
 use hawser_protocol::GroupId;
+use hawser_protocol::limits::RETENTION_MS;
 use hawser_relay::Layout;
 use hawser_relay::federation::{self, NodePlan};
 use hawser_workload::{FaultKind, Plan, Region};
@@ -48,6 +49,8 @@ pub(crate) struct Stage {
     pub(super) nodes: Vec<Node>,
     pub(super) network: Network,
     launcher: Arc<Launcher>,
+    /// How far back the nodes' agreed time stood when they were last asked.
+    known_behind: Duration,
     layout: Layout,
     home: PathBuf,
     keep_disks: bool,
@@ -93,7 +96,15 @@ impl Stage {
             nodes.push(node);
         }
         let (layout, keep_disks) = (founded.federation.layout(), options.keep_disks);
-        Ok(Self { nodes, network, launcher, layout, home: home.to_owned(), keep_disks })
+        Ok(Self {
+            nodes,
+            network,
+            launcher,
+            known_behind: behind,
+            layout,
+            home: home.to_owned(),
+            keep_disks,
+        })
     }
 
     /// The federation's directory.
@@ -103,11 +114,15 @@ impl Stage {
 
     /// Waits until every node is ready and knows a leader for every shard.
     pub(crate) fn await_readiness(&self) -> anyhow::Result<()> {
-        let (_phase, began) = (Phase::begin("Starting relays"), Instant::now());
-        let led = |status: Status| status.ready && status.shards.iter().all(|s| s.leader.is_some());
+        let _phase = Phase::begin("Starting relays");
+        self.await_all(|status| status.ready && status.shards.iter().all(|s| s.leader.is_some()))
+    }
+
+    fn await_all(&self, ready: impl Fn(Status) -> bool) -> anyhow::Result<()> {
+        let began = Instant::now();
         for node in &self.nodes {
-            while !Status::of(node.admin).is_some_and(led) {
-                ensure!(self.nodes.iter().all(Node::is_running), "a relay would not start");
+            while !Status::of(node.admin).is_some_and(&ready) {
+                ensure!(self.nodes.iter().all(Node::is_running), "a relay ended during set-up");
                 ensure!(
                     began.elapsed() < STARTING,
                     "{} is not ready after {STARTING:?}",
@@ -119,8 +134,16 @@ impl Stage {
         Ok(())
     }
 
-    pub(crate) fn set_clock_back(&self, by: Duration) -> anyhow::Result<()> {
-        Ok(self.launcher.shim.set_clock_back(by)?)
+    /// Nodes go by the median of their clocks, and so follow a leap only after a heartbeat. This
+    /// waits for them whenever they might be more than [`slack`] behind.
+    pub(crate) fn set_clock_back(&mut self, by: Duration) -> anyhow::Result<()> {
+        self.launcher.shim.set_clock_back(by)?;
+        if self.known_behind > by + slack(by) {
+            let earliest = SystemTime::UNIX_EPOCH.elapsed()? - by - Duration::from_secs(1);
+            self.await_all(|status| u128::from(status.time_ms) >= earliest.as_millis())?;
+            self.known_behind = by;
+        }
+        Ok(())
     }
 
     pub(crate) fn start_delays(&self) {
@@ -194,6 +217,12 @@ impl Drop for Stage {
             }
         }
     }
+}
+
+/// How much older than `age` a step of the past may be dated: never enough to expire it.
+fn slack(age: Duration) -> Duration {
+    let (day, retention) = (Duration::from_secs(86_400), Duration::from_millis(RETENTION_MS));
+    retention.checked_sub(age).map_or(day, |left| day.min(left / 4).min(age))
 }
 
 /// Gives each node its region, its ports, and its ways to the others.

@@ -11,6 +11,8 @@ const PATIENCE: Duration = Duration::from_millis(300);
 #[derive(Deserialize)]
 pub(super) struct Status {
     pub(super) ready: bool,
+    /// The time on which the nodes' clocks agree.
+    pub(super) time_ms: u64,
     pub(super) shards: Vec<Shard>,
 }
 

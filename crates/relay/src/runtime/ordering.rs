@@ -83,5 +83,6 @@ fn report(node: &Node) -> Report {
     let history =
         cluster.shards.iter().map(|it| node.archive().health(ShardId(it.shard.0))).collect();
     let (ready, archive) = (node.is_serving(), node.archive().stats());
-    Report { ready, cluster, node: node.stats(), archive, history }
+    let time_ms = node.cluster().wall_time(Instant::now()).as_millis() as u64;
+    Report { ready, time_ms, cluster, node: node.stats(), archive, history }
 }

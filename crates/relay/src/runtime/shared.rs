@@ -56,6 +56,8 @@ pub(super) struct Figures {
 /// The node's state at one instant.
 pub(super) struct Report {
     pub(super) ready: bool,
+    /// The time on which the nodes' clocks agree, since 1970.
+    pub(super) time_ms: u64,
     pub(super) cluster: hawser_cluster::Status,
     pub(super) node: node::Stats,
     pub(super) archive: hawser_archive::Stats,

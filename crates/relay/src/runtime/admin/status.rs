@@ -40,6 +40,7 @@ pub(super) fn render(config: &Config, report: &Report, shared: &Shared) -> Strin
         "version": env!("CARGO_PKG_VERSION"),
         "ready": report.ready,
         "waiting_for": (!report.ready).then(|| why_not_ready(report)),
+        "time_ms": report.time_ms,
         "spare_nodes": cluster.spare_nodes,
         "connections": shared.gateways.iter().map(|it| it.figures().gateway.sessions).sum::<u64>(),
         "nodes": nodes.collect::<Value>(),
