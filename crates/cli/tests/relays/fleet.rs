@@ -13,7 +13,7 @@ use hawser_relay::federation::Federation;
 use serde_json::Value;
 use tempfile::TempDir;
 
-const HAWSER: &str = env!("CARGO_BIN_EXE_hawser");
+pub(crate) const HAWSER: &str = env!("CARGO_BIN_EXE_hawser");
 /// Far longer than anything should take, even on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 

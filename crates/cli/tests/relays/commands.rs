@@ -1,0 +1,159 @@
+//! The command line from end to end, when nothing is killed.
+
+use std::fs;
+use std::io::Write;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::fleet::{Fleet, HAWSER, eventually};
+use crate::member::{Member, said, text};
+
+#[test]
+fn a_group_lives_out_its_life_on_one_relay() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.ok(&["send", "quay", "before", "chidi"]);
+    bram.ok(&["add", "Quay", "chidi"]);
+    chidi.ok(&["send", "Quay", "ahoy"]);
+    assert_eq!(ada.ok(&["groups"])[0]["unread"], 1);
+    bram.expect("Quay", &["ada: before chidi", "chidi: ahoy"]);
+    chidi.expect("Quay", &["chidi: ahoy"]);
+    assert_eq!(said(&bram.ok(&["read", "Quay", "--new"])), [""; 0]);
+
+    bram.fails(&["remove", "Quay", "chidi"], 3, "only admins");
+    ada.fails(&["remove", "Quay", "chid"], 2, "has no chid");
+    ada.fails(&["add", "Quay", "nobody"], 3, "nobody");
+    ada.fails(&["policy", "Quay", "--demote=ada"], 2, "no admin");
+    ada.ok(&["policy", "Quay", "--post=admins", "--promote=bram"]);
+    chidi.fails(&["send", "Quay", "may I?"], 3, "only admins may post");
+    bram.sees("Quay", "epoch", 3);
+    bram.ok(&["rename", "Quay", "Notices"]);
+    chidi.sees("Notices", "name", "Notices");
+
+    // Nobody else is online, so the next to send must commit this first.
+    chidi.ok(&["leave", "Notices"]);
+    bram.ok(&["send", "Notices", "after chidi"]);
+    chidi.sees("Notices", "status", "removed");
+    chidi.expect("Notices", &["chidi: ahoy"]);
+    chidi.fails(&["send", "Notices", "hello?"], 3, "no longer in the group");
+    ada.ok(&["add", "Notices", "chidi"]);
+    ada.ok(&["send", "Notices", "welcome back"]);
+    chidi.expect("Notices", &["chidi: ahoy", "ada: welcome back"]);
+
+    let theirs = chidi.ok(&["verify", "Notices"]).remove(0);
+    let (epoch, code) = (theirs["epoch"].as_u64().unwrap(), text(&theirs["code"]));
+    ada.ok(&["rotate", "Notices"]);
+    ada.ok(&["verify", "Notices", &format!("--epoch={epoch}"), "--against", code]);
+    ada.fails(
+        &["verify", "Notices", &format!("--epoch={}", epoch + 1), "--against", code],
+        7,
+        "DIFFER",
+    );
+
+    for file in fs::read_dir(&ada.home).unwrap() {
+        let bytes = String::from_utf8_lossy(&fs::read(file.unwrap().path()).unwrap()).into_owned();
+        assert!(!["welcome back", "Notices", "chidi"].iter().any(|words| bytes.contains(words)));
+    }
+}
+
+#[test]
+fn a_name_that_fits_two_groups_picks_neither() {
+    let fleet = Fleet::start(1, "");
+    let [ada, mallory] = ["ada", "mallory"].map(|name| Member::enrol(&fleet, name, 0));
+    let real = ada.ok(&["create", "Payroll"]).remove(0);
+    mallory.ok(&["create", "payroll", "ada"]);
+    assert_eq!(ada.ok(&["groups"]).len(), 2);
+    ada.fails(&["send", "Payroll", "private"], 2, text(&real["group"]));
+    ada.ok(&["send", &text(&real["group"])[..12], "private"]);
+    ada.expect(text(&real["group"]), &["ada: private"]);
+}
+
+#[test]
+fn enrolling_says_what_is_wrong_and_can_be_tried_again() {
+    let mut fleet = Fleet::init(1, "");
+    let [ada, thief] = ["ada", "thief"].map(|name| Member::at(&fleet, name));
+    let code = fleet.invite(&["ada"]).to_code();
+    ada.fails(&["groups"], 6, "hawser enrol");
+    ada.fails(&["enrol", &code[..40]], 2, "not a whole invitation");
+    ada.fails(&["enrol", &code, "--timeout=2s"], 5, "the same code");
+    fleet.launch(0);
+    ada.ok(&["enrol", &code]);
+    thief.fails(&["enrol", &code], 3, "new invitation");
+    let other = fleet.invite(&["bram"]).to_code();
+    ada.fails(&["enrol", &other], 6, "--home");
+
+    let status = |args: &[&str], words| {
+        thief.command(args).env("HAWSER_PASSPHRASE", words).output().unwrap().status.code()
+    };
+    assert_eq!(status(&["enrol", &other, "--passphrase"], "bollard"), Some(0));
+    assert_eq!(status(&["status"], "capstan"), Some(6));
+    assert_eq!(status(&["status"], "bollard"), Some(0));
+    assert_eq!(
+        ada.ok(&["people"]).iter().map(|it| text(&it["person"])).collect::<Vec<_>>(),
+        ["ada", "bram"]
+    );
+}
+
+#[test]
+fn a_linked_device_joins_its_owners_groups_until_it_is_revoked() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.ok(&["policy", "Quay", "--add=admins"]);
+    let (linking, tablet) = (bram.spawn(&["devices", "link"]), Member::at(&fleet, "tablet"));
+    let invitation = linking.next();
+    tablet.ok(&["enrol", text(&invitation["code"])]);
+    linking.succeeds();
+    tablet.ok(&["send", "Quay", "from the tablet"]);
+    assert_eq!(bram.ok(&["devices"]).len(), 2);
+
+    ada.fails(&["devices", "revoke", text(&invitation["device"])], 2, "not one of your");
+    let following = tablet.spawn(&["read", "Quay", "--follow", "--all"]);
+    assert_eq!(following.next_messages(1), ["bram: from the tablet"]);
+    bram.ok(&["devices", "revoke", text(&invitation["device"])]);
+    let mut following = following;
+    assert_eq!(eventually("the end", || following.child.try_wait().unwrap()).code(), Some(3));
+    ada.sees("Quay", "devices", 2);
+    ada.ok(&["send", "Quay", "after the loss"]);
+    bram.expect("Quay", &["bram: from the tablet", "ada: after the loss"]);
+    tablet.fails(&["status"], 3, "turned this device away");
+    tablet.expect("Quay", &["bram: from the tablet"]);
+}
+
+#[test]
+fn many_processes_share_one_device() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    let followers = [0; 2].map(|_| ada.spawn(&["read", "Quay", "--follow", "--all"]));
+    let mut senders = [&ada, &ada, &ada, &bram].map(|it| it.spawn(&["send", "Quay"]));
+    for number in 0..25 {
+        for (index, sender) in senders.iter_mut().enumerate() {
+            writeln!(sender.child.stdin.as_mut().unwrap(), "{index}/{number}").unwrap();
+        }
+        if number % 8 == 0 {
+            assert_eq!(ada.ok(&["rotate", "Quay"])[0]["changed"], json!(true));
+        }
+    }
+    senders.into_iter().for_each(|sender| sender.succeeds());
+
+    let heard = followers[0].next_messages(100);
+    assert_eq!(followers[1].next_messages(100), heard);
+    for member in [&ada, &bram] {
+        member.expect("Quay", &heard);
+    }
+    for index in 0..4 {
+        let numbers = heard.iter().filter_map(|line| line.split_once(&format!(" {index}/")));
+        assert!(numbers.map(|(_, number)| number.parse::<u32>().unwrap()).eq(0..25));
+    }
+}
+
+#[test]
+fn the_demo_passes_its_own_checks() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/demo");
+    let output = Command::new(script).arg(HAWSER).env("ONCE", "1").output().unwrap();
+    let shown = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success() && shown[0].contains("codes match"), "{}", shown.concat());
+}

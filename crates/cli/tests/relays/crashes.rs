@@ -1,0 +1,111 @@
+//! The command line from end to end, while relays and clients are killed.
+
+use std::io::Write;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+
+use crate::fleet::Fleet;
+use crate::member::{Member, said, text};
+
+#[test]
+fn a_conversation_outlives_each_relay_in_turn() {
+    let mut fleet = Fleet::start(3, "");
+    let [ada, bram, chidi, dana] = [("ada", 0), ("bram", 1), ("chidi", 2), ("dana", 0)]
+        .map(|(it, at)| Member::enrol(&fleet, it, at));
+    ada.ok(&["create", "Quay", "bram", "chidi", "dana"]);
+    let (follower, mut sender) =
+        (bram.spawn(&["read", "Quay", "-f", "--all"]), ada.spawn(&["send", "Quay"]));
+    let (mut expected, mut heard) = (Vec::new(), Vec::new());
+    for node in 0..3 {
+        for number in 0..40 {
+            writeln!(sender.child.stdin.as_mut().unwrap(), "{node}/{number}").unwrap();
+            expected.push(format!("ada: {node}/{number}"));
+        }
+        heard.extend(follower.next_messages(5));
+        fleet.end(node, "KILL");
+        chidi.ok(&["rotate", "Quay"]);
+        heard.extend(follower.next_messages(35));
+        if node == 1 {
+            ada.ok(&["remove", "Quay", "dana"]);
+        }
+        fleet.launch(node);
+        fleet.await_ready(node);
+    }
+    sender.succeeds();
+
+    assert_eq!(heard, expected);
+    dana.sees("Quay", "status", "removed");
+    dana.expect("Quay", &expected[..80]);
+    let codes = [&ada, &bram, &chidi].map(|member| {
+        member.expect("Quay", &expected);
+        member.sees("Quay", "epoch", 5);
+        member.ok(&["verify", "Quay"])
+    });
+    assert!(codes.iter().all(|code| *code == codes[0]));
+}
+
+#[test]
+fn what_is_done_offline_happens_later_once_and_in_order() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, bram, dana] = ["ada", "bram", "dana"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram", "dana"]);
+    ada.ok(&["send", "Quay", "one"]);
+    fleet.end(0, "KILL");
+    ada.fails(&["send", "Quay", "two", "--timeout=200ms"], 4, "Do not repeat");
+    ada.fails(&["remove", "Quay", "dana", "--timeout=200ms"], 4, "Do not repeat");
+    ada.ok(&["send", "Quay", "three", "--no-wait"]);
+    ada.fails(&["people", "--timeout=200ms"], 5, "no relay");
+    assert_eq!(said(&ada.ok(&["read", "Quay", "--timeout=200ms"])), ["ada: one"]);
+
+    fleet.launch(0);
+    assert_eq!(ada.ok(&["status"])[0]["queued"], 0);
+    bram.expect("Quay", &["ada: one", "ada: two", "ada: three"]);
+    dana.sees("Quay", "status", "removed");
+    let heard = said(&dana.timeline("Quay"));
+    assert!(heard.starts_with(&["ada: one".into()]) && !heard.contains(&"ada: three".into()));
+}
+
+/// Each round a sender repeats all its earlier lines and adds ten, while the device also rotates.
+/// The sender, the rotation and the reader are all killed once the first new line has arrived.
+#[test]
+fn killing_clients_in_mid_send_loses_and_repeats_nothing() {
+    let fleet = Fleet::start(3, "");
+    let [ada, bram] = [("ada", 0), ("bram", 1)].map(|(name, at)| Member::enrol(&fleet, name, at));
+    ada.ok(&["create", "Quay", "bram"]);
+    let (mut rng, mut seen) = (StdRng::seed_from_u64(9), Vec::<Value>::new());
+    let send = |lines: usize| {
+        let mut sender = ada.spawn(&["send", "Quay", "--once=tally"]);
+        (0..lines).for_each(|it| writeln!(sender.child.stdin.as_mut().unwrap(), "{it}").unwrap());
+        sender
+    };
+    for round in 0..25 {
+        let after = seen.last().map_or(0, |entry| entry["position"].as_u64().unwrap());
+        let reader = bram.spawn(&["read", "Quay", "--follow", &format!("--after={after}")]);
+        let (sender, rotation) = (send(10 * round + 10), ada.spawn(&["rotate", "Quay"]));
+        while said(&seen).len() <= 10 * round {
+            seen.push(reader.next());
+        }
+        std::thread::sleep(Duration::from_micros(rng.random_range(0..5000)));
+        drop((sender, rotation));
+        seen.extend(reader.kill());
+    }
+    send(250).succeeds();
+
+    let expected: Vec<_> = (0..250).map(|number| format!("ada: {number}")).collect();
+    ada.expect("Quay", &expected);
+    bram.expect("Quay", &expected);
+    assert!(bram.timeline("Quay").starts_with(&seen));
+    assert_eq!(ada.ok(&["status"])[0]["queued"], 0, "a rotation is stranded");
+    let last = ada.ok(&["verify", "Quay"]).remove(0);
+    bram.sees("Quay", "epoch", last["epoch"].clone());
+    bram.ok(&[
+        "verify",
+        "Quay",
+        &format!("--epoch={}", last["epoch"]),
+        "--against",
+        text(&last["code"]),
+    ]);
+}

@@ -1,0 +1,256 @@
+//! A member built on unmodified `mls-rs`, from `docs/protocol.md` and the schema alone.
+//!
+//! It uses the schema's generated types, and none of Hawser's MLS, signatures, rules or client.
+
+use hawser_protocol::wire::{
+    Ask, Certificate, Commit, Enter, Follow, GroupId, Hello, Invitation, Message, Need, Payload,
+    Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
+};
+use mls_rs::client_builder::MlsConfig;
+use mls_rs::crypto::SignatureSecretKey;
+use mls_rs::group::{ExportedTree, ReceivedMessage};
+use mls_rs::identity::SigningIdentity;
+use mls_rs::identity::basic::{BasicCredential, BasicIdentityProvider};
+use mls_rs::mls_rs_codec::MlsEncode;
+use mls_rs::mls_rules::{CommitOptions, DefaultMlsRules};
+use mls_rs::{CipherSuite, CipherSuiteProvider, Client, CryptoProvider, Group, MlsMessage};
+use mls_rs_crypto_awslc::AwsLcCryptoProvider;
+
+use crate::fleet::Fleet;
+use crate::line::Line;
+use crate::member::Member;
+
+const SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
+const POLICY: u16 = 0xF0A1;
+const NAME: u16 = 0xF0A2;
+
+#[test]
+fn an_mls_rs_member_joins_talks_commits_and_agrees() {
+    let fleet = Fleet::start(3, "");
+    let [ada, bram] = [("ada", 0), ("bram", 1)].map(|(name, at)| Member::enrol(&fleet, name, at));
+    let mut line = Line::dial(&fleet, 2).unwrap();
+    let client = enrol(&fleet.invite(&["rusty"]), &mut line);
+    ada.ok(&["create", "Quay", "bram", "rusty"]);
+    ada.ok(&["send", "Quay", "can you read this?"]);
+
+    let (mut rusty, name) = Foreigner::join(&client, line);
+    assert_eq!(name, "Quay");
+    assert_eq!(rusty.next_message(), "ada: can you read this?");
+    rusty.say("loud and clear");
+
+    bram.ok(&["rotate", "Quay"]);
+    bram.ok(&["send", "Quay", "and with my new key?"]);
+    assert_eq!(rusty.next_message(), "bram: and with my new key?");
+    rusty.rotate();
+    rusty.say("and with mine");
+    let mut heard =
+        vec!["ada: can you read this?", "rusty: loud and clear", "bram: and with my new key?"];
+    heard.push("rusty: and with mine");
+    bram.expect("Quay", &heard);
+
+    // It is the only member online, and no admin, so it commits the leave on Bram's warrant.
+    let leaving = bram.spawn(&["leave", "Quay"]);
+    while rusty.keys.roster().members().len() > 2 {
+        rusty.step();
+    }
+    leaving.succeeds();
+    rusty.say("just us now");
+    heard.push("rusty: just us now");
+    ada.expect("Quay", &heard);
+    let epoch = format!("--epoch={}", rusty.keys.current_epoch());
+    ada.ok(&["verify", "Quay", &epoch, "--against", &rusty.code()]);
+}
+
+/// `SignWithLabel`, over fields that each follow their length.
+fn sign(key: &SignatureSecretKey, label: &str, fields: [&[u8]; 2]) -> Vec<u8> {
+    let content =
+        fields.map(|field| [&(field.len() as u64).to_be_bytes(), field].concat()).concat();
+    let signed = (format!("MLS 1.0 {label}").into_bytes(), content).mls_encode_to_vec().unwrap();
+    suite().sign(key, &signed).unwrap()
+}
+
+fn suite() -> impl CipherSuiteProvider<Error: std::fmt::Debug> {
+    AwsLcCryptoProvider::default().cipher_suite_provider(SUITE).unwrap()
+}
+
+fn enrol(invitation: &Invitation, line: &mut Line) -> Client<impl MlsConfig + use<>> {
+    let ((secret, public), grant) = (suite().signature_key_generate().unwrap(), &invitation.grant);
+    let one_time = [&invitation.secret[..], &grant.invitation_key].concat().into();
+    let signature = sign(&one_time, "hawser certificate", [&grant.signature, &public]).into();
+    let certificate =
+        Certificate { grant: grant.clone(), device_key: public.to_vec().into(), signature };
+    let certificate = certificate.encode_to_vec();
+    let greeted = line.greet_with(|challenge| Hello {
+        version: 1,
+        certificate: certificate.clone().into(),
+        proof: sign(&secret, "hawser hello", [challenge.node.as_bytes(), &challenge.nonce]).into(),
+        cursors: Vec::new(),
+        credit: 1 << 30,
+    });
+    greeted.unwrap();
+
+    let credential = BasicCredential::new(certificate).into_credential();
+    let commits = CommitOptions::new()
+        .with_path_required(true)
+        .with_ratchet_tree_extension(false)
+        .with_allow_external_commit(true)
+        .with_always_out_of_band_ratchet_tree(true);
+    let client = Client::builder()
+        .crypto_provider(AwsLcCryptoProvider::default())
+        .identity_provider(BasicIdentityProvider)
+        .mls_rules(DefaultMlsRules::new().with_commit_options(commits))
+        .extension_type(POLICY.into())
+        .signing_identity(SigningIdentity::new(credential, public), secret, SUITE)
+        .build();
+    let package =
+        client.generate_key_package_message(<_>::default(), <_>::default(), None).unwrap();
+    let one_time = vec![package.to_bytes().unwrap().into()];
+    line.send(vec![Stock { batch: 1, one_time, ..Stock::default() }.into()]);
+    assert!(matches!(hear(line), Kind::Shelf(shelf) if shelf.one_time == 1));
+    client
+}
+
+/// No relay fails in this test, so nothing should be refused or need repeating.
+fn hear(line: &mut Line) -> Kind {
+    loop {
+        match line.wait().expect("the line stays open") {
+            Kind::Refusal(refusal) => panic!("{refusal:?}"),
+            Kind::Retry(_) => {}
+            notice => return notice,
+        }
+    }
+}
+
+struct Foreigner<C: MlsConfig> {
+    line: Line,
+    group: GroupId,
+    keys: Group<C>,
+    device: [u8; 16],
+    /// Its last message's number, and the last of them that the log holds.
+    sent: u64,
+    saved: u64,
+    turn: Option<Turn>,
+}
+
+impl<C: MlsConfig> Foreigner<C> {
+    fn join(client: &Client<C>, mut line: Line) -> (Self, String) {
+        let Kind::Seat(seat) = hear(&mut line) else { panic!("a Seat was due") };
+        let group = seat.group;
+        line.send(vec![Enter { group, epoch: seat.epoch, rejoin: false }.into()]);
+        let Kind::Entry(entry) = hear(&mut line) else { panic!("an Entry was due") };
+        let tree = ExportedTree::from_bytes(&entry.tree).unwrap();
+        let welcome = MlsMessage::from_bytes(&entry.welcome).unwrap();
+        let (keys, info) = client.join_group(Some(tree), &welcome, None).unwrap();
+        line.send(vec![Follow { group, next: entry.record + 1 }.into()]);
+
+        let name = info.group_info_extensions.get(NAME.into()).unwrap().extension_data;
+        let key = certificate(keys.current_member_signing_identity().unwrap()).grant.invitation_key;
+        let device = key[..16].try_into().unwrap();
+        let member = Self { line, group, keys, device, sent: 0, saved: 0, turn: None };
+        (member, String::from_utf8(name).unwrap())
+    }
+
+    fn say(&mut self, body: &str) {
+        self.sent += 1;
+        let kind = Some(payload::Kind::Text(Text { body: body.into() }));
+        let plaintext = [vec![1], Payload { version: 1, kind }.encode_to_vec()].concat();
+        let message =
+            self.keys.encrypt_application_message(&plaintext, self.sent.to_be_bytes().into());
+        let ciphertext = message.unwrap().to_bytes().unwrap().into();
+        self.line.send(vec![Post { group: self.group, ciphertext }.into()]);
+        while self.saved < self.sent {
+            assert_eq!(self.step(), None);
+        }
+    }
+
+    fn next_message(&mut self) -> String {
+        std::iter::repeat_with(|| self.step()).flatten().next().unwrap()
+    }
+
+    fn rotate(&mut self) {
+        let (group, epoch) = (self.group, self.keys.current_epoch());
+        self.line.send(vec![Ask { group, need: Need::Turn.into(), removals: Vec::new() }.into()]);
+        while self.keys.current_epoch() == epoch {
+            assert_eq!(self.step(), None);
+        }
+    }
+
+    fn code(&self) -> String {
+        let hash = self.keys.export_secret(b"hawser agreement", b"", 32).unwrap();
+        let digits = |bytes: &[u8; 4]| format!("{:05} ", u32::from_be_bytes(*bytes) % 100_000);
+        hash.as_chunks().0.iter().map(digits).collect()
+    }
+
+    /// Handles one notice, and returns it if it was another's message.
+    fn step(&mut self) -> Option<String> {
+        match hear(&mut self.line) {
+            Kind::Turn(turn) => self.turn = Some(turn),
+            Kind::Record(record) => match record.body? {
+                Body::Message(own) if own.sender.to_bytes() == self.device => {
+                    self.saved = own.sequence
+                }
+                Body::Message(message) => {
+                    return Some(self.read(&message.ciphertext, message.sequence));
+                }
+                Body::Commit(commit) => {
+                    commit
+                        .proposals
+                        .iter()
+                        .chain([&commit.commit])
+                        .for_each(|it| drop(self.take(it)));
+                }
+                Body::Departure(_) | Body::Creation(_) => {}
+            },
+            _ => {}
+        }
+        if let Some(turn) = self.turn.take_if(|turn| turn.epoch == self.keys.current_epoch()) {
+            self.commit(&turn);
+        }
+        None
+    }
+
+    fn take(&mut self, message: &[u8]) -> ReceivedMessage {
+        self.keys.process_incoming_message(MlsMessage::from_bytes(message).unwrap()).unwrap()
+    }
+
+    fn read(&mut self, ciphertext: &[u8], sequence: u64) -> String {
+        let ReceivedMessage::ApplicationMessage(message) = self.take(ciphertext) else { panic!() };
+        assert_eq!(
+            (&message.authenticated_data[..], message.data()[0]),
+            (&sequence.to_be_bytes()[..], 1)
+        );
+        let Some(payload::Kind::Text(text)) = Payload::decode(&message.data()[1..]).unwrap().kind
+        else {
+            panic!("only text is sent")
+        };
+        let sender = self.keys.member_at_index(message.sender_index).unwrap();
+        format!("{}: {}", certificate(&sender.signing_identity).grant.person, text.body)
+    }
+
+    fn commit(&mut self, turn: &Turn) {
+        turn.proposals.iter().for_each(|proposal| drop(self.take(proposal)));
+        let members = self.keys.roster().members();
+        let mut builder =
+            self.keys.commit_builder().authenticated_data(turn.warrants.encode_to_vec());
+        for member in members {
+            let key = certificate(&member.signing_identity).grant.invitation_key;
+            if turn.remove.iter().any(|device| key.starts_with(&device.to_bytes())) {
+                builder = builder.remove_member(member.index).unwrap();
+            }
+        }
+        let built = builder.build().unwrap();
+        let commit = Commit {
+            group: self.group,
+            epoch: turn.epoch,
+            commit: built.commit_message.to_bytes().unwrap().into(),
+            proposals: turn.proposals.clone(),
+            group_info: built.external_commit_group_info.unwrap().to_bytes().unwrap().into(),
+            ..Commit::default()
+        };
+        self.line.send(vec![commit.into()]);
+    }
+}
+
+fn certificate(identity: &SigningIdentity) -> Certificate {
+    Certificate::decode(identity.credential.as_basic().unwrap().identifier()).unwrap()
+}
