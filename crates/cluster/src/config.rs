@@ -17,6 +17,7 @@ pub struct Config {
     /// The home region of each shard. The same on every node, and fixed for the cluster's life.
     pub homes: Vec<String>,
     /// Whether to found a cluster on finding that every one of `nodes` has an empty disk.
+    /// Turn it off once the cluster has grown, or `nodes` may be a minority that founds another.
     pub may_found: bool,
     /// Timers.
     pub timing: Timing,
@@ -31,7 +32,8 @@ pub struct Timing {
     pub sync_gap: Duration,
     /// How often peers and followers are told that this node is alive.
     pub heartbeat: Duration,
-    /// How long a leader may be silent before its followers give it up.
+    /// How long a leader may be silent before its followers give it up. Other timeouts are
+    /// multiples of this, and it grows by up to two seconds while the cluster is starved.
     pub election_timeout: Duration,
     /// How long a node must have been healthy before leadership returns to it. Doubles each time
     /// that the node relapses.

@@ -125,6 +125,13 @@ impl Context {
             self.placement = Placement::new(roster, &self.config.homes);
             self.requests.retain(|change| matches!(roster.after(change), Ok(Some(_))));
             self.events.push_back(Event::NodesChanged);
+            let founders = self.config.nodes.iter().filter(|node| roster.is_member(node.id));
+            if self.config.may_found && 2 * founders.count() <= roster.members().count() {
+                tracing::warn!(
+                    "the cluster has outgrown this node's configuration: list the new nodes or \
+                     forbid founding, or the old ones may found another if they lose their disks"
+                );
+            }
         }
     }
 

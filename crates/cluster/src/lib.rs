@@ -56,6 +56,7 @@ mod shard;
 pub mod sim;
 mod status;
 mod storage;
+mod strain;
 mod wire;
 
 pub use cluster::{Cluster, Frame, StartError};

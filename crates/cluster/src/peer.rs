@@ -17,6 +17,8 @@ pub(crate) struct Peer {
     beacon: Option<(Instant, Beacon)>,
     /// When we sent the latest stamp that it has echoed.
     echoed: Option<Instant>,
+    /// How long the last new echo took to come.
+    echo_time: Duration,
     /// As of the last `review`.
     pub(crate) live: bool,
     fit_since: Option<Instant>,
@@ -49,7 +51,13 @@ impl Peer {
 
     pub(crate) fn hear(&mut self, beacon: Beacon, echoed: Option<Instant>, now: Instant) {
         self.beacon = Some((now, beacon));
-        self.echoed = self.echoed.max(echoed);
+        if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
+            (self.echoed, self.echo_time) = (echoed, now - sent);
+        }
+    }
+
+    pub(crate) fn echo_time(&self) -> Duration {
+        self.echo_time
     }
 
     /// Forgets that the peer was in touch, since its connection has closed. Says whether it was live.

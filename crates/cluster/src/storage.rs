@@ -113,7 +113,8 @@ pub(crate) struct ShardWrite {
 pub(crate) struct ShardState {
     pub(crate) term: u64,
     pub(crate) commit: u64,
-    /// Whether this disk has ever caught up. Until then it lacks what its node once acknowledged.
+    /// Whether this disk was there at the founding, or has since caught up. If not, it may lack what
+    /// its node once acknowledged.
     pub(crate) whole: bool,
 }
 

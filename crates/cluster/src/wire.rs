@@ -35,7 +35,11 @@ pub(crate) enum ShardItem {
     Commit(Position),
     Report(Report),
     /// Asks a replica to give up its id and pledge to a cold start.
-    Summons(Envelope),
+    Summons {
+        envelope: Envelope,
+        /// Whether no log holds anything of the application's.
+        founding: bool,
+    },
     Snapshot(Envelope, SnapshotMeta, Bytes),
 }
 
@@ -79,6 +83,8 @@ pub(crate) struct Report {
     /// Zero if no membership has been applied.
     pub(crate) lineage: u64,
     pub(crate) whole: bool,
+    /// Whether its log has held anything of the application's.
+    pub(crate) used: bool,
     /// Whether it means to stand in its turn.
     pub(crate) eager: bool,
     /// The replica for whose cold start, in this term, `id` was drawn.
@@ -164,7 +170,7 @@ impl ShardItem {
         match self {
             Self::Commit(_) => 4,
             Self::Report(_) => 5,
-            Self::Summons(_) => 6,
+            Self::Summons { .. } => 6,
             Self::Snapshot(..) => 7,
             Self::Raft(message) => {
                 let position = RAFT_TYPES.iter().position(|kind| *kind == message.msg_type);
@@ -177,7 +183,10 @@ impl ShardItem {
         match self {
             Self::Commit(position) => position.encode(out),
             Self::Report(report) => report.encode(out),
-            Self::Summons(envelope) => envelope.encode(out),
+            Self::Summons { envelope, founding } => {
+                envelope.encode(out);
+                out.byte((*founding).into());
+            }
             Self::Snapshot(envelope, meta, data) => {
                 envelope.encode(out);
                 meta.encode(out);
@@ -191,7 +200,9 @@ impl ShardItem {
         Ok(match tag {
             4 => Self::Commit(Position::decode(input)?),
             5 => Self::Report(Report::decode(input, route)?),
-            6 => Self::Summons(Envelope::decode(input, route)?),
+            6 => {
+                Self::Summons { envelope: Envelope::decode(input, route)?, founding: input.flag()? }
+            }
             7 => {
                 let envelope = Envelope::decode(input, route)?;
                 Self::Snapshot(envelope, SnapshotMeta::decode(input)?, input.bytes()?)
@@ -239,6 +250,7 @@ impl Report {
         self.end.encode(out);
         out.varint(self.lineage);
         out.byte(self.whole.into());
+        out.byte(self.used.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
         out.varint(self.dead.len() as u64);
@@ -252,6 +264,7 @@ impl Report {
             end: Position::decode(input)?,
             lineage: input.varint()?,
             whole: input.flag()?,
+            used: input.flag()?,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,

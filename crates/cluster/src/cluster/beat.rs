@@ -43,6 +43,16 @@ impl Cluster {
         self.send_beacons();
     }
 
+    pub(super) fn feel_strain(&mut self, woke_late: Duration) {
+        let context = &mut self.context;
+        let since = context.now.checked_sub(context.config.timing.touch_timeout());
+        let heard = context.peers.values().filter(|peer| peer.was_heard_after(since));
+        let mut echoes: Vec<_> = heard.map(Peer::echo_time).chain([Duration::ZERO]).collect();
+        let middle = (echoes.len() - 1) / 2;
+        let echo = *echoes.select_nth_unstable(middle).1;
+        context.config.timing.election_timeout = self.strain.observe(woke_late, echo);
+    }
+
     /// Links go to members, to nodes that still have a vote, and to any that only the
     /// configuration knows.
     pub(super) fn choose_links(&mut self) {

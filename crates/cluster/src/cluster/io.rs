@@ -1,6 +1,6 @@
 //! The driver's side of a [`Cluster`]: frames, links, the disk and the clock.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -18,6 +18,11 @@ impl Cluster {
     /// The nodes to keep both lanes open to, with the addresses to use.
     pub fn links(&self) -> &[Node] {
         &self.links
+    }
+
+    /// How long a handshake may take, or a log lane be silent, before the connection is given up.
+    pub fn link_timeout(&self) -> Duration {
+        4 * self.context.config.timing.election_timeout
     }
 
     /// Reports the state of a connection. Every link begins down, and no frame is made for one that
@@ -93,6 +98,7 @@ impl Cluster {
         }
         self.shards.iter_mut().for_each(Shard::resume);
         if now >= self.next_beat {
+            self.feel_strain(now - self.next_beat);
             self.next_beat = now + self.context.config.timing.heartbeat;
             self.beat();
         }

@@ -20,6 +20,7 @@ use crate::roster::{Change, ChangeError, Node, Standing};
 use crate::shard::{ProposeError, Shard};
 use crate::status::{NodeStatus, Status};
 use crate::storage::{DiskError, Recovered};
+use crate::strain::Strain;
 use crate::wire::Item;
 
 /// One node's replicas of every shard, and its links to its peers.
@@ -37,6 +38,7 @@ pub struct Cluster {
     shards: Vec<Shard>,
     /// Whether this node would be serving, if it were meant to.
     current: bool,
+    strain: Strain,
     next_beat: Instant,
     next_write: Instant,
     /// When the one write in flight began, on the context's waking clock.
@@ -87,6 +89,7 @@ impl Cluster {
         });
         let mut cluster = Self {
             shards: shards.collect::<Result<_, _>>()?,
+            strain: Strain::new(context.config.timing.election_timeout),
             context,
             current: false,
             next_beat: now,

@@ -35,8 +35,7 @@ pub(super) struct Network {
     tls: Authenticator,
     id: NodeId,
     shards: u16,
-    /// How long a handshake may take, and a log lane be silent.
-    patience: Duration,
+
     /// Tokens are never reused, so the lowest is the oldest.
     links: BTreeMap<Token, Link>,
     last_token: Token,
@@ -74,7 +73,7 @@ impl Network {
             tls,
             id: config.id,
             shards: config.homes.len() as u16,
-            patience: 4 * config.timing.election_timeout,
+
             links: BTreeMap::new(),
             last_token: LISTENER,
             routes: BTreeMap::new(),
@@ -125,7 +124,7 @@ impl Network {
         if now >= self.next_tend {
             // Time for which this process was stalled is not its peers' silence: they may be on
             // the same machine.
-            let stalled = (now - self.next_tend).saturating_sub(self.patience / 4);
+            let stalled = (now - self.next_tend).saturating_sub(cluster.link_timeout() / 4);
             self.links.values_mut().for_each(|link| link.heard = now.min(link.heard + stalled));
             self.next_tend = now + TEND_INTERVAL;
             self.accept(now);
@@ -227,7 +226,7 @@ impl Network {
             let wanted =
                 link.route.is_none_or(|(id, _)| cluster.links().iter().any(|it| it.id == id));
             let may_be_quiet = link.up && link.route.is_some_and(|(_, lane)| lane == Lane::Bulk);
-            !wanted || !may_be_quiet && now > link.heard + self.patience
+            !wanted || !may_be_quiet && now > link.heard + cluster.link_timeout()
         };
         let stale: Vec<_> =
             self.links.iter().filter(|(_, it)| is_stale(it)).map(|(t, _)| *t).collect();

@@ -39,6 +39,7 @@ pub(super) struct Ballot {
     until: Duration,
     /// Whom the summoner waits for, by the ids that they had.
     summoned: Vec<ReplicaId>,
+    founding: bool,
 }
 
 impl Shard {
@@ -72,7 +73,8 @@ impl Shard {
             let others = reports.values().map(|report| report.id).filter(|id| *id != self.id());
             let summoned = others.collect();
             tracing::info!(shard = self.shard.0, term, "starting cold");
-            self.retire(term, None, summoned, context);
+            let founding = !reports.values().any(|report| report.used);
+            self.retire(term, None, summoned, founding, context);
             self.pursue_ballot(context);
         }
     }
@@ -127,9 +129,10 @@ impl Shard {
         }
 
         // A founding that was cut short leaves most disks empty too, but nothing to lose.
-        let holders = memberships.map(|it| it.established()).find(|voters| !voters.is_empty());
-        if let Some(holders) = holders.filter(|_| self.log().is_used()) {
-            let nodes = || holders.iter().map(|id| id.node());
+        if reports.values().any(|report| report.used) {
+            let voters = memberships.map(|it| it.established()).find(|voters| !voters.is_empty());
+            let holders = voters.map_or(awaited, |all| all.iter().map(|id| id.node()).collect());
+            let nodes = || holders.iter().copied();
             let is_empty = |node: &NodeId| reports.get(node).is_some_and(|report| !report.whole);
             let emptied: Vec<_> = nodes().filter(is_empty).collect();
             let lost = emptied.len() + nodes().filter(|node| dead.contains(node)).count();
@@ -140,11 +143,16 @@ impl Shard {
         Ok(reports)
     }
 
-    pub(super) fn hear_summons(&mut self, summons: Envelope, context: &mut Context) {
+    pub(super) fn hear_summons(
+        &mut self,
+        summons: Envelope,
+        founding: bool,
+        context: &mut Context,
+    ) {
         self.advance(context);
         let current = summons.to == self.id() && summons.term > self.node.raft.term;
         if current && self.leader.is_none() && self.is_at_rest() {
-            self.retire(summons.term, Some(summons.from), Vec::new(), context);
+            self.retire(summons.term, Some(summons.from), Vec::new(), founding, context);
         }
     }
 
@@ -154,15 +162,18 @@ impl Shard {
         term: u64,
         summoner: Option<ReplicaId>,
         summoned: Vec<ReplicaId>,
+        founding: bool,
         context: &mut Context,
     ) {
         let id = ReplicaId::fresh(context.config.id, &mut context.rng);
         self.state.term = term;
+        self.state.whole |= founding;
         self.writes.next();
         self.restart(id, self.log().membership_at(self.applied).clone());
         let timeout = context.config.timing.election_timeout;
         let until = context.awake + BALLOT_TIMEOUTS * timeout + context.jitter(timeout);
-        self.ballot = Some(Ballot { term, summoner: summoner.unwrap_or(id), until, summoned });
+        self.ballot =
+            Some(Ballot { term, summoner: summoner.unwrap_or(id), until, summoned, founding });
     }
 
     fn restart(&mut self, id: ReplicaId, membership: Arc<Membership>) {
@@ -190,9 +201,10 @@ impl Shard {
                 Some(report) if report.end > self.end() => return,
                 Some(report) => drop(pledged.insert(report.id)),
                 None => {
-                    let summons = Envelope { from: self.id(), to, term: ballot.term };
+                    let envelope = Envelope { from: self.id(), to, term: ballot.term };
+                    let summons = ShardItem::Summons { envelope, founding: ballot.founding };
                     if let Some(outbox) = context.outbox(to.node(), Lane::Log) {
-                        outbox.push(&Item::Shard(self.shard, ShardItem::Summons(summons)));
+                        outbox.push(&Item::Shard(self.shard, summons));
                     }
                 }
             }

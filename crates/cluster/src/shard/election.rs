@@ -126,6 +126,7 @@ impl Shard {
             end: self.end(),
             lineage: self.log().membership_at(self.state.commit).lineage,
             whole: self.state.whole,
+            used: self.log().is_used(),
             eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge(),
             dead: context.declared_dead(),

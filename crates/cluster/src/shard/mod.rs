@@ -122,7 +122,9 @@ impl Shard {
                 self.take_on(&report, context);
                 self.hear_report(report, context);
             }
-            ShardItem::Summons(summons) => self.hear_summons(summons, context),
+            ShardItem::Summons { envelope, founding } => {
+                self.hear_summons(envelope, founding, context)
+            }
             ShardItem::Snapshot(envelope, meta, data) => {
                 self.receive_snapshot(envelope, meta, data, context);
             }

@@ -149,6 +149,32 @@ fn a_loaded_machine_holds_no_elections() {
 }
 
 #[test]
+fn a_starved_machine_slows_down_instead_of_electing() {
+    let mut world = World::serving(22, 9, 9);
+    let (elections, mut unserved) = (world.elections, 0);
+    for _ in 0..1200 {
+        // Every node runs for a moment, and then waits up to a second for a processor.
+        for id in ids(0..9) {
+            if !world.hardware.is_frozen(id) && world.rng.bool() {
+                unserved += usize::from(!world.cluster(id).serving());
+                world.hardware.freeze(id, ms(world.rng.u64(..1000)));
+            }
+        }
+        world.run(ms(50));
+    }
+    let (elections, stall) = (world.elections - elections, world.longest_stall());
+    println!("{elections} elections, {unserved} times not serving, longest stall {stall:.2?}");
+    assert!(elections == 0 && unserved == 0 && stall < secs(5));
+
+    // The patience does not outlast its cause.
+    world.run(secs(20));
+    world.longest_stall();
+    world.cut_power(world.leader(0).unwrap());
+    world.run(secs(3));
+    assert!(world.longest_stall() < ms(1500));
+}
+
+#[test]
 fn without_a_majority_nothing_is_applied() {
     let mut world = World::serving(8, 4, 2);
     world.partition(&ids(0..2), true, true);
@@ -259,7 +285,24 @@ fn emptied_nodes_neither_found_a_cluster_nor_resume_one_as_a_majority() {
     world.hardware.heal();
     world.run(secs(20));
     assert_eq!(world.leader(0), None);
-    assert_eq!(world.cluster(NodeId(2)).status().cold_start, Some(ColdStart::Emptied(ids(0..2))));
+    for id in ids(0..3) {
+        assert_eq!(world.cluster(id).status().cold_start, Some(ColdStart::Emptied(ids(0..2))));
+    }
+}
+
+#[test]
+fn a_node_cut_off_at_the_founding_does_not_count_as_emptied() {
+    let mut world = World::new(21, 3, 1);
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.run_until("node 0 is elected", secs(3), |it| {
+        it.processes[&NodeId(0)].cluster.leader(ShardId(0)).is_some()
+    });
+    world.cut_power(NodeId(2));
+    world.run(secs(2));
+    ids(0..2).into_iter().for_each(|id| world.cut_power(id));
+    world.hardware.disk(NodeId(1)).restore(Backup::default());
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.drain(&ids(0..3), secs(3));
 }
 
 /// Only nodes 0 and 1 hold the latest entries. Node 0 is down, and node 1's disk goes back.
