@@ -16,7 +16,8 @@ pub struct Config {
     pub persistent: bool,
     /// How many bytes the relay may send ahead of what has been processed and saved.
     pub credit_bytes: u64,
-    /// How long a connection may be silent, with nothing awaited, before it is pinged.
+    /// How long a connection may be silent, with nothing awaited, before it is pinged. It is
+    /// pinged sooner just after a message.
     pub idle_ping_ms: u64,
     /// How many one-time key packages to keep on the relay, besides the last resort. `None`
     /// publishes nothing, so the device cannot be added to a group.

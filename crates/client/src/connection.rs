@@ -125,7 +125,12 @@ impl Connection {
     }
 
     pub(crate) fn set_waiting(&mut self, wait: Wait, now_ms: u64) {
-        self.pulse.set_waiting(wait, now_ms);
+        self.pulse.set_waiting(wait, self.ready, now_ms);
+    }
+
+    /// A message has come, so more may be on their way.
+    pub(crate) fn heard_message(&mut self, now_ms: u64) {
+        self.pulse.hear_message(now_ms);
     }
 
     /// Whether a ping is unanswered.
@@ -277,7 +282,8 @@ impl Connection {
     fn next_dial_ms(&self) -> Option<u64> {
         let search =
             self.search.as_ref().filter(|_| self.current.is_none() || self.pulse.is_overdue());
-        search.map(|search| search.next_dial_ms(self.pulse.is_urgent()))
+        search
+            .map(|search| search.next_dial_ms(self.pulse.is_urgent(), self.federation.relays.len()))
     }
 
     /// Relays that no dial is waiting for. The current one counts only if there is no other.

@@ -2,7 +2,11 @@
 //!
 //! Any sign of life answers a probe. Suspicion costs a dial, so each one doubles the patience for
 //! the next: a relay that is merely overloaded, or a frame that takes long to arrive, meets a few
-//! dials and then none.
+//! dials and then none. The first prompt answer undoes that, so one fault does not dull the device
+//! to the next.
+//!
+//! A device that only listens cannot know what it is missing. It pings soon after a message, when
+//! more are likely and its radio is awake anyway, and ever more rarely as the quiet goes on.
 
 /// How long an awaited answer may take before a ping. Longer than a send to the farthest region.
 const PING_AFTER_MS: u64 = 400;
@@ -13,6 +17,9 @@ const DOWNLOAD_MS: u64 = 4000;
 /// The least time that a Hello is given. It may have to wait for the log.
 const READY_MS: u64 = 1500;
 const MOST_DOUBLINGS: u32 = 6;
+const MOST_PATIENCE_MS: u64 = 64_000;
+/// The silence after a message that brings the first ping.
+const LULL_MS: u64 = 2000;
 /// One doubling is forgotten after each such span without suspicion.
 const FORGIVE_MS: u64 = 20_000;
 
@@ -31,6 +38,8 @@ pub(crate) enum Wait {
 #[derive(Debug, Default)]
 pub(super) struct Pulse {
     heard_ms: u64,
+    /// When the last message came.
+    chatter_ms: Option<u64>,
     wait: Wait,
     /// When the device began to wait for what it is waiting for.
     awaited_ms: Option<u64>,
@@ -52,6 +61,10 @@ impl Pulse {
         self.awaited_ms = self.awaited_ms.map(|_| now_ms);
         self.probed_ms = Some(now_ms);
         self.overdue = false;
+    }
+
+    pub(super) fn hear_message(&mut self, now_ms: u64) {
+        self.chatter_ms = Some(now_ms);
     }
 
     pub(super) fn hear(&mut self, now_ms: u64) {
@@ -76,7 +89,11 @@ impl Pulse {
         self.wait == Wait::Errand
     }
 
-    pub(super) fn set_waiting(&mut self, wait: Wait, now_ms: u64) {
+    pub(super) fn set_waiting(&mut self, wait: Wait, ready: bool, now_ms: u64) {
+        let prompt = |since_ms| now_ms <= since_ms + PING_AFTER_MS + PONG_MS;
+        if ready && wait == Wait::Nothing && self.awaited_ms.is_some_and(prompt) {
+            self.doublings = 0;
+        }
         self.wait = wait;
         self.awaited_ms = (wait != Wait::Nothing).then(|| self.awaited_ms.unwrap_or(now_ms));
     }
@@ -104,9 +121,11 @@ impl Pulse {
                 Wait::Nothing | Wait::Errand => PONG_MS,
             };
             let patience_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
-            return probed_ms + (patience_ms << self.doublings_at(probed_ms));
+            return probed_ms + (patience_ms << self.doublings_at(probed_ms)).min(MOST_PATIENCE_MS);
         }
-        let idle_ms = self.heard_ms.saturating_add(idle_ping_ms);
+        let quiet_ms =
+            self.chatter_ms.map_or(u64::MAX, |at_ms| self.heard_ms.saturating_sub(at_ms));
+        let idle_ms = self.heard_ms.saturating_add(quiet_ms.max(LULL_MS).min(idle_ping_ms));
         // The longer a live relay has kept us waiting, the less its silence means.
         self.awaited_ms.map_or(idle_ms, |since_ms| {
             let gap_ms = PING_AFTER_MS.max(self.heard_ms.saturating_sub(since_ms) / 4);

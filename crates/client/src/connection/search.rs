@@ -1,6 +1,6 @@
 //! When to dial next, while looking for a relay.
 
-/// How many dials follow each other at a steady pace before the search backs off.
+/// How many dials, at least, follow each other at a steady pace before the search backs off.
 const BRISK_DIALS: usize = 6;
 /// The head start of each dial while the user waits, and while nobody does. An idle device is
 /// slow to race so that a crowd arriving at once does not multiply its own handshakes.
@@ -30,10 +30,12 @@ impl Search {
         Self { idle_until_ms, ..Self::default() }
     }
 
-    pub(super) fn next_dial_ms(&self, urgent: bool) -> u64 {
+    pub(super) fn next_dial_ms(&self, urgent: bool, relays: usize) -> u64 {
         let (gap_ms, start_ms) =
             if urgent { (URGENT_GAP_MS, 0) } else { (IDLE_GAP_MS, self.idle_until_ms) };
-        let doublings = self.tried.len().saturating_sub(BRISK_DIALS).min(MOST_DOUBLINGS);
+        // Almost half of a large cluster may be silent, and a run of bad luck there is no outage.
+        let extra = self.tried.len().saturating_sub(BRISK_DIALS.max(relays / 3));
+        let doublings = (extra / (relays / 8).max(1)).min(MOST_DOUBLINGS);
         let after = |dialled_ms| dialled_ms + (gap_ms << doublings) * self.stretch / 100;
         self.dialled_ms.map_or(start_ms, after).max(self.barred_until_ms)
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use hawser_protocol::limits::FRAME_BYTES;
+use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
     Challenge, Hello, Message, Ready, Reason, Refusal, RelayFrame, Subject, notice::Kind,
 };
@@ -55,6 +56,9 @@ impl Device {
     fn dispatch(&mut self, kind: Kind) {
         match kind {
             Kind::Record(record) => {
+                if matches!(record.body, Some(Body::Message(_))) {
+                    self.connection.heard_message(self.cx.now_ms);
+                }
                 self.tell(record.group, |group, cx| group.handle_record(&record, cx))
             }
             Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),

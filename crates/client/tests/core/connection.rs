@@ -87,6 +87,36 @@ fn any_silent_minority_is_left_in_time() {
 }
 
 #[test]
+fn earlier_faults_do_not_slow_the_escape_from_a_silent_region() {
+    let worst_ms = worst_wait_ms(|world, _| {
+        let group = world.phones[0].device.groups().next().unwrap().id();
+        for _ in 0..4 {
+            let node = world.phones[0].device.relay().unwrap();
+            world.set_health(node, Health::Silent);
+            world.send(0, group, "anyone?");
+            world.run(3000);
+            // It restarts: a connection cannot lose frames and carry on.
+            world.set_health(node, Health::Dead);
+            world.set_health(node, Health::Up);
+        }
+        let node = world.phones[0].device.relay().unwrap();
+        strike_region(world, node, Health::Silent);
+    });
+    assert!(worst_ms <= 2600);
+}
+
+#[test]
+fn a_listener_in_a_conversation_leaves_a_silent_node_within_seconds() {
+    let (mut world, group) = pair(1, 0);
+    world.send(1, group, "are you there?");
+    world.run(500);
+    let node = world.phones[0].device.relay().unwrap();
+    world.set_health(node, Health::Silent);
+    world.run(2500);
+    assert!(world.phones[0].device.relay().is_some_and(|other| other != node));
+}
+
+#[test]
 fn a_device_goes_home_when_its_region_is_back() {
     let (mut world, group) = pair(1, 1);
     strike_region(&mut world, 3, Health::Dead);
