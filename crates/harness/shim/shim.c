@@ -3,12 +3,15 @@
 //
 // HAWSER_SHIM_CLOCK names a file of eight bytes: nanoseconds to add to the wall clock.
 //
+// HAWSER_SHIM_AILMENTS names a file that holds a `struct ailments`.
+//
 // HAWSER_SHIM_JOURNAL names a file to which we append, before each change to a regular file, what
 // it takes to undo that change, and after each sync, which changes it made safe. The reader is
 // src/stage/journal.rs. Writes through a mapping or a raw system call are not seen.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <stdarg.h>
 #include <stdint.h>
@@ -40,6 +43,12 @@ struct entry {
   uint64_t kind, inode, offset, length, size;
 };
 
+struct ailments {
+  char slow_disk, full_disk, wrong_clock;
+};
+
+static const struct ailments healthy;
+static const volatile struct ailments *ailments = &healthy;
 static int journal = -1;
 static const volatile int64_t *clock_offset;
 
@@ -48,14 +57,18 @@ static void fail(const char *what) {
   abort();
 }
 
+static void *map(const char *path, size_t length) {
+  int fd = REAL(open)(path, O_RDONLY);
+  void *mapping = mmap(NULL, length, PROT_READ, MAP_SHARED, fd, 0);
+  if (mapping == MAP_FAILED) fail(path);
+  close(fd);
+  return mapping;
+}
+
 __attribute__((constructor)) static void start(void) {
   const char *path;
-  if ((path = getenv("HAWSER_SHIM_CLOCK"))) {
-    int fd = REAL(open)(path, O_RDONLY);
-    clock_offset = mmap(NULL, sizeof *clock_offset, PROT_READ, MAP_SHARED, fd, 0);
-    if (clock_offset == MAP_FAILED) fail(path);
-    close(fd);
-  }
+  if ((path = getenv("HAWSER_SHIM_CLOCK"))) clock_offset = map(path, sizeof *clock_offset);
+  if ((path = getenv("HAWSER_SHIM_AILMENTS"))) ailments = map(path, sizeof *ailments);
   if ((path = getenv("HAWSER_SHIM_JOURNAL"))) {
     journal = REAL(open)(path, O_WRONLY | O_APPEND | O_CLOEXEC);
     if (journal < 0) fail(path);
@@ -64,8 +77,10 @@ __attribute__((constructor)) static void start(void) {
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
   int result = REAL(clock_gettime)(clock, now);
-  if (!result && clock_offset && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
-    int64_t nanoseconds = now->tv_sec * 1000000000LL + now->tv_nsec + *clock_offset;
+  if (!result && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+    if (ailments->wrong_clock) now->tv_sec += 40 * 86400;
+    int64_t nanoseconds = now->tv_sec * 1000000000LL + now->tv_nsec;
+    if (clock_offset) nanoseconds += *clock_offset;
     now->tv_sec = nanoseconds / 1000000000;
     now->tv_nsec = nanoseconds % 1000000000;
   }
@@ -128,6 +143,7 @@ static size_t total(const struct iovec *parts, int count) {
   ssize_t name parameters {                                                                        \
     struct stat file;                                                                              \
     if (!watched(fd, &file)) return REAL(name) arguments;                                          \
+    if (ailments->full_disk) return errno = ENOSPC, -1;                                            \
     int flags = fcntl(fd, F_GETFL);                                                                \
     off_t start = flags & O_APPEND ? file.st_size : at == AT_CURSOR ? lseek(fd, 0, SEEK_CUR) : at; \
     keep(fd, &file, start, start + length);                                                        \
@@ -161,6 +177,7 @@ RESIZE(fallocate64, (int fd, int mode, off64_t o, off64_t n), (fd, mode, o, n), 
     struct stat file;                                                                              \
     if (!watched(fd, &file)) return REAL(name)(fd);                                                \
     uint64_t before = journal_end();                                                               \
+    if (ailments->slow_disk) sleep(1);                                                             \
     int result = REAL(name)(fd);                                                                   \
     if (!result) mark_safe(&file, before);                                                         \
     return result;                                                                                 \

@@ -240,16 +240,41 @@ pub enum FaultKind {
     Restore,
     /// Traffic with other nodes is lost.
     Partition,
+    /// Each sync takes a second.
+    SlowDisk,
+    /// Every write to a file fails for want of space.
+    FullDisk,
+    /// The wall clock is 40 days ahead.
+    WrongClock,
 }
 
 impl FaultKind {
     /// Every kind.
-    pub const ALL: [Self; 6] =
-        [Self::Kill, Self::PowerLoss, Self::Pause, Self::Wipe, Self::Restore, Self::Partition];
+    pub const ALL: [Self; 9] = [
+        Self::Kill,
+        Self::PowerLoss,
+        Self::Pause,
+        Self::Wipe,
+        Self::Restore,
+        Self::Partition,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::WrongClock,
+    ];
 
     /// Its name in workloads and reports.
     pub fn name(self) -> &'static str {
-        ["kill", "power_loss", "pause", "wipe", "restore", "partition"][self as usize]
+        [
+            "kill",
+            "power_loss",
+            "pause",
+            "wipe",
+            "restore",
+            "partition",
+            "slow_disk",
+            "full_disk",
+            "wrong_clock",
+        ][self as usize]
     }
 }
 

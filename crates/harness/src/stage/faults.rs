@@ -15,6 +15,7 @@ use hawser_workload::{Fault, FaultKind, GroupId, Target, Time};
 
 use super::disk::Image;
 use super::local::Stage;
+use super::shim::Ailment;
 use crate::conductor::CommitWatch;
 use crate::script::Zero;
 
@@ -105,7 +106,7 @@ impl<'a> Director<'a> {
         let Some(orderer) = self.await_moment(fault) else { return Ok(None) };
         let victims = self.choose(fault, orderer);
         let at = self.zero.now();
-        self.strike(fault, &victims);
+        self.strike(fault, &victims)?;
 
         let mut until = None;
         if fault.lasts.is_some_and(|lasts| self.sleep_until(at + lasts)) {
@@ -170,8 +171,11 @@ impl<'a> Director<'a> {
         outward.chain(inward).collect()
     }
 
-    fn strike(&self, fault: &Fault, victims: &[usize]) {
-        let nodes = victims.iter().map(|&victim| &self.stage.nodes[victim]);
+    fn strike(&self, fault: &Fault, victims: &[usize]) -> io::Result<()> {
+        let mut nodes = victims.iter().map(|&victim| &self.stage.nodes[victim]);
+        if let Some(ailment) = Ailment::of(fault.kind) {
+            return nodes.try_for_each(|node| node.set_ailing(ailment, true));
+        }
         match fault.kind {
             FaultKind::Partition => {
                 let weather = self.stage.network.weather();
@@ -184,10 +188,9 @@ impl<'a> Director<'a> {
                 nodes.clone().for_each(|node| node.freeze());
                 nodes.for_each(|node| node.kill());
             }
-            FaultKind::Pause | FaultKind::PowerLoss | FaultKind::Wipe | FaultKind::Restore => {
-                nodes.for_each(|node| node.freeze());
-            }
+            _ => nodes.for_each(|node| node.freeze()),
         }
+        Ok(())
     }
 
     fn relent(&self, fault: &Fault, victims: &[usize], images: &[Image]) -> io::Result<()> {
@@ -208,10 +211,16 @@ impl<'a> Director<'a> {
 
     fn revive(&self, kind: FaultKind, victim: usize, images: &[Image]) -> io::Result<()> {
         let node = &self.stage.nodes[victim];
+        if kind == FaultKind::FullDisk && node.is_running() {
+            return Err(io::Error::other(format!("{} carried on with a full disk", node.name)));
+        }
+        if let Some(ailment) = Ailment::of(kind) {
+            node.set_ailing(ailment, false)?;
+        }
         if kind == FaultKind::Pause {
             node.thaw();
-        } else {
-            if kind != FaultKind::Kill {
+        } else if !matches!(kind, FaultKind::SlowDisk | FaultKind::WrongClock) {
+            if !matches!(kind, FaultKind::Kill | FaultKind::FullDisk) {
                 self.stage.network.weather().forget_connections(victim);
                 node.kill();
             }

@@ -18,7 +18,7 @@ use hawser_workload::{FaultKind, Plan, Region};
 
 use super::network::Network;
 use super::node::{Launcher, Node};
-use super::shim::Shim;
+use super::shim::{Ailment, Shim};
 use super::status::{self, Status};
 use crate::cores::Cores;
 use crate::progress::Phase;
@@ -70,12 +70,15 @@ impl Stage {
         let binary = options.relay_binary.clone().unwrap_or(beside);
         ensure!(binary.is_file(), "there is no relay at {}: build it first", binary.display());
         let loses_writes = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::Restore);
+        let ails = plan.faults().iter().any(|fault| Ailment::of(fault.kind).is_some());
         let launcher = Arc::new(Launcher {
             binary,
             cores: options.relay_cores.clone().unwrap_or_default(),
             shim: Shim::new(home)?,
-            watch_disk: plan.faults().iter().any(|f| loses_writes(f.kind) && f.lasts.is_some()),
+            watch_disk: ails
+                || plan.faults().iter().any(|f| loses_writes(f.kind) && f.lasts.is_some()),
             move_clock: !behind.is_zero(),
+            ails,
         });
         launcher.shim.set_clock_back(behind)?;
 

@@ -12,7 +12,7 @@ use hawser_relay::federation::NodePlan;
 use hawser_workload::Region;
 
 use super::disk::Disk;
-use super::shim::Shim;
+use super::shim::{Ailment, Shim};
 use crate::cores::Cores;
 use crate::process::{Process, Usage};
 
@@ -24,6 +24,7 @@ pub(super) struct Launcher {
     /// The shim is loaded only for what the workload needs of it.
     pub(super) watch_disk: bool,
     pub(super) move_clock: bool,
+    pub(super) ails: bool,
 }
 
 pub(super) struct Node {
@@ -43,6 +44,8 @@ struct Life {
     /// Earlier processes' CPU time, and the largest of their peaks.
     spent: Usage,
     unplanned_exits: u32,
+    /// Whether its disk is full, so that it ought to exit with an error.
+    doomed: bool,
 }
 
 impl Node {
@@ -68,7 +71,7 @@ impl Node {
     }
 
     pub(super) fn start(&self) -> io::Result<()> {
-        let Launcher { binary, cores, shim, watch_disk, move_clock } = &*self.launcher;
+        let Launcher { binary, cores, shim, watch_disk, move_clock, ails } = &*self.launcher;
         let log = OpenOptions::new().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(binary);
         command.arg("relay").arg("--config").arg(&self.config);
@@ -79,8 +82,22 @@ impl Node {
         if *move_clock {
             shim.follow_clock(&mut command);
         }
+        if *ails {
+            shim.follow_ailments(&mut command, &self.ailments())?;
+        }
         self.life().process = Some(Process::spawn(command, cores)?);
         Ok(())
+    }
+
+    fn ailments(&self) -> PathBuf {
+        self.config.with_file_name("ailments")
+    }
+
+    pub(super) fn set_ailing(&self, ailment: Ailment, on: bool) -> io::Result<()> {
+        if ailment == Ailment::FullDisk {
+            self.life().doomed = on;
+        }
+        ailment.set(on, &self.ailments())
     }
 
     pub(super) fn kill(&self) {
@@ -102,8 +119,10 @@ impl Node {
         let last_usage = life.usage();
         if let Some(status) = life.process.as_mut().and_then(Process::ended) {
             (life.process, life.spent) = (None, last_usage);
-            life.unplanned_exits += 1;
-            eprintln!("\n{} ended by itself ({status}):\n{}", self.name, self.last_words());
+            if !(life.doomed && status.code() == Some(1)) {
+                life.unplanned_exits += 1;
+                eprintln!("\n{} ended by itself ({status}):\n{}", self.name, self.last_words());
+            }
         }
         life.process.is_some()
     }

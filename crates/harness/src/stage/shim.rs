@@ -1,4 +1,4 @@
-//! Installs `shim/shim.c` in a process, and moves the wall clock that it shows.
+//! Installs `shim/shim.c` in a process, moves the wall clock that it shows, and makes it ail.
 
 use std::fs::{self, File};
 use std::io;
@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use hawser_workload::FaultKind;
+
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
 /// The shim, unpacked, and the one clock of all the processes that follow it.
@@ -14,6 +16,30 @@ pub(super) struct Shim {
     library: PathBuf,
     clock_path: PathBuf,
     clock: File,
+}
+
+/// Something wrong with one machine. The order is that of `struct ailments` in the shim.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ailment {
+    SlowDisk,
+    FullDisk,
+    WrongClock,
+}
+
+impl Ailment {
+    pub(super) fn of(kind: FaultKind) -> Option<Self> {
+        match kind {
+            FaultKind::SlowDisk => Some(Self::SlowDisk),
+            FaultKind::FullDisk => Some(Self::FullDisk),
+            FaultKind::WrongClock => Some(Self::WrongClock),
+            _ => None,
+        }
+    }
+
+    /// Switches it on or off, for the process that follows `file`.
+    pub(super) fn set(self, on: bool, file: &Path) -> io::Result<()> {
+        File::options().write(true).open(file)?.write_all_at(&[on.into()], self as u64)
+    }
 }
 
 impl Shim {
@@ -33,6 +59,13 @@ impl Shim {
     /// Makes the process follow [`Self::set_clock_back`].
     pub(super) fn follow_clock(&self, command: &mut Command) {
         command.env("LD_PRELOAD", &self.library).env("HAWSER_SHIM_CLOCK", &self.clock_path);
+    }
+
+    /// Makes the process follow [`Ailment::set`]. Only a watched disk can ail.
+    pub(super) fn follow_ailments(&self, command: &mut Command, file: &Path) -> io::Result<()> {
+        File::options().create(true).append(true).open(file)?.set_len(3)?;
+        command.env("LD_PRELOAD", &self.library).env("HAWSER_SHIM_AILMENTS", file);
+        Ok(())
     }
 
     /// From now on the wall clock shows this much less than the true time.

@@ -8,7 +8,11 @@ use crate::load;
 
 #[test]
 fn every_shipped_workload_parses() {
-    for name in "catch-up decay failover harbor-day minority peak smoke storm".split(' ') {
+    for name in
+        "ailments blackout catch-up decay failover flapping harbor-day minority minority-worst \
+        peak smoke storm"
+            .split(' ')
+    {
         load(name, &[]).unwrap();
     }
 }
