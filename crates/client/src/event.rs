@@ -199,6 +199,8 @@ pub struct Change {
     pub newcomers: Vec<Peer>,
     /// Devices whose seat it ended.
     pub removed: Vec<DeviceId>,
+    /// Members that it gave new leaves, to recover from a commit that some could not read.
+    pub reseated: Vec<DeviceId>,
     /// Members whose leaf key it replaced, the committer included.
     pub updated: Vec<DeviceId>,
     /// The new policy, if it set one.

@@ -14,6 +14,7 @@ mod offers;
 mod outbox;
 mod planted;
 mod refusals;
+mod reseat;
 mod saved;
 mod seat;
 mod senders;
@@ -81,6 +82,8 @@ enum Standing {
     Watching {
         roster: Roster,
         blind: bool,
+        /// The epoch whose commit or Welcome was unsound, if that is why.
+        unreadable: Option<u64>,
     },
     /// Its cursor has expired, and it needs the current tree before it can watch. It last knew of
     /// this epoch.

@@ -65,8 +65,16 @@ impl Roster {
     ) -> Result<Verdict, Denial> {
         let Judged { commit, change } =
             rules::judge_commit(trust, &self.public, &body.commit, &body.proposals, time_ms)?;
-        let rules::Change { committer, added, removed, mut updated, policy, closes_window, .. } =
-            change;
+        let rules::Change {
+            committer,
+            added,
+            removed,
+            reseated,
+            mut updated,
+            policy,
+            closes_window,
+            ..
+        } = change;
         updated.extend(commit.has_path().then_some(committer));
         let next = Self {
             public: commit.next().clone(),
@@ -77,6 +85,7 @@ impl Roster {
             newcomers: added.iter().filter_map(|device| next.peer(*device)).collect(),
             added,
             removed,
+            reseated,
             updated,
             policy,
             members: next.public.member_count(),

@@ -11,6 +11,12 @@ pub const FRAME_BYTES: usize = 15 << 20;
 /// The largest ciphertext of one message.
 pub const MESSAGE_BYTES: usize = 128 << 10;
 
+/// The largest Commit. Its record, which also lists whom it adds and removes, fits in a frame.
+pub const COMMIT_BYTES: usize = 12 << 20;
+
+/// The largest GroupInfo.
+pub const GROUP_INFO_BYTES: usize = 64 << 10;
+
 /// The most devices in one group.
 pub const GROUP_MEMBERS: usize = 16_384;
 

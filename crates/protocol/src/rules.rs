@@ -24,9 +24,11 @@ pub struct Change {
     pub added: Vec<DeviceId>,
     /// The devices that lose theirs.
     pub removed: Vec<DeviceId>,
+    /// The devices that it removes and adds again. They get new leaves, and keep their seats.
+    pub reseated: Vec<DeviceId>,
     /// The devices whose Updates it folds in.
     pub updated: Vec<DeviceId>,
-    /// The author, and every device whose proposal it cites.
+    /// The author, every device whose proposal it cites, and every device that it reseats.
     pub served: Vec<DeviceId>,
     /// The devices that it may remove only by a Removal, each with the epoch of that request.
     pub warranted: Vec<(DeviceId, u64)>,
@@ -115,25 +117,28 @@ fn judge_change(
     if rejoin && commit.removed().is_empty() {
         return Err(Reason::Forbidden.because("only a member may rejoin by an external commit"));
     }
-    for added in commit.added() {
-        check_addition(&policy, &added.proposer, added.member.node())?;
-    }
     if let Some(change) = commit.extension_change()
         && !policy.is_admin(proposer(&change.proposer)?.person())
     {
         return Err(Reason::Forbidden.because("only admins may change the policy"));
     }
-    let warranted =
-        if rejoin { Vec::new() } else { check_removals(trust, group, &policy, commit)? };
-
-    let removed = sorted(commit.removed().iter().filter(|_| !rejoin).map(|gone| &gone.member));
-    let added = sorted(commit.added().iter().map(|added| &added.member));
+    let mut removed = sorted(commit.removed().iter().filter(|_| !rejoin).map(|gone| &gone.member));
+    let mut added = sorted(commit.added().iter().map(|added| &added.member));
+    let (mut reseated, mut warranted) = (Vec::new(), Vec::new());
     if added.iter().any(|device| removed.binary_search(device).is_ok()) {
-        return Err(Reason::Invalid.because("a commit removes a device and adds it again"));
+        check_reseat(group, commit)?;
+        (reseated, added, removed) = (added, Vec::new(), Vec::new());
+    } else if !rejoin {
+        for added in commit.added() {
+            check_addition(&policy, &added.proposer, added.member.node())?;
+        }
+        warranted = check_removals(trust, group, &policy, commit)?;
     }
+
     let updaters = commit.updated().iter().map(|update| &update.after);
     let adders = commit.added().iter().filter_map(|added| added.proposer.member());
     let entering = commit.added().iter().map(|added| &added.member);
+    let returning = entering.clone().filter(|_| !reseated.is_empty());
     let entering = entering.chain(rejoin.then(|| commit.committer()));
     Ok(Change {
         committer,
@@ -141,12 +146,27 @@ fn judge_change(
         added,
         removed,
         updated: sorted(updaters.clone()),
-        served: sorted(updaters.chain(adders).chain([commit.committer()])),
+        served: sorted(updaters.chain(adders).chain(returning).chain([commit.committer()])),
+        reseated,
         warranted,
         policy: commit.extension_change().map(|_| next_policy),
         closes_window: !commit.removed().is_empty() || commit.extension_change().is_some(),
         valid_until_ms: entering.map(valid_until_ms).min().unwrap_or(u64::MAX),
     })
+}
+
+/// Any member may reseat others, as that leaves the roster just as it was.
+fn check_reseat(group: &PublicGroup, commit: &ValidatedCommit) -> Result<(), Denial> {
+    let was_member = |new: &Member| {
+        group.member_by_id(new.id()).is_some_and(|old| old.credential() == new.credential())
+    };
+    let same_roster = commit.added().len() == commit.removed().len()
+        && commit.added().iter().all(|added| was_member(&added.member));
+    if same_roster && commit.cited().is_empty() && commit.extension_change().is_none() {
+        Ok(())
+    } else {
+        Err(Reason::Invalid.because("a commit that reseats members may do nothing else"))
+    }
 }
 
 fn check_addition(policy: &Policy, by: &Proposer, leaf: &LeafNode) -> Result<(), Denial> {

@@ -169,7 +169,7 @@ impl<C: MlsConfig> Foreigner<C> {
 
     fn rotate(&mut self) {
         let (group, epoch) = (self.group, self.keys.current_epoch());
-        self.line.send(vec![Ask { group, need: Need::Turn.into(), removals: Vec::new() }.into()]);
+        self.line.send(vec![Ask { group, need: Need::Turn.into(), ..Ask::default() }.into()]);
         while self.keys.current_epoch() == epoch {
             assert_eq!(self.step(), None);
         }

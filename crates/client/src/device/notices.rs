@@ -13,6 +13,7 @@ use crate::connection::LinkId;
 use crate::context::Scope;
 use crate::event::Event;
 use crate::group::Group;
+use crate::shelf::Shelf;
 
 impl Device {
     /// Takes one binary message. Frames on a link that the device has closed are ignored.
@@ -59,7 +60,9 @@ impl Device {
                 if matches!(record.body, Some(Body::Message(_))) {
                     self.connection.heard_message(self.cx.now_ms);
                 }
-                self.tell(record.group, |group, cx| group.handle_record(&record, cx))
+                self.tell_with_shelf(record.group, |group, shelf, cx| {
+                    group.handle_record(&record, shelf, cx);
+                });
             }
             Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),
             Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
@@ -68,10 +71,9 @@ impl Device {
                 self.tell(seat.group, |group, _| group.handle_seat(&seat));
             }
             Kind::Entry(entry) => {
-                if let Some(group) = self.groups.get_mut(&entry.group) {
-                    group.handle_entry(&entry, &mut self.shelf, &mut self.cx.scope(entry.group));
-                    self.stirred.push(entry.group);
-                }
+                self.tell_with_shelf(entry.group, |group, shelf, cx| {
+                    group.handle_entry(&entry, shelf, cx);
+                });
             }
             Kind::Collect(call) => {
                 self.tell(call.group, |group, _| group.handle_collect(call.epoch))
@@ -98,6 +100,20 @@ impl Device {
             }
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Pong(_) | Kind::Challenge(_) | Kind::Ready(_) => {}
+        }
+    }
+
+    /// For notices that may hold a Welcome.
+    fn tell_with_shelf(
+        &mut self,
+        id: GroupId,
+        run: impl FnOnce(&mut Group, &mut Shelf, &mut Scope),
+    ) {
+        if let Some(group) = self.groups.get_mut(&id) {
+            run(group, &mut self.shelf, &mut self.cx.scope(id));
+            if self.stirred.last() != Some(&id) {
+                self.stirred.push(id);
+            }
         }
     }
 

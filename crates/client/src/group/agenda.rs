@@ -23,6 +23,8 @@ pub(super) struct Agenda<'a> {
     pub(super) removals: Vec<WishId>,
     /// A commit that carried one of them was refused, so the next carries nothing else.
     pub(super) alone: bool,
+    /// For a device that is rejoining: the epoch that it could not enter.
+    pub(super) unreadable: Option<u64>,
 }
 
 impl<'a> Agenda<'a> {

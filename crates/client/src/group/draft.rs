@@ -135,14 +135,14 @@ impl Member {
 }
 
 /// A commit that this device would accept if it found it in the log.
-struct Draft {
+pub(super) struct Draft {
     built: BuiltCommit,
     body: CommitBody,
     name: [u8; 32],
 }
 
 impl Draft {
-    fn check(
+    pub(super) fn check(
         mut built: BuiltCommit,
         proposals: Vec<Bytes>,
         roster: &Roster,
@@ -154,7 +154,7 @@ impl Draft {
         Ok(Self { built, body, name })
     }
 
-    fn offer(
+    pub(super) fn offer(
         self,
         basis: [u8; 32],
         wishes: Vec<WishId>,

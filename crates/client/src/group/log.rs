@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
-use hawser_protocol::wire::{Certificate, MessageBody, Record, Warrants, Who, record::Body};
+use hawser_protocol::wire::{
+    Certificate, CommitBody, MessageBody, Record, Warrants, Who, record::Body,
+};
 use hawser_protocol::{DeviceId, planted, sequence_in};
 
 use super::content::Content;
@@ -12,10 +14,11 @@ use super::{Group, Member, Standing};
 use crate::context::Scope;
 use crate::event::{GapCause, GroupEvent, Lie, Received, Via};
 use crate::roster::Verdict;
+use crate::shelf::Shelf;
 use crate::store::Part;
 
 impl Group {
-    pub(crate) fn handle_record(&mut self, record: &Record, cx: &mut Scope) {
+    pub(crate) fn handle_record(&mut self, record: &Record, shelf: &mut Shelf, cx: &mut Scope) {
         let expected = self.feed.cursor;
         let Some(roster) = self.roster().filter(|_| record.number >= expected) else { return };
         if record.number > expected {
@@ -28,7 +31,7 @@ impl Group {
         match &record.body {
             Some(Body::Message(message)) => self.take_message(record, message, cx),
             Some(Body::Commit(commit)) => match cx.judge(roster, commit, record.time_ms) {
-                Ok(verdict) => self.take_commit(record, &verdict, cx),
+                Ok(verdict) => self.take_commit(record, commit, &verdict, shelf, cx),
                 Err(denial) => return self.feed.balk(record.number, Lie::BadCommit(denial), cx),
             },
             Some(Body::Departure(warrants)) => self.take_departure(warrants, cx),
@@ -97,7 +100,14 @@ impl Group {
         })
     }
 
-    fn take_commit(&mut self, record: &Record, verdict: &Verdict, cx: &mut Scope) {
+    fn take_commit(
+        &mut self,
+        record: &Record,
+        body: &CommitBody,
+        verdict: &Verdict,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
         let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
         self.wishes.note(change, epoch, cx);
         if change.removed.binary_search(&me).is_ok() {
@@ -106,6 +116,9 @@ impl Group {
         self.claims.spend(&change.added);
         self.departing.retain(|device| verdict.next.contains(*device));
         match &mut self.standing {
+            _ if change.reseated.binary_search(&me).is_ok() => {
+                self.take_new_leaf(record, body, verdict, shelf, cx);
+            }
             Standing::Member(member) => {
                 match member.keys.apply(&verdict.commit, self.offers.held()) {
                     Ok(true) => {

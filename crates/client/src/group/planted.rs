@@ -18,6 +18,10 @@ impl Group {
         };
         let (number, time_ms) = (self.feed.cursor, cx.device.log_ms());
         let body = Some(Body::Commit(body));
-        self.handle_record(&Record { group: cx.group, number, time_ms, body }, cx);
+        self.handle_record(
+            &Record { group: cx.group, number, time_ms, body },
+            &mut Default::default(),
+            cx,
+        );
     }
 }

@@ -30,7 +30,7 @@ struct Header {
 enum SavedStanding {
     Invited,
     Member { window: Window, since: u64, creating: bool, rotated_ms: u64 },
-    Watching { blind: bool },
+    Watching { blind: bool, unreadable: Option<u64> },
     Lost { epoch: u64 },
     Removed,
 }
@@ -96,9 +96,10 @@ impl Group {
                 member.rotated(rotated_ms, cx);
                 Standing::Member(Box::new(member))
             }
-            SavedStanding::Watching { blind } => Standing::Watching {
+            SavedStanding::Watching { blind, unreadable } => Standing::Watching {
                 roster: roster(PublicGroup::from_checkpoint(watched)?)?,
                 blind,
+                unreadable,
             },
             SavedStanding::Lost { epoch } => Standing::Lost { epoch },
             SavedStanding::Removed => Standing::Removed,
@@ -113,7 +114,9 @@ impl Group {
                 let Member { ref window, since, creating, rotated_ms, .. } = **member;
                 SavedStanding::Member { window: window.clone(), since, creating, rotated_ms }
             }
-            Standing::Watching { blind, .. } => SavedStanding::Watching { blind },
+            Standing::Watching { blind, unreadable, .. } => {
+                SavedStanding::Watching { blind, unreadable }
+            }
             Standing::Lost { epoch } => SavedStanding::Lost { epoch },
             Standing::Removed => SavedStanding::Removed,
         };

@@ -96,10 +96,10 @@ impl Group {
         self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
         self.read_ms = entry.time_ms;
         if lost {
-            return self.stand(Standing::Watching { roster, blind: true }, cx);
+            return self.stand(Standing::Watching { roster, blind: true, unreadable: None }, cx);
         }
         self.outbox.renumber(0, cx);
-        let Some((keys, name)) = open_welcome(entry, &roster, shelf, cx) else {
+        let Some((keys, name)) = open_welcome(&entry.welcome, &roster, shelf, cx) else {
             return self.watch(roster, entry.record, GapCause::Unreadable, cx);
         };
         let member = Member::new(keys, roster, cx);
@@ -110,7 +110,8 @@ impl Group {
 
     /// The keys are of no more use from this record on, so the device will rejoin.
     pub(super) fn watch(&mut self, roster: Roster, from: u64, cause: GapCause, cx: &mut Scope) {
-        self.stand(Standing::Watching { roster, blind: false }, cx);
+        let unreadable = (cause == GapCause::Unreadable).then(|| roster.epoch());
+        self.stand(Standing::Watching { roster, blind: false, unreadable }, cx);
         cx.event(GroupEvent::Gap { from, cause });
     }
 
@@ -125,7 +126,9 @@ impl Group {
                 member.announce(record.number, record.time_ms, via, cx);
                 Standing::Member(Box::new(member))
             }
-            None => Standing::Watching { roster, blind: self.is_blind() },
+            None => {
+                Standing::Watching { roster, blind: self.is_blind(), unreadable: self.unreadable() }
+            }
         };
         self.stand(standing, cx);
     }
@@ -152,13 +155,17 @@ impl Group {
         matches!(self.standing, Standing::Lost { .. } | Standing::Watching { blind: true, .. })
     }
 
+    pub(super) fn unreadable(&self) -> Option<u64> {
+        if let Standing::Watching { unreadable, .. } = self.standing { unreadable } else { None }
+    }
+
     fn restart_at(&mut self, cursor: u64) {
         self.feed = super::Feed::at(cursor);
         self.knocked = false;
     }
 
     /// Drops all that belonged to the old standing.
-    fn stand(&mut self, standing: Standing, cx: &mut Scope) {
+    pub(super) fn stand(&mut self, standing: Standing, cx: &mut Scope) {
         if let Standing::Member(member) = std::mem::replace(&mut self.standing, standing) {
             self.erased.extend(member.keys.erase());
         }
@@ -173,7 +180,7 @@ impl Group {
 }
 
 impl Member {
-    fn new(keys: hawser_mls::Group, roster: Roster, cx: &mut Scope) -> Self {
+    pub(super) fn new(keys: hawser_mls::Group, roster: Roster, cx: &mut Scope) -> Self {
         let (since, (creating, rotated_ms, rotate_ms)) = (roster.epoch(), Default::default());
         let window = Window::new(since);
         let mut member = Self { keys, roster, window, since, creating, rotated_ms, rotate_ms };
@@ -194,14 +201,14 @@ impl Member {
     }
 }
 
-/// The keys and the name that an Entry's Welcome holds for one of the device's packages.
-fn open_welcome(
-    entry: &Entry,
+/// The keys and the name that a Welcome holds for one of the device's packages.
+pub(super) fn open_welcome(
+    welcome: &[u8],
     roster: &Roster,
     shelf: &mut Shelf,
     cx: &mut Scope,
 ) -> Option<(hawser_mls::Group, String)> {
-    let welcome = Welcome::from_bytes(&entry.welcome).ok()?;
+    let welcome = Welcome::from_bytes(welcome).ok()?;
     let (key, tree) = (cx.device.identity.key(), TreeSource::Shared(roster.public()));
     let (number, (keys, info)) = shelf.secrets().find_map(|(number, package)| {
         let joined =

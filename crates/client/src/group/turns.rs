@@ -48,7 +48,8 @@ impl Turns {
             let targets: Vec<_> = agenda.remove.iter().copied().collect();
             let removal =
                 (!targets.is_empty()).then(|| cx.device.identity.removal(cx.group, epoch, targets));
-            let ask = Ask { group: cx.group, need: need.into(), removals: Vec::from_iter(removal) };
+            let (removals, unreadable) = (Vec::from_iter(removal), agenda.unreadable.unwrap_or(0));
+            let ask = Ask { group: cx.group, need: need.into(), removals, unreadable };
             cx.device.outlet.request(ask.into());
             self.asked = Some((need, agenda.removals.clone()));
         }
@@ -80,7 +81,11 @@ impl Group {
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         if let Some(turn) = turn {
-            match member.commit(&self.name, &agenda, &turn, &mut self.offers, cx) {
+            let answer = match turn.reseat.is_empty() {
+                true => member.commit(&self.name, &agenda, &turn, &mut self.offers, cx),
+                false => member.reseat(&self.name, &turn, &mut self.offers, cx),
+            };
+            match answer {
                 // The commit says all that an Ask would, but for a leave.
                 Ok(()) if agenda.remove.contains(&cx.device.id) => {}
                 Ok(()) => self.turns.asked = Some((agenda.need(), agenda.removals.clone())),
@@ -127,7 +132,7 @@ impl Group {
     }
 
     fn rejoin(&mut self, cx: &mut Scope) {
-        let Standing::Watching { roster, blind } = &mut self.standing else { return };
+        let Standing::Watching { roster, blind, unreadable } = &mut self.standing else { return };
         if let (_, Some(turn)) = self.turns.invitations(roster.epoch()) {
             match external_commit(roster, &turn, &mut self.offers, cx) {
                 Ok(()) if std::mem::take(blind) => {
@@ -146,7 +151,8 @@ impl Group {
                 Err(_) => pass(cx),
             }
         }
-        self.turns.ask(Need::Rejoin, &Agenda::default(), roster.epoch(), cx);
+        let agenda = Agenda { unreadable: *unreadable, ..Agenda::default() };
+        self.turns.ask(Need::Rejoin, &agenda, roster.epoch(), cx);
     }
 }
 

@@ -5,6 +5,7 @@ mod crashes;
 mod identity;
 mod lies;
 mod messages;
+mod poison;
 mod rejoining;
 mod sharing;
 mod wishes;

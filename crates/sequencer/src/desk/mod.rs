@@ -3,6 +3,7 @@
 mod bench;
 mod moves;
 mod queue;
+mod recovery;
 mod removals;
 mod repair;
 mod turns;
@@ -10,12 +11,14 @@ mod turns;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Reason, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 pub(crate) use self::moves::{Move, Task};
 use self::queue::CROWD;
+use self::recovery::Recovery;
 use self::removals::Removals;
 pub(crate) use self::removals::check_removal;
 use self::repair::Repair;
@@ -28,6 +31,10 @@ use crate::trees::Tree;
 /// A lease allows for a distant phone's round trip, and for the work that its commit will take.
 const LEASE: Duration = Duration::from_millis(400);
 const LEASE_PER_OPERATION: Duration = Duration::from_micros(200);
+/// Reseating a member costs as much as this many encryptions, its key package's journey included.
+const RESEAT_OPERATIONS: usize = 8;
+/// The most key packages, by size, in one reseat. Members beyond that rejoin by themselves.
+const RESEAT_BYTES: usize = 8 << 20;
 /// How many of each node's online members are remembered as able to commit a removal.
 const VOLUNTEERS: usize = 3;
 
@@ -37,6 +44,7 @@ pub(crate) struct Desk {
     pub(crate) turns: Turns,
     pub(crate) removals: Removals,
     pub(crate) repair: Repair,
+    pub(crate) recovery: Recovery,
     /// The epoch that is proposed, but not yet committed.
     pub(crate) proposed: Option<Proposed>,
     /// When the desk is next to be looked at.
@@ -54,7 +62,15 @@ pub(crate) struct Proposed {
 impl Desk {
     pub(crate) fn new(tip: Group, now: Instant) -> Self {
         let (turns, removals, repair) = (Turns::new(now), Removals::default(), Repair::new(now));
-        Self { tip, turns, removals, repair, proposed: None, alarm: None }
+        Self {
+            tip,
+            turns,
+            removals,
+            repair,
+            recovery: Recovery::default(),
+            proposed: None,
+            alarm: None,
+        }
     }
 
     /// The wait for what is under way, if anything is.
@@ -66,6 +82,9 @@ impl Desk {
     /// What to start, when nothing is under way: removals first, then other changes, then repair,
     /// and last whatever a device on the bench wants.
     pub(crate) fn next(&mut self, tree: &Tree, now: Instant) -> Move {
+        if let Some(rejoiner) = self.recovery.take_due() {
+            return Move::Invite(rejoiner, Task::Reseat);
+        }
         let going = self.removals.targets(&self.tip);
         if let Some(next) = self.turns.next(&going, tree.public.member_count(), now) {
             return next;
@@ -87,6 +106,7 @@ impl Desk {
         holder: DeviceId,
         task: Task,
         tree: &Tree,
+        state: &State,
         now: Instant,
     ) -> Turn {
         let mut turn = Turn { group, epoch: self.tip.epoch(), ..Turn::default() };
@@ -101,13 +121,29 @@ impl Desk {
                 turn.sequence = self.tip.seat(holder).map_or(0, |seat| seat.sequence);
             }
             Task::Repair => turn.repair = true,
+            Task::Reseat => turn.reseat = self.last_resorts(holder, tree, state),
         }
         let blanked = (turn.proposals.len() + turn.remove.len()) * tree.public.depth() as usize;
-        let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count());
+        let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count())
+            + RESEAT_OPERATIONS * turn.reseat.len();
         let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
-        let grant = Grant { remove: turn.remove.clone(), repair: turn.repair };
+        let (remove, reseat) = (turn.remove.clone(), task == Task::Reseat);
+        let grant = Grant { remove, repair: turn.repair, reseat };
         turn.lease_ms = self.turns.lease(holder, grant, usual, now).as_millis() as u32;
         turn
+    }
+
+    /// A key package for each of the other members.
+    fn last_resorts(&self, holder: DeviceId, tree: &Tree, state: &State) -> Vec<Bytes> {
+        let members = tree.public.members().map(|member| DeviceId::from(member.id()));
+        let staying = members.filter(|device| *device != holder && !self.tip.is_departing(*device));
+        let packages = staying.filter_map(|device| Some(&state.active(device).ok()?.last_resort));
+        let mut bytes = 0;
+        let fits = |package: &&Bytes| {
+            bytes += package.len();
+            bytes <= RESEAT_BYTES
+        };
+        packages.filter(|package| !package.is_empty()).take_while(fits).cloned().collect()
     }
 
     /// Takes one node's sample of online members.
@@ -122,13 +158,25 @@ impl Desk {
         }
     }
 
+    /// Refuses a device whose last commit many members could not read.
+    pub(crate) fn check_may_commit(&self, device: DeviceId, now: Instant) -> Result<(), Denial> {
+        match self.recovery.is_suspended(device, now) {
+            true => Err(Reason::Overloaded.because("members could not read this device's commit")),
+            false => Ok(()),
+        }
+    }
+
     /// Checks what only the leader knows: that a valid commit is also the one that is due.
     pub(crate) fn check(&self, change: &Change, grant: &Grant) -> Result<(), Denial> {
         let removes = |device: &DeviceId| change.removed.binary_search(device).is_ok();
         if !grant.remove.iter().all(removes) {
             return Err(Reason::Invalid.because("the commit leaves out a removal of its turn"));
         }
-        if !change.rejoin && !self.tip.departure.devices.iter().all(removes) {
+        let reseats = !change.reseated.is_empty();
+        if reseats && !grant.reseat {
+            return Err(Reason::Forbidden.because("members are reseated only by invitation"));
+        }
+        if !change.rejoin && !reseats && !self.tip.departure.devices.iter().all(removes) {
             return Err(Reason::Halted.because("the commit leaves out a departure"));
         }
         for (device, signed_at) in &change.warranted {
@@ -143,6 +191,9 @@ impl Desk {
     pub(crate) fn committed(&mut self, state: &State, now: Instant) -> Option<Arc<Tree>> {
         let Proposed { tree, change, repair_bytes } = self.proposed.take()?;
         self.removals.prune(&self.tip, state);
+        if let Some(change) = &change {
+            self.recovery.committed(change, tree.epoch(), tree.public.member_count(), now);
+        }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
         self.turns.committed(
             change.as_ref().map(|change| change.committer),
@@ -150,8 +201,12 @@ impl Desk {
             |device| self.removals.is_asker(device),
             now,
         );
-        let touched =
-            |change: &Change| change.added.len() + change.removed.len() + change.updated.len();
+        let touched = |change: &Change| {
+            [&change.added, &change.removed, &change.updated, &change.reseated]
+                .map(Vec::len)
+                .iter()
+                .sum::<usize>()
+        };
         if change.as_ref().map_or(0, touched) >= CROWD {
             self.repair.note_damage(now);
         }

@@ -22,4 +22,5 @@ pub(crate) enum Task {
     Change,
     Rejoin,
     Repair,
+    Reseat,
 }

@@ -51,6 +51,7 @@ enum Phase {
 pub(crate) struct Grant {
     pub(crate) remove: Vec<DeviceId>,
     pub(crate) repair: bool,
+    pub(crate) reseat: bool,
 }
 
 pub(crate) struct Turns {
@@ -94,6 +95,11 @@ impl Turns {
             self.phase = Phase::Open;
             self.bench.send(device, now);
         }
+    }
+
+    /// Whether somebody has been invited to reseat the group in this epoch.
+    pub(crate) fn is_reseating(&self) -> bool {
+        self.grants.iter().any(|(_, grant)| grant.reseat)
     }
 
     /// Whether a device has lately wasted a turn.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use hawser_mls::{Extension, GroupInfo, Member, PublicGroup, ValidatedCommit, Welcome};
+use hawser_protocol::limits::GROUP_INFO_BYTES;
 use hawser_protocol::rules::{Change, Judged, judge_commit, judge_group};
 use hawser_protocol::wire::{Commit, Create, Policy, Reason};
 use hawser_protocol::{About, Denial, DeviceId, Trust};
@@ -57,10 +58,12 @@ pub(super) fn commit(
     *proposals = commit.cited().iter().map(|place| proposals[*place].clone()).collect();
     let public = commit.next().clone();
     public.verify_group_info(&rejoinable(group_info)?)?;
+    // Members that are reseated find their Welcome in the record itself.
+    let welcomes = welcomes(&commit, welcome)?.filter(|_| change.reseated.is_empty());
     Ok(Verdict {
         change,
         certificates: certificates(commit.added().iter().map(|added| &added.member)),
-        welcomes: welcomes(&commit, welcome)?,
+        welcomes,
         exported: offer.checkpoint.then(|| public.to_checkpoint().into()),
         public,
     })
@@ -88,10 +91,15 @@ pub(super) fn creation(
 }
 
 fn rejoinable(group_info: &[u8]) -> Result<GroupInfo, Denial> {
+    if group_info.len() > GROUP_INFO_BYTES {
+        return Err(Reason::TooLarge.because(format!("a group info has {GROUP_INFO_BYTES} bytes")));
+    }
     let info = GroupInfo::from_bytes(group_info)?;
-    let has = |kind| info.extensions.get(kind).is_some();
-    if !has(Extension::EXTERNAL_PUB) || has(Extension::RATCHET_TREE) {
-        return Err(Reason::Invalid.because("a group info needs external_pub, and no tree"));
+    // With no usable key there would be no way back from a poisoned commit.
+    if info.external_pub().is_none() || info.extensions.get(Extension::RATCHET_TREE).is_some() {
+        return Err(
+            Reason::Invalid.because("a group info needs a usable external_pub, and no tree")
+        );
     }
     Ok(info)
 }

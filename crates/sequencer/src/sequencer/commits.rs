@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use hawser_protocol::limits::COMMIT_BYTES;
 use hawser_protocol::wire::{
     Commit, CommitBody, Create, CreationBody, Message, Reason, Record, record::Body,
 };
@@ -17,6 +19,8 @@ use crate::origin::Origin;
 use crate::state::Group;
 use crate::trees::Tree;
 
+const CHECKPOINTED_COMMIT_BYTES: usize = 1 << 20;
+
 impl Sequencer {
     /// Starts to judge a commit, if it may be the next.
     pub(super) fn offer(
@@ -25,6 +29,10 @@ impl Sequencer {
         about: About,
         commit: Commit,
     ) -> Result<(), Denial> {
+        let bytes = commit.encoded_len();
+        if bytes > COMMIT_BYTES {
+            return Err(Reason::TooLarge.because(format!("the limit is {COMMIT_BYTES} bytes")));
+        }
         let (group, epoch, now) = (commit.group, commit.epoch, self.now.instant);
         let shard = self.state.layout.group_shard(group);
         let (reign, time_ms) = (self.reign(shard)?.number, self.log_time_ms(shard));
@@ -34,11 +42,15 @@ impl Sequencer {
         if desk.tip.is_departing(origin.device) {
             return Err(Reason::NotAMember.because("this device is leaving the group"));
         }
+        if !desk.removals.is_asker(origin.device) {
+            desk.check_may_commit(origin.device, now)?;
+        }
         let Some(grant) = desk.turns.offer(origin, desk.removals.is_empty(), now) else {
             self.schedule(group);
             return Err(Reason::Queued.because("others are committing; wait for a turn"));
         };
-        let checkpoint = desk.tip.checkpoints.is_due(time_ms);
+        // A large commit leaves the checkpoint to the next, so that the entry fits the log.
+        let checkpoint = bytes <= CHECKPOINTED_COMMIT_BYTES && desk.tip.checkpoints.is_due(time_ms);
         let offer = Offer { origin, about, commit, grant, reign, time_ms, checkpoint };
         self.with_tree(group, epoch, Errand::Judge(Box::new(offer)));
         Ok(())
@@ -61,7 +73,9 @@ impl Sequencer {
 
     fn accept(&mut self, offer: Offer, verdict: Verdict) -> Result<(), Denial> {
         let Offer {
-            commit: Commit { group, epoch, commit, proposals, group_info, .. }, grant, ..
+            commit: Commit { group, epoch, commit, proposals, welcome, group_info },
+            grant,
+            ..
         } = offer;
         let Verdict { public, change, certificates, welcomes, exported } = verdict;
         let time_ms = self.log_time_ms(self.state.layout.group_shard(group));
@@ -86,7 +100,9 @@ impl Sequencer {
         let repair_bytes = repair.then_some(commit.len());
         let (added, removed) = (change.added.clone(), change.removed.clone());
         let (committer, epoch) = (change.committer, epoch + 1);
-        let body = CommitBody { committer, epoch, commit, proposals, added, removed, repair };
+        let welcome = if change.reseated.is_empty() { Bytes::new() } else { welcome };
+        let body =
+            CommitBody { committer, epoch, commit, proposals, added, removed, repair, welcome };
         self.append(group, Body::Commit(body), Some(Box::new(transition)))?;
         let tree = Arc::new(Tree::new(public, start));
         self.desk(group)?.proposed = Some(Proposed { tree, change: Some(change), repair_bytes });
@@ -95,10 +111,10 @@ impl Sequencer {
 
     /// A commit or a creation has been applied.
     pub(super) fn epoch_began(&mut self, group: GroupId, added: &[DeviceId]) {
-        let reign = self.reigns[usize::from(self.state.layout.group_shard(group))].as_mut();
-        let Some(desk) = reign.and_then(|reign| reign.desks.get_mut(&group)) else { return };
-        if let Some(tree) = desk.committed(&self.state, self.now.instant) {
-            self.trees.keep(group, tree, self.now.instant);
+        let now = self.now.instant;
+        let Ok((desk, state)) = self.desk_and_state(group) else { return };
+        if let Some(tree) = desk.committed(state, now) {
+            self.trees.keep(group, tree, now);
         }
         // A revocation may have come while the commit was on its way.
         added.iter().for_each(|device| self.expel(*device));

@@ -9,6 +9,7 @@ mod reign;
 mod schedule;
 mod upkeep;
 
+use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
@@ -215,19 +216,24 @@ impl Sequencer {
     }
 
     fn reign(&mut self, shard: ShardId) -> Result<&mut Reign, Denial> {
-        let reign = self.reigns[usize::from(shard)].as_mut();
-        reign.ok_or_else(|| Reason::Unavailable.because("this node does not lead that shard"))
+        self.reigns[usize::from(shard)].as_mut().ok_or_else(not_leading)
+    }
+
+    fn desk(&mut self, group: GroupId) -> Result<&mut Desk, Denial> {
+        self.desk_and_state(group).map(|(desk, _)| desk)
     }
 
     /// A group's desk, opened on first use.
-    fn desk(&mut self, group: GroupId) -> Result<&mut Desk, Denial> {
-        let shard = self.state.layout.group_shard(group);
-        if !self.reign(shard)?.desks.contains_key(&group) {
-            let applied = self.state.group(group).ok_or_else(stranger)?;
-            let desk = Desk::new(applied.as_ref().clone(), self.now.instant);
-            self.reign(shard)?.desks.insert(group, desk);
-        }
-        self.reign(shard)?.desks.get_mut(&group).ok_or_else(stranger)
+    fn desk_and_state(&mut self, group: GroupId) -> Result<(&mut Desk, &State), Denial> {
+        let reign = self.reigns[usize::from(self.state.layout.group_shard(group))].as_mut();
+        let desk = match reign.ok_or_else(not_leading)?.desks.entry(group) {
+            Occupied(desk) => desk.into_mut(),
+            Vacant(place) => {
+                let applied = self.state.group(group).ok_or_else(stranger)?;
+                place.insert(Desk::new(applied.as_ref().clone(), self.now.instant))
+            }
+        };
+        Ok((desk, &self.state))
     }
 
     /// The time that the shard's next entry will carry.
@@ -258,4 +264,8 @@ impl Sequencer {
     fn refuse(&mut self, to: Origin, about: About, denial: Denial) {
         self.notify(to, about.refusal(denial));
     }
+}
+
+fn not_leading() -> Denial {
+    Reason::Unavailable.because("this node does not lead that shard")
 }

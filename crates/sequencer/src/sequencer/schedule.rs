@@ -28,8 +28,16 @@ impl Sequencer {
             return Err(Reason::TooLarge.because(format!("the limit is {ASK_REMOVALS} removals")));
         }
         let (group, need, now) = (ask.group, ask.need(), self.now.instant);
+        let reporter = self.state.device(origin.device).filter(|_| ask.unreadable > 0);
+        let reporter = reporter.map(|device| device.parsed().grant.person);
         let desk = self.desk(group)?;
         desk.tip.seat(origin.device)?;
+        if let Some(person) = reporter {
+            desk.recovery.report(origin, person, ask.unreadable);
+        }
+        // A suspended device can still have others removed.
+        let mut outcome = desk.check_may_commit(origin.device, now);
+        let need = if outcome.is_ok() { need } else { Need::Nothing };
         desk.turns.ask(origin, need, now);
         match (ask.removals.is_empty(), need) {
             (true, Need::Nothing) => desk.turns.pass(origin.device, now),
@@ -37,7 +45,6 @@ impl Sequencer {
             (false, _) => desk.turns.volunteer(origin),
         }
         // One bad removal must not hold up the rest.
-        let mut outcome = Ok(());
         for removal in ask.removals {
             outcome = outcome.and(self.take_removal(group, origin.device, removal));
         }
@@ -51,20 +58,19 @@ impl Sequencer {
         asker: DeviceId,
         removal: Removal,
     ) -> Result<(), Denial> {
-        let reign = self.reigns[usize::from(self.state.layout.group_shard(id))].as_mut();
-        let Some(desk) = reign.and_then(|reign| reign.desks.get_mut(&id)) else { return Ok(()) };
+        let now = self.now.instant;
+        let (desk, state) = self.desk_and_state(id)?;
         // A device that is on its way out removes nobody: of two that name each other, one stays.
         if desk.removals.covers(&removal, &desk.tip)
             || desk.removals.targets(&desk.tip).contains(&asker)
         {
             return Ok(());
         }
-        if removal.asker != asker || !removal.is_signed_by(id, &self.state.active(asker)?.parsed())
-        {
+        if removal.asker != asker || !removal.is_signed_by(id, &state.active(asker)?.parsed()) {
             return Err(Reason::Invalid.because("the removal is not signed by this device"));
         }
-        check_removal(&removal, &desk.tip, &self.state)?;
-        desk.removals.add(removal, self.now.instant);
+        check_removal(&removal, &desk.tip, state)?;
+        desk.removals.add(removal, now);
         Ok(())
     }
 
@@ -82,6 +88,7 @@ impl Sequencer {
         let now = self.now.instant;
         let desk = self.desk(group)?;
         desk.tip.seat(origin.device)?;
+        desk.check_may_commit(origin.device, now)?;
         if epoch == desk.tip.epoch() {
             desk.turns.propose(origin, proposals, now);
         } else if !proposals.is_empty() {
@@ -118,6 +125,12 @@ impl Sequencer {
     pub(super) fn schedule(&mut self, group: GroupId) {
         let now = self.now.instant;
         let Ok(desk) = self.desk(group) else { return };
+        // A reseat can take seconds, and a removal must take effect sooner than that.
+        if desk.turns.is_reseating() && !desk.removals.is_empty() {
+            let warrants = desk.removals.take();
+            self.depart(group, warrants);
+            return self.schedule(group);
+        }
         let epoch = desk.tip.epoch();
         match desk.under_way(now) {
             Some(Move::Wait(until)) => self.set_alarm(group, until),
@@ -149,7 +162,8 @@ impl Sequencer {
                 self.set_alarm(group, Some(until));
             }
             Move::Invite(holder, task) => {
-                let turn = desk.invite(group, holder.device, task, tree, now);
+                let (desk, state) = self.desk_and_state(group)?;
+                let turn = desk.invite(group, holder.device, task, tree, state, now);
                 self.notify(holder, turn);
                 self.schedule(group);
             }

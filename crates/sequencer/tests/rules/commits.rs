@@ -72,6 +72,17 @@ fn only_an_enrolled_certificate_can_be_added() {
 }
 
 #[test]
+fn members_are_reseated_only_by_invitation_and_with_nothing_else() {
+    let mut dock = Dock::open(3);
+    let mut proposals = vec![dock.phones[0].remove(dock.id(1)), dock.add(1)];
+    let uninvited = dock.build(0, proposals.clone());
+    assert_eq!(dock.refusal(0, uninvited), Some(Reason::Forbidden));
+    proposals.push(dock.phones[0].remove(dock.id(2)));
+    let evicting = dock.build(0, proposals);
+    assert_eq!(dock.refusal(0, evicting), Some(Reason::Invalid));
+}
+
+#[test]
 fn a_member_can_rejoin_and_a_removed_device_cannot() {
     let mut dock = Dock::open(3);
     dock.post(1, 1);

@@ -99,12 +99,12 @@ impl Dock {
 
     pub(crate) fn ask(&mut self, phone: usize, need: Need) {
         self.node
-            .request(self.id(phone), Ask { group: GROUP, need: need.into(), removals: vec![] });
+            .request(self.id(phone), Ask { group: GROUP, need: need.into(), ..Ask::default() });
     }
 
     pub(crate) fn removal(&self, asker: usize, target: usize) -> Ask {
         let removals = vec![self.phones[asker].removal(self.id(target))];
-        Ask { group: GROUP, need: Need::Nothing.into(), removals }
+        Ask { group: GROUP, removals, ..Ask::default() }
     }
 
     pub(crate) fn ask_to_remove(&mut self, asker: usize, target: usize) {

@@ -23,7 +23,7 @@ use relay::Relay;
 pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 type Tamper = Box<dyn FnMut(usize, Notice) -> Vec<Notice>>;
-type Intercept = Box<dyn FnMut(&Request) -> Option<Vec<Notice>>>;
+type Intercept = Box<dyn FnMut(&mut Request) -> Option<Vec<Notice>>>;
 
 pub(crate) struct World {
     pub(crate) now_ms: u64,
@@ -37,7 +37,7 @@ pub(crate) struct World {
     pub(crate) requests: Vec<(usize, Request)>,
     /// Replaces each notice on its way to a phone.
     pub(crate) tamper: Tamper,
-    /// May answer a request in the relay's place.
+    /// May alter a request, or answer it in the relay's place.
     pub(crate) intercept: Intercept,
     /// How long a notice takes to download.
     pub(crate) transfer_ms: fn(&Notice) -> u64,

@@ -165,8 +165,8 @@ impl World {
             }
             Step::Up(_, node, _) if self.health[node] == Health::Silent => {}
             Step::Up(session, _, frame) => {
-                for request in DeviceFrame::decode(frame).unwrap().requests {
-                    match (self.intercept)(&request) {
+                for mut request in DeviceFrame::decode(frame).unwrap().requests {
+                    match (self.intercept)(&mut request) {
                         Some(answers) => {
                             answers.into_iter().for_each(|n| self.relay.tell(session, n))
                         }

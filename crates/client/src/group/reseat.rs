@@ -1,0 +1,94 @@
+//! Recovering a whole group from a commit that its members could not read.
+//!
+//! One member removes every other leaf and adds it again, in one commit whose Welcome travels in
+//! its record. Seats, sequence numbers and the policy carry on.
+
+use bytes::Bytes;
+use hawser_mls::{CommitRequest, Extensions, KeyPackage, Proposal, hash};
+use hawser_protocol::rules::unix_time;
+use hawser_protocol::wire::{Certificate, CommitBody, Message, Record, Turn};
+
+use super::content::NAME_EXTENSION;
+use super::draft::{Draft, Pass};
+use super::offers::Offers;
+use super::seat::open_welcome;
+use super::{Group, Member, Standing};
+use crate::context::Scope;
+use crate::event::{GapCause, Via};
+use crate::roster::Verdict;
+use crate::shelf::Shelf;
+
+impl Member {
+    /// Answers a Turn that holds the other members' key packages.
+    pub(super) fn reseat(
+        &self,
+        name: &str,
+        turn: &Turn,
+        offers: &mut Offers,
+        cx: &mut Scope,
+    ) -> Result<(), Pass> {
+        let mut pairs: Vec<[Proposal; 2]> =
+            turn.reseat.iter().filter_map(|package| self.replacement(package)).collect();
+        let built = loop {
+            if pairs.is_empty() {
+                return Err(Pass::Idle);
+            }
+            let request = CommitRequest {
+                proposals: pairs.concat(),
+                skip_invalid_proposals: true,
+                welcome_extensions: Extensions::default().with(NAME_EXTENSION, name),
+                ..CommitRequest::default()
+            };
+            let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
+            let built = self.keys.commit(request, now, &device.trust, device.chance.rng());
+            let built = built.map_err(|_| Pass::Idle)?;
+            if built.refused.is_empty() {
+                break built;
+            }
+            // Half of a pair would be an eviction. A member whose package is unfit keeps its leaf.
+            let mut unfit: Vec<usize> = built.refused.iter().map(|(at, _)| at / 2).collect();
+            unfit.dedup();
+            unfit.into_iter().rev().for_each(|pair| drop(pairs.swap_remove(pair)));
+        };
+        let draft = Draft::check(built, Vec::new(), &self.roster, cx).map_err(|_| Pass::Idle)?;
+        draft.offer(hash(&[b"reseat"]), Vec::new(), turn, offers, cx);
+        offers.commit.iter().for_each(|offer| offer.send(cx));
+        Ok(())
+    }
+
+    /// The proposals that give a member the leaf in this package, if it is that member's.
+    fn replacement(&self, package: &Bytes) -> Option<[Proposal; 2]> {
+        let package = KeyPackage::from_bytes(package).ok()?;
+        let credential = package.leaf_node.credential();
+        let member = self.roster.member(Certificate::decode(credential).ok()?.device())?;
+        (member.credential() == credential)
+            .then(|| [Proposal::Remove(member.leaf()), Proposal::Add(package.clone())])
+    }
+}
+
+impl Group {
+    /// Enters the epoch of a commit that has given this device a new leaf.
+    pub(super) fn take_new_leaf(
+        &mut self,
+        record: &Record,
+        body: &CommitBody,
+        verdict: &Verdict,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) {
+        let roster = verdict.next.clone();
+        // A device that has lost count of its messages, or may have a twin, still has to rejoin.
+        if matches!(self.standing, Standing::Watching { unreadable: None, .. }) {
+            return self.watch_commit(record, verdict, cx);
+        }
+        let Some((keys, name)) = open_welcome(&body.welcome, &roster, shelf, cx) else {
+            return self.watch(roster, record.number, GapCause::Unreadable, cx);
+        };
+        let member = Member::new(keys, roster, cx);
+        member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
+        if self.name.is_empty() {
+            self.name = name;
+        }
+        self.stand(Standing::Member(Box::new(member)), cx);
+    }
+}
