@@ -3,12 +3,15 @@
 use curve25519_dalek::constants::X25519_LOW_ORDER_POINTS;
 use hpke::aead::AesGcm128;
 use hpke::kdf::HkdfSha256;
+#[cfg(target_family = "wasm")]
 use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use rand_core::CryptoRng;
 
 use super::field::is_reduced;
 use super::hash::labelled;
+#[cfg(not(target_family = "wasm"))]
+use super::kem::Kem;
 use super::secret::{Secret, SecretBytes};
 use crate::codec::{Decode, Encode, Reader, wire_struct};
 use crate::error::Malformed;

@@ -8,6 +8,8 @@ mod claim;
 mod field;
 mod hash;
 mod hpke;
+#[cfg(not(target_family = "wasm"))]
+mod kem;
 mod secret;
 mod signature;
 
