@@ -48,6 +48,6 @@ Xeon VM, short credentials, the range of four runs' medians (three for OpenMLS).
 - **Each encryption takes about 92 µs, where the study has mls-rs on AWS-LC at 44.** So a rotation in
   a group of 32 is slower to build than theirs (0.67 against 0.40 ms), and so is any very wide path:
   removing 2,000 members takes 276 ms. The `hpke` crate uses a portable X25519, and derives each
-  ephemeral public key twice. Doing better means writing the KEM ourselves, and we have not.
+  ephemeral public key twice. We have since [put the KEM on AWS-LC](fold-by-subtree.md).
 - One suite, basic credentials and public handshakes; no reinitialisation or branching.
 - Secrets are wiped where they are kept. Copies that the compiler leaves on the stack are not.

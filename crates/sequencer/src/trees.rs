@@ -52,7 +52,7 @@ impl Tree {
         Some(total as f64 / self.public.member_count() as f64)
     }
 
-    fn leaf(&self, device: DeviceId) -> Option<LeafIndex> {
+    pub(crate) fn leaf(&self, device: DeviceId) -> Option<LeafIndex> {
         self.public.member_by_id(device.into()).map(|member| member.leaf())
     }
 }

@@ -86,7 +86,7 @@ impl Desk {
             return Move::Invite(rejoiner, Task::Reseat);
         }
         let going = self.removals.targets(&self.tip);
-        if let Some(next) = self.turns.next(&going, tree.public.member_count(), now) {
+        if let Some(next) = self.turns.next(&going, self.removals.since(), tree, now) {
             return next;
         }
         let next = match going.is_empty() {

@@ -1,5 +1,6 @@
 //! The devices that wait to change a group, and the proposals that they have sent in this epoch.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,12 +11,12 @@ use crate::origin::Origin;
 
 /// Folding blanks the tree while turns mend it, so fewer than this take turns.
 pub(super) const CROWD: usize = 6;
-/// The most that one turn folds in. A removal may have to wait for all of it to be checked.
-const FOLDED_DEVICES: usize = 400;
+/// A removal may have to wait for a whole fold, so one takes a third of a crowd, within these bounds.
+const FOLDED_DEVICES: RangeInclusive<usize> = 100..=400;
 const FOLDED_BYTES: usize = 2 << 20;
 /// Each fold costs every member a dear path, so a crowd is left to gather for this long, or until
 /// nobody has joined it for a moment.
-const GATHERING: Duration = Duration::from_millis(1200);
+const GATHERING: Duration = Duration::from_millis(1000);
 const LULL: Duration = Duration::from_millis(100);
 
 pub(super) struct Waiter {
@@ -76,18 +77,29 @@ impl Queue {
         self.0.iter().filter(|waiter| waiter.is_foldable()).count() >= CROWD
     }
 
-    /// Since when the crowd has been waiting, if it has finished gathering.
-    pub(super) fn gathered_since(&self, now: Instant) -> Option<Instant> {
-        let crowd = self.0.iter().filter(|waiter| waiter.is_foldable());
-        let (first, last) = (crowd.clone().next()?.since, crowd.clone().next_back()?.since);
-        let full = crowd.count() >= FOLDED_DEVICES;
-        (full || now >= last + LULL || now >= first + GATHERING).then_some(first)
+    /// Whether the crowd has stopped growing, or has been left to for long enough.
+    pub(super) fn has_gathered(&self, now: Instant) -> bool {
+        let mut since = self.0.iter().filter(|waiter| waiter.is_foldable()).map(|w| w.since);
+        since.clone().next().is_some_and(|first| now >= first + GATHERING)
+            || since.next_back().is_some_and(|last| now >= last + LULL)
     }
 
-    /// Returns the devices to ask for their proposals.
-    pub(super) fn invite_crowd(&mut self) -> Vec<Origin> {
-        let crowd = self.0.iter_mut().filter(|waiter| waiter.is_foldable()).take(FOLDED_DEVICES);
-        let invited = crowd.map(|waiter| {
+    /// Returns the devices to ask for their proposals: those in the largest subtree that holds the
+    /// first in the crowd, and not too many more.
+    ///
+    /// Their updates blank only that subtree, and the path of whichever commits them gives it a new
+    /// root. So later folds pay nothing for this one, where scattered ones would each pay for all.
+    pub(super) fn invite_crowd(&mut self, leaf: impl Fn(DeviceId) -> u32) -> Vec<Origin> {
+        let mut crowd: Vec<_> = self.0.iter_mut().filter(|waiter| waiter.is_foldable()).collect();
+        let first = crowd.first().map_or(0, |waiter| leaf(waiter.origin.device));
+        let level = |waiter: &Waiter| (leaf(waiter.origin.device) ^ first).checked_ilog2();
+        crowd.sort_by_cached_key(|waiter| level(waiter));
+        let most = (crowd.len() / 3).clamp(*FOLDED_DEVICES.start(), *FOLDED_DEVICES.end());
+        if let Some(too_high) = crowd.get(most).map(|waiter| level(waiter)) {
+            let below = crowd.partition_point(|waiter| level(waiter) < too_high);
+            crowd.truncate(below.max(CROWD));
+        }
+        let invited = crowd.into_iter().map(|waiter| {
             waiter.part = Part::Invited;
             waiter.origin
         });

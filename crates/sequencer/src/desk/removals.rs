@@ -35,6 +35,11 @@ impl Removals {
         self.waiting.is_empty()
     }
 
+    /// When the earliest came.
+    pub(crate) fn since(&self) -> Option<Instant> {
+        self.waiting.first().map(|(_, since)| *since)
+    }
+
     pub(crate) fn add(&mut self, removal: Removal, now: Instant) {
         self.waiting.push((removal, now));
     }
@@ -50,7 +55,7 @@ impl Removals {
     /// Whether they have waited too long for a committer, and must be logged.
     pub(crate) fn are_overdue(&self, now: Instant) -> bool {
         let unanswered = self.search.is_some_and(|(began, _)| now >= began + SEARCH);
-        self.waiting.first().is_some_and(|(_, since)| unanswered || now >= *since + GRACE)
+        self.since().is_some_and(|since| unanswered || now >= since + GRACE)
     }
 
     /// Looks for a committer, less and less often.

@@ -16,6 +16,7 @@ use super::bench::Bench;
 use super::moves::{Move, Task};
 use super::queue::{Queue, Waiter};
 use crate::origin::Origin;
+use crate::trees::Tree;
 
 /// The worst round trip from a leader to a phone, and a little more.
 const COLLECTION: Duration = Duration::from_millis(250);
@@ -23,9 +24,11 @@ const COLLECTION: Duration = Duration::from_millis(250);
 const SLOW_COLLECTION: Duration = Duration::from_millis(750);
 /// After a removal, the time that a distant sender needs to encrypt again and be heard.
 const SPACING: Duration = Duration::from_millis(200);
-/// A device that has waited this long is no longer passed over for a nearer one, nor a crowd for
-/// a removal.
+/// A device that has waited this long is no longer passed over for a quicker one.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// What another region's round trip is worth in encryptions, and how many make no difference.
+const DISTANCE: usize = 1000;
+const NOTICEABLE: usize = 100;
 /// In a group this small no fold is slow or dear, so a crowd is collected at once.
 const SMALL_GROUP: usize = 100;
 
@@ -62,15 +65,26 @@ pub(crate) struct Turns {
     bench: Bench,
     /// This epoch's turns. One that has lapsed can still win.
     grants: Vec<(DeviceId, Grant)>,
+    /// Whether this epoch has had a collection, and whether the last one had.
     collected: bool,
+    just_folded: bool,
     /// No removal is granted before this.
     spaced_until: Instant,
 }
 
 impl Turns {
     pub(crate) fn new(now: Instant) -> Self {
-        let (queue, volunteers, bench, grants, collected) = Default::default();
-        Self { phase: Phase::Open, queue, volunteers, bench, grants, collected, spaced_until: now }
+        let (queue, volunteers, bench, grants, collected, just_folded) = Default::default();
+        Self {
+            phase: Phase::Open,
+            queue,
+            volunteers,
+            bench,
+            grants,
+            collected,
+            just_folded,
+            spaced_until: now,
+        }
     }
 
     /// Notes what a device needs. It keeps its place in the queue if it has one.
@@ -128,12 +142,14 @@ impl Turns {
         (now < until).then_some(Move::Wait(Some(until)))
     }
 
-    /// Decides what to start, given the devices (in order) that the next commit should remove.
+    /// Decides what to start, given the devices (in order) that the next commit should remove
+    /// and when the first was asked for.
     /// `None` means that no known device could or would commit, but for those on the bench.
     pub(crate) fn next(
         &mut self,
         going: &[DeviceId],
-        members: usize,
+        asked_at: Option<Instant>,
+        tree: &Tree,
         now: Instant,
     ) -> Option<Move> {
         if let Phase::Leased { holder, .. } = std::mem::replace(&mut self.phase, Phase::Open) {
@@ -144,12 +160,9 @@ impl Turns {
         self.queue.retain(stays);
         self.volunteers.retain(|volunteer| stays(volunteer.device));
 
-        let is_due = |since| going.is_empty() || now >= since + PATIENCE;
-        if !self.collected
-            && self.queue.has_crowd()
-            && (members <= SMALL_GROUP || self.queue.gathered_since(now).is_some_and(is_due))
-        {
-            let crowd = self.queue.invite_crowd();
+        if self.is_time_to_collect(asked_at, tree, now) {
+            let crowd =
+                self.queue.invite_crowd(|device| tree.leaf(device).map_or(0, |leaf| leaf.0));
             self.phase = Phase::Collecting { since: now, invited: crowd.len() };
             self.collected = true;
             Some(Move::Collect(crowd))
@@ -158,7 +171,7 @@ impl Turns {
         } else if now < self.spaced_until {
             self.rejoiner(now).or(Some(Move::Wait(Some(self.spaced_until))))
         } else {
-            self.next_remover(now).or_else(|| self.rejoiner(now))
+            self.next_remover(tree, now).or_else(|| self.rejoiner(now))
         }
     }
 
@@ -228,7 +241,8 @@ impl Turns {
         still_volunteers: impl Fn(DeviceId) -> bool,
         now: Instant,
     ) {
-        (self.phase, self.collected) = (Phase::Open, false);
+        self.phase = Phase::Open;
+        self.just_folded = std::mem::take(&mut self.collected);
         self.grants.clear();
         self.volunteers.retain(|volunteer| still_volunteers(volunteer.device));
         self.queue.retain(still_waits);
@@ -244,22 +258,38 @@ impl Turns {
         self.spaced_until = now + SPACING;
     }
 
-    /// The first in the queue, or a nearer device if others' changes depend on this turn.
-    fn next_holder(&self, now: Instant) -> Option<Move> {
-        let first = self.waiters(now).next()?;
-        let hurry = self.collected && !is_overdue(first, now);
-        let near = self.waiters(now).find(|waiter| waiter.origin.near && !waiter.is_rejoining());
-        Some(invite(near.filter(|_| hurry).unwrap_or(first)))
+    fn is_time_to_collect(&self, asked_at: Option<Instant>, tree: &Tree, now: Instant) -> bool {
+        // Folds and removals that cannot wait for one take it in turns, so neither starves.
+        let removal_first = self.just_folded && asked_at.is_some_and(|at| now >= at + COLLECTION);
+        let small = tree.public.member_count() <= SMALL_GROUP;
+        !self.collected
+            && self.queue.has_crowd()
+            && (small || (self.queue.has_gathered(now) && !removal_first))
     }
 
-    fn next_remover(&self, now: Instant) -> Option<Move> {
+    /// The first in the queue, unless a crowd's changes depend on this turn.
+    fn next_holder(&self, now: Instant) -> Option<Move> {
+        let first = self.waiters(now).next()?;
+        Some(invite(self.folder(now).filter(|_| !is_overdue(first, now)).unwrap_or(first)))
+    }
+
+    /// Whoever will be the quickest, unless somebody has waited too long.
+    fn next_remover(&self, tree: &Tree, now: Instant) -> Option<Move> {
         let waiters = self.waiters(now).filter(|waiter| !waiter.is_rejoining());
         let overdue = waiters.clone().next().filter(|first| is_overdue(first, now));
-        let mut able = waiters.map(|waiter| waiter.origin).chain(self.willing(now));
-        let holder = (overdue.map(|waiter| waiter.origin))
-            .or_else(|| able.clone().find(|origin| origin.near))
-            .or_else(|| able.next())?;
-        Some(Move::Invite(holder, Task::Change))
+        let able = waiters.map(|waiter| waiter.origin).chain(self.willing(now));
+        let delay = |origin: &Origin| {
+            let path = tree.path_cost(origin.device) + if origin.near { 0 } else { DISTANCE };
+            path / NOTICEABLE
+        };
+        let holder = overdue.or_else(|| self.folder(now)).map(|waiter| waiter.origin);
+        Some(Move::Invite(holder.or_else(|| able.min_by_key(delay))?, Task::Change))
+    }
+
+    /// One of those whose proposals have been collected, and a near one if it can be.
+    fn folder(&self, now: Instant) -> Option<&Waiter> {
+        let proposers = self.waiters(now).filter(|waiter| waiter.has_proposed());
+        proposers.min_by_key(|waiter| !waiter.origin.near)
     }
 
     /// An external commit can remove nobody else, so it goes between removals.

@@ -120,16 +120,36 @@ fn a_large_groups_crowd_is_left_to_gather() {
     assert_eq!(dock.only_turn().1.proposals.len(), 17);
 }
 
-#[test]
-fn a_removal_does_not_wait_for_a_large_groups_crowd() {
-    let mut dock = Dock::open(101);
-    (0..20).for_each(|phone| dock.ask(phone, Need::Proposal));
+/// Has 131 of 160 ask at once, and returns the turn that folds the first of them.
+fn great_crowd(dock: &mut Dock) -> (usize, Turn) {
+    // They ask in no order of the tree's.
+    (0..131).for_each(|n| dock.ask(n * 17 % 131, Need::Proposal));
     let first = dock.only_turn();
-    dock.ask_to_remove(25, 26);
     dock.node.wait(Duration::from_millis(150));
     dock.take(first);
+    answer_collection(dock, 1..64);
+    dock.only_turn()
+}
+
+#[test]
+fn a_great_crowd_is_folded_a_subtree_at_a_time_by_one_of_its_own() {
+    let mut dock = Dock::open(160);
+    let turn = great_crowd(&mut dock);
+    assert!(turn.0 < 64 && turn.1.proposals.len() == 62);
+    dock.take(turn);
+    answer_collection(&mut dock, 64..131);
+    assert_eq!(dock.only_turn().1.proposals.len(), 66);
+}
+
+#[test]
+fn a_removal_that_has_waited_for_one_fold_does_not_wait_for_another() {
+    let mut dock = Dock::open(160);
+    let fold = great_crowd(&mut dock);
+    dock.ask_to_remove(150, 151);
+    dock.node.wait(Duration::from_millis(300));
+    dock.take(fold);
     let (_, turn) = dock.only_turn();
-    assert_eq!((turn.remove, turn.proposals.len()), (vec![dock.id(26)], 0));
+    assert_eq!((turn.remove, turn.proposals.len()), (vec![dock.id(151)], 0));
 }
 
 /// Lets a turn's lease run out.
