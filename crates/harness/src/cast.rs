@@ -4,7 +4,7 @@
 //! then registers each with the relay by an ordinary Create. Every key follows from one secret, so
 //! crowds agree on a group without talking, and each deals only the groups that it has members in.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -18,7 +18,7 @@ use hawser_mls::{
 use hawser_protocol::wire::{Certificate, Federation, Policy};
 use hawser_protocol::{self as protocol, Authority, Identity, Terms};
 use hawser_relay::federation;
-use hawser_workload::{DeviceId, GroupId, Part, Plan, Tree};
+use hawser_workload::{Change, DeviceId, GroupId, Part, Plan, Tree};
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 
@@ -75,16 +75,14 @@ impl Keys {
         let until = self.run_id + CERTIFICATE_MS;
         let terms =
             Terms { person: format!("docker{device}"), enrol_by_ms: until, valid_until_ms: until };
-        let issuer =
-            Federation { authority_key: self.authority.public_key(), ..Default::default() };
-        let invitation = self.authority.invite(issuer, terms, rng)?;
-        Ok(Identity::enrol(&invitation, SigningKey::generate(rng))?)
+        let invitation = self.authority.invite(Federation::default(), terms, rng)?;
+        Ok(Identity::enrol_unchecked(&invitation, SigningKey::generate(rng))?)
     }
 }
 
-/// Translates between the plan's numbers and the protocol's ids.
+/// Translates between the plan's numbers and the protocol's ids, for all that a crowd can meet.
 pub(crate) struct Names {
-    device_ids: Vec<protocol::DeviceId>,
+    device_ids: HashMap<DeviceId, protocol::DeviceId>,
     devices: HashMap<protocol::DeviceId, DeviceId>,
     group_ids: Vec<protocol::GroupId>,
     groups: HashMap<protocol::GroupId, GroupId>,
@@ -92,21 +90,21 @@ pub(crate) struct Names {
 }
 
 impl Names {
-    fn new(plan: &Plan, keys: &Keys, identities: &[Identity]) -> Self {
-        let device_ids: Vec<_> = identities.iter().map(Identity::device).collect();
+    fn new(plan: &Plan, keys: &Keys, identities: &HashMap<DeviceId, Identity>) -> Self {
+        let ids = identities.iter().map(|(&number, identity)| (number, identity.device()));
         let numbers = (0..plan.groups().len() as u32).map(GroupId);
         let group_ids: Vec<_> = numbers.clone().map(|group| keys.group_id(plan, group)).collect();
         Self {
-            devices: device_ids.iter().copied().zip((0..).map(DeviceId)).collect(),
+            devices: ids.clone().map(|(number, id)| (id, number)).collect(),
             groups: group_ids.iter().copied().zip(numbers).collect(),
             founders: plan.groups().iter().map(|g| g.founders.iter().copied().collect()).collect(),
-            device_ids,
+            device_ids: ids.collect(),
             group_ids,
         }
     }
 
     pub(crate) fn device_id(&self, device: DeviceId) -> protocol::DeviceId {
-        self.device_ids[device.index()]
+        self.device_ids[&device]
     }
 
     pub(crate) fn device(&self, id: protocol::DeviceId) -> DeviceId {
@@ -144,8 +142,9 @@ pub(crate) struct Role {
 
 /// Deals the devices of `part`, in order.
 pub(crate) fn deal(plan: &Plan, part: Part, keys: &Keys) -> anyhow::Result<(Names, Vec<Role>)> {
-    let everyone = (0..plan.devices().len() as u32).into_par_iter();
-    let identities = everyone.map(|n| keys.identity(n)).collect::<anyhow::Result<Vec<_>>>()?;
+    let identity = |device: DeviceId| Ok((device, keys.identity(device.0)?));
+    let identities = acquaintances(plan, part).into_par_iter().map(identity);
+    let identities = identities.collect::<anyhow::Result<HashMap<_, _>>>()?;
     let names = Names::new(plan, keys, &identities);
 
     let named = plan.groups().iter().filter(|group| group.name.is_some());
@@ -162,8 +161,7 @@ pub(crate) fn deal(plan: &Plan, part: Part, keys: &Keys) -> anyhow::Result<(Name
             shared: (!independent).then(|| shared.clone()),
             ..Config::default()
         };
-        let (identity, seed) =
-            (identities[number.index()].clone(), keys.stream("device", number.0));
+        let (identity, seed) = (identities[&number].clone(), keys.stream("device", number.0));
         let signing_key = identity.key().clone();
         let device = Device::new(identity, federation.clone(), config, seed.get_seed());
         Role { number, device, independent, signing_key, dealt: Vec::new() }
@@ -184,11 +182,7 @@ pub(crate) fn deal(plan: &Plan, part: Part, keys: &Keys) -> anyhow::Result<(Name
             group_id: &names.group_id(number).to_bytes(),
             epoch: Epoch(1),
             extensions: Policy::default().to_extensions(),
-            members: &group
-                .founders
-                .iter()
-                .map(|d| identities[d.index()].mls())
-                .collect::<Vec<_>>(),
+            members: &group.founders.iter().map(|d| identities[d].mls()).collect::<Vec<_>>(),
             shape: if group.tree == Tree::Full { Shape::Full } else { Shape::Fresh },
         };
         let deal = Deal::new(&order, &OwnCertificates, &mut keys.stream("deal", number.0))?;
@@ -203,6 +197,19 @@ pub(crate) fn deal(plan: &Plan, part: Part, keys: &Keys) -> anyhow::Result<(Name
     let groups = largest_first.map(deal_group).collect::<anyhow::Result<Vec<Vec<_>>>>()?;
     groups.into_iter().flatten().for_each(|(place, dealt)| roles[place].dealt.push(dealt));
     Ok((names, roles))
+}
+
+/// The devices of `part`, and all that ever sit in a group with one of them.
+fn acquaintances(plan: &Plan, part: Part) -> HashSet<DeviceId> {
+    let mut members: Vec<_> = plan.groups().iter().map(|group| group.founders.clone()).collect();
+    for request in plan.requests() {
+        if let Change::Join(joiners) = &request.change {
+            members[request.group.index()].extend(joiners);
+        }
+    }
+    let ours = plan.devices_of(part);
+    members.retain(|members| members.iter().any(|member| ours.contains(&member.0)));
+    members.into_iter().flatten().chain(ours.map(DeviceId)).collect()
 }
 
 /// Believes the certificates that we have just made. The relay checks them all when it is asked to

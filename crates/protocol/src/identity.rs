@@ -24,6 +24,17 @@ pub struct Identity {
 impl Identity {
     /// Certifies a new key with an invitation. The device is enrolled by its first Hello.
     pub fn enrol(invitation: &Invitation, key: SigningKey) -> Result<Self, BadCredential> {
+        let identity = Self::enrol_unchecked(invitation, key)?;
+        Trust::from(&invitation.federation).verify(identity.encoded.clone())?;
+        Ok(identity)
+    }
+
+    /// The same in half the time, for an invitation that the caller has made itself. If that is
+    /// unsound after all, relays and members will refuse the device.
+    pub fn enrol_unchecked(
+        invitation: &Invitation,
+        key: SigningKey,
+    ) -> Result<Self, BadCredential> {
         let seed = invitation.secret[..].try_into().map_err(|_| BadCredential::Malformed)?;
         let mut certificate = Certificate {
             grant: invitation.grant.clone(),
@@ -32,9 +43,7 @@ impl Identity {
         };
         certificate.signature =
             Statement::certificate(&certificate).sign(&SigningKey::from_seed(seed));
-        let encoded = Bytes::from(certificate.encode_to_vec());
-        let certificate = Trust::from(&invitation.federation).verify(encoded.clone())?;
-        Ok(Self { key, certificate, encoded })
+        Self::new(key, certificate.encode_to_vec().into())
     }
 
     /// The device that saved this key and [encoded certificate](Self::encoded).
