@@ -12,6 +12,9 @@ use super::groups::Which;
 use super::session::Session;
 use super::text::count;
 
+/// Lines that are ready together share one synced write, up to this many.
+const BATCH: usize = 256;
+
 /// Send a message, and wait until the relays have saved it
 ///
 /// It is on this device's disk first, so if no relay answers it goes out later, once and in order.
@@ -32,22 +35,23 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find(session).await?, &session.client);
     let (mut lines, mut tickets) = (lines(args.text), Vec::new());
-    while let Some(line) = lines.recv().await {
-        let number = tickets.len() + 1;
+    let mut batch = Vec::new();
+    while lines.recv_many(&mut batch, BATCH).await > 0 {
+        let key = |number| args.once.as_ref().map(|key| format!("{key}/{number}"));
+        let numbered = (tickets.len() + 1..).zip(batch.drain(..));
         let queueing = async {
-            let payload = Payload::text(line?);
-            anyhow::Ok(match &args.once {
-                Some(key) => client.send_once(group, &format!("{key}/{number}"), &payload).await?,
-                None => client.send(group, &payload).await?,
-            })
-        };
-        tickets.push(match queueing.await {
-            Err(error) if number > 1 => {
-                let queued = count(number - 1, "message");
-                return Err(error).context(format!("queued {queued}, but not the next"));
+            let messages = numbered.map(|(number, line)| Ok((key(number), Payload::text(line?))));
+            for ticket in client.send_all(group, messages.collect::<Result<_>>()?).await? {
+                tickets.push(ticket?);
             }
-            queued => queued?,
-        });
+            anyhow::Ok(())
+        };
+        match (queueing.await, tickets.len()) {
+            (queued, 0) => queued?,
+            (queued, done) => {
+                queued.with_context(|| format!("stopped after {}", count(done, "message")))?
+            }
+        }
     }
     for ticket in tickets.into_iter().filter(|_| !args.no_wait) {
         if let Kind::Message(message) = session.finish(client.outcome(ticket)).await?.kind {
@@ -61,7 +65,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
 
 /// Standard input is read on a thread, so that earlier lines go out while it waits.
 fn lines(words: Vec<String>) -> mpsc::Receiver<std::io::Result<String>> {
-    let (sender, lines) = mpsc::channel(1);
+    let (sender, lines) = mpsc::channel(BATCH);
     std::thread::spawn(move || {
         if !words.is_empty() {
             return sender.blocking_send(Ok(words.join(" ")));

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use super::driver::Opening;
 use super::handle::Handle;
 use super::store::{End, Store};
-use super::tenure::Question;
+use super::tenure::{Question, Tenure};
 use super::{Error, Reader, Secret, State};
 use crate::timeline::{Entry, Errand, Kind, Position};
 use crate::{CommandError, Device, Listing, Wish};
@@ -100,7 +100,7 @@ impl Client {
 
     /// Queues a message. Every member gets it once, after this device's earlier ones.
     pub async fn send(&self, group: GroupId, payload: &Payload) -> Result<Ticket, Error> {
-        self.queue(group, payload, None).await
+        self.send_one(group, None, payload).await
     }
 
     /// Like [`Self::send`], but a repeat with the same `key` sends nothing, and returns the first
@@ -112,7 +112,27 @@ impl Client {
         key: &str,
         payload: &Payload,
     ) -> Result<Ticket, Error> {
-        self.queue(group, payload, Some(format!("sent/{group}/{key}"))).await
+        self.send_one(group, Some(key.into()), payload).await
+    }
+
+    /// Queues messages in one transaction, each with a key as in [`Self::send_once`] or without.
+    /// It stops at the first that is turned down, whose error is then the last result.
+    pub async fn send_all(
+        &self,
+        group: GroupId,
+        messages: Vec<(Option<String>, Payload)>,
+    ) -> Result<Vec<Result<Ticket, Error>>, Error> {
+        let queueing = self.handle.command(move |tenure, store| {
+            let mut results = Vec::new();
+            for (key, payload) in messages {
+                results.push(queue(tenure, store, group, key, &payload));
+                if let Some(Err(_)) = results.last() {
+                    break;
+                }
+            }
+            Ok(results)
+        });
+        queueing.await
     }
 
     /// Gives a group a new name. Only an admin may, if it has any.
@@ -200,15 +220,14 @@ impl Client {
         self.handle.read(move |store| store.set_note(&note, position)).await
     }
 
-    async fn queue(
+    async fn send_one(
         &self,
         group: GroupId,
+        key: Option<String>,
         payload: &Payload,
-        note: Option<String>,
     ) -> Result<Ticket, Error> {
-        let payload = payload.to_bytes();
-        let id = self.handle.command(move |it, store| it.send(store, group, payload, note)).await?;
-        Ok(Ticket { group, errand: Errand::Message(id) })
+        let payload = payload.clone();
+        self.handle.command(move |tenure, store| queue(tenure, store, group, key, &payload)).await
     }
 
     async fn run<T: Send + 'static>(
@@ -221,4 +240,16 @@ impl Client {
         });
         running.await
     }
+}
+
+fn queue(
+    tenure: &mut Tenure,
+    store: &Store,
+    group: GroupId,
+    key: Option<String>,
+    payload: &Payload,
+) -> Result<Ticket, Error> {
+    let note = key.map(|key| format!("sent/{group}/{key}"));
+    let id = tenure.send(store, group, payload.to_bytes(), note)?;
+    Ok(Ticket { group, errand: Errand::Message(id) })
 }
