@@ -33,7 +33,10 @@ impl Session {
             Err(Error::NeedsPassphrase) => Client::open(&home, passphrase(false)?).await,
             opened => opened,
         };
-        Ok(Self { client: client?, options })
+        let session = Self { client: client?, options };
+        // Another process may have the device, and a person should see why nothing happens.
+        session.wait(PATIENCE, session.client.inspect(|_| ())).await.transpose()?;
+        Ok(session)
     }
 
     pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {

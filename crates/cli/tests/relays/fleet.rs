@@ -57,7 +57,12 @@ impl Fleet {
 
     /// Runs `hawser` in the federation's directory.
     pub(crate) fn hawser(&self, args: &[&str]) -> Output {
-        Command::new(HAWSER).args(args).current_dir(&self.dir).output().unwrap()
+        Command::new(HAWSER)
+            .args(args)
+            .env_remove("HAWSER_FEDERATION")
+            .current_dir(&self.dir)
+            .output()
+            .unwrap()
     }
 
     pub(crate) fn invite(&self, args: &[&str]) -> Invitation {
