@@ -109,3 +109,29 @@ fn killing_clients_in_mid_send_loses_and_repeats_nothing() {
         text(&last["code"]),
     ]);
 }
+
+/// Lines trickle in, so that the sender is likely to be queueing one when it is killed.
+#[test]
+fn killing_a_sender_while_it_queues_never_doubles_a_keyed_message() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    let (mut rng, mut expected) = (StdRng::seed_from_u64(4), Vec::new());
+    for round in 0..25 {
+        let key = format!("--once={round}");
+        let (mut sender, mut lines) = (ada.spawn(&["send", "Quay", &key]), String::new());
+        for number in 0..rng.random_range(30..90) {
+            let line = format!("{round}/{number}\n");
+            sender.child.stdin.as_mut().unwrap().write_all(line.as_bytes()).unwrap();
+            expected.push(format!("ada: {}", line.trim()));
+            lines += &line;
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        drop(sender);
+        let mut repeat = ada.spawn(&["send", "Quay", &key, "--no-wait"]);
+        repeat.child.stdin.as_mut().unwrap().write_all(lines.as_bytes()).unwrap();
+        repeat.succeeds();
+    }
+    assert_eq!(ada.ok(&["status"])[0]["queued"], 0);
+    ada.expect("Quay", &expected);
+}
