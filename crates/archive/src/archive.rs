@@ -289,6 +289,11 @@ impl Archive {
         self.survey.health(shard, &self.context)
     }
 
+    /// How much of a shard only its log keeps safe. Stop appending if this grows without end.
+    pub fn unstored_bytes(&self, shard: ShardId) -> usize {
+        self.context.shards[shard.index()].unstored_bytes()
+    }
+
     /// This node's figures.
     pub fn stats(&self) -> Stats {
         let mut stats = self.context.stats.clone();

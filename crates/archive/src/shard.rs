@@ -170,11 +170,14 @@ impl Shard {
         outbox.discard(mem::replace(self, restored));
     }
 
-    pub(crate) fn add_to(&self, stats: &mut Stats) {
+    pub(crate) fn unstored_bytes(&self) -> usize {
         let tails: usize = self.tails().map(|(_, tail)| tail.bytes()).sum();
-        let built: usize = self.built.values().map(|segment| segment.bytes.len()).sum();
+        tails + self.built.values().map(|segment| segment.bytes.len()).sum::<usize>()
+    }
+
+    pub(crate) fn add_to(&self, stats: &mut Stats) {
         let retained = self.catalog.retained();
-        stats.unstored_bytes += (tails + built) as u64;
+        stats.unstored_bytes += self.unstored_bytes() as u64;
         stats.index_bytes += (self.index.bytes() + self.catalog.bytes()) as u64;
         stats.segments += retained.end - retained.start;
         stats.stored_bytes += self.catalog.stored_bytes();

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Request};
+use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Relay, Request};
 
 use crate::chance::Chance;
 use pulse::Pulse;
@@ -41,6 +41,8 @@ pub enum Action {
         link: LinkId,
         /// An index into the federation's relays.
         relay: usize,
+        /// That relay, which the device may have learned of only lately.
+        to: Relay,
     },
     /// Send one binary message.
     Send {
@@ -263,6 +265,11 @@ impl Connection {
         }
     }
 
+    /// Takes a list of relays in which every earlier index is still good.
+    pub(crate) fn set_federation(&mut self, federation: Arc<Federation>) {
+        self.federation = federation;
+    }
+
     fn take_pulse(&mut self, now_ms: u64) {
         if self.pulse.is_probing() {
             self.pulse.suspect(now_ms);
@@ -308,7 +315,11 @@ impl Connection {
         let link = LinkId(self.links_made);
         self.links_made = self.links_made.wrapping_add(1);
         self.dials.push(Link { id: link, relay, dialled_ms: now_ms });
-        self.actions.push_back(Action::Dial { link, relay });
+        self.actions.push_back(Action::Dial {
+            link,
+            relay,
+            to: self.federation.relays[relay].clone(),
+        });
     }
 
     fn close_dials(&mut self) {

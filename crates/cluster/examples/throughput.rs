@@ -25,7 +25,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut nodes = Vec::new();
     for (id, port) in (0..).zip(&ports) {
         let (name, address) = (format!("relay-{id}"), port.local_addr()?.to_string());
-        nodes.push(Node { id: NodeId(id), name, region: "here".into(), address });
+        nodes.push(Node {
+            id: NodeId(id),
+            name,
+            region: "here".into(),
+            address,
+            client_address: String::new(),
+        });
     }
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);

@@ -2,6 +2,9 @@
 //!
 //! New versions are made only in shard 0's log. Once committed there they spread by gossip, and
 //! each shard's leader brings its own voters into line.
+//!
+//! Adding or removing a node takes two versions. The first only marks it as joining or leaving, so
+//! that the application can move its own data. The second, made at its word, changes the votes.
 
 use std::collections::BTreeMap;
 
@@ -19,15 +22,21 @@ pub struct Node {
     pub region: String,
     /// Where peers reach it, as `host:port`.
     pub address: String,
+    /// Where the application's clients reach it. The cluster only passes this on.
+    pub client_address: String,
 }
 
-/// What the operator has made of a node.
+/// What the operator has made of a node. Leadership prefers them in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     /// It votes, leads and serves.
     Active,
     /// It votes, but leads only if no other can, and does not serve.
     Draining,
+    /// It is like a draining node, and will be removed once the changes are completed.
+    Leaving,
+    /// It follows the logs, and will be active once the changes are completed.
+    Joining,
     /// It is giving up its votes, or has done so. It may be added again.
     Removed,
     /// It will never return, so nothing waits for it. Its id cannot be used again.
@@ -35,20 +44,25 @@ pub enum Standing {
 }
 
 impl Standing {
-    /// Whether a node of this standing is meant to have a vote.
+    /// Whether a node of this standing is meant to follow the logs.
     pub fn is_member(self) -> bool {
-        matches!(self, Self::Active | Self::Draining)
+        self.votes() || self == Self::Joining
+    }
+
+    /// Whether it is meant to have a vote.
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Active | Self::Draining | Self::Leaving)
     }
 }
 
 /// A change to the list of nodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// Adds a node, gives one a new address, or ends its draining. It votes once caught up.
+    /// Has a node join, gives one new addresses, or ends its draining or leaving.
     Add(Node),
     /// Moves leadership and work off a node, which keeps its votes.
     Drain(NodeId),
-    /// Takes away a node's votes. A cold start still waits for it until they are gone.
+    /// Has a node leave, or stop joining. A cold start still waits for it until its votes are gone.
     Remove(NodeId),
     /// Removes a node, and promises that it will never run again. Unlike the others this works
     /// without a leader, to release a cold start. Entries that only the dead hold are lost.
@@ -67,7 +81,10 @@ pub enum ChangeError {
     /// The id belongs to a member with another name, or the name to one with another id.
     #[error("node {0} already has that id or that name")]
     Taken(NodeId),
-    /// No member would be left.
+    /// The node has no votes and no work yet.
+    #[error("node {0} is still joining")]
+    Joining(NodeId),
+    /// No voter would be left.
     #[error("node {0} is the last member of the cluster")]
     Last(NodeId),
 }
@@ -93,6 +110,10 @@ impl Roster {
         self.standing(node).is_some_and(Standing::is_member)
     }
 
+    pub(crate) fn votes(&self, node: NodeId) -> bool {
+        self.standing(node).is_some_and(Standing::votes)
+    }
+
     pub(crate) fn members(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values().filter(|(_, standing)| standing.is_member()).map(|(node, _)| node)
     }
@@ -109,21 +130,46 @@ impl Roster {
                 if self.standing(node.id) == Some(Standing::Dead) {
                     return Err(ChangeError::Dead(node.id));
                 }
-                (node.clone(), Standing::Active)
+                (
+                    node.clone(),
+                    if self.votes(node.id) { Standing::Active } else { Standing::Joining },
+                )
             }
-            Change::Drain(id) if !self.is_member(*id) => return Err(ChangeError::Unknown(*id)),
-            Change::Drain(id) => (known(id)?.0, Standing::Draining),
-            Change::Remove(id) if known(id)?.1 == Standing::Dead => return Ok(None),
-            Change::Remove(id) => (known(id)?.0, Standing::Removed),
+            Change::Drain(id) => match known(id)? {
+                (_, Standing::Removed | Standing::Dead) => return Err(ChangeError::Unknown(*id)),
+                (_, Standing::Joining) => return Err(ChangeError::Joining(*id)),
+                (_, Standing::Leaving) => return Ok(None),
+                (node, Standing::Active | Standing::Draining) => (node, Standing::Draining),
+            },
+            Change::Remove(id) => match known(id)? {
+                (_, Standing::Dead) => return Ok(None),
+                (node, standing) if standing.votes() => (node, Standing::Leaving),
+                (node, _) => (node, Standing::Removed),
+            },
             Change::DeclareDead(id) => (known(id)?.0, Standing::Dead),
         };
         let (id, mut nodes) = (node.id, self.nodes.clone());
         nodes.insert(id, (node, standing));
         let next = Self { version: self.version + 1, nodes };
-        if next.members().next().is_none() {
+        let stays =
+            |(_, it): &(Node, Standing)| matches!(it, Standing::Active | Standing::Draining);
+        if !next.nodes.values().any(stays) {
             return Err(ChangeError::Last(id));
         }
         Ok((next.nodes != self.nodes).then_some(next))
+    }
+
+    /// The next version, in which every node has finished joining or leaving, if any had not.
+    pub(crate) fn completed(&self) -> Option<Self> {
+        let mut nodes = self.nodes.clone();
+        for (_, standing) in nodes.values_mut() {
+            *standing = match *standing {
+                Standing::Joining => Standing::Active,
+                Standing::Leaving => Standing::Removed,
+                other => other,
+            };
+        }
+        (nodes != self.nodes).then(|| Self { version: self.version + 1, nodes })
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -142,8 +188,10 @@ impl Roster {
             let standing = match input.byte()? {
                 0 => Standing::Active,
                 1 => Standing::Draining,
-                2 => Standing::Removed,
-                3 => Standing::Dead,
+                2 => Standing::Leaving,
+                3 => Standing::Joining,
+                4 => Standing::Removed,
+                5 => Standing::Dead,
                 _ => return Err(Malformed("standing")),
             };
             Ok((node.id, (node, standing)))
@@ -158,11 +206,12 @@ impl Node {
         out.text(&self.name);
         out.text(&self.region);
         out.text(&self.address);
+        out.text(&self.client_address);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let id = input.node()?;
-        Ok(Self { id, name: input.text()?, region: input.text()?, address: input.text()? })
+        let (id, name, region) = (input.node()?, input.text()?, input.text()?);
+        Ok(Self { id, name, region, address: input.text()?, client_address: input.text()? })
     }
 }
 

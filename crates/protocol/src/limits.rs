@@ -46,3 +46,6 @@ pub const ASK_REMOVALS: usize = 64;
 
 /// The most certificates in a Found.
 pub const FOUND_DEVICES: usize = 200;
+
+/// The most relays that a device remembers, the retired ones included.
+pub const RELAYS: usize = 256;

@@ -102,6 +102,7 @@ table!(Cluster, "The `[cluster]` table.":
 table!(Archive, "The `[archive]` table.":
     seal_kib: u32 = 16 << 10,
     seal_age_s: u32 = 300,
+    backlog_mib: u32 = 64,
     recent_mib: u32 = 256,
     cache_mib: u32 = 128,
     keeper_mib: u32 = 2048,
@@ -140,6 +141,7 @@ impl Config {
             name: node.name.clone(),
             region: node.region.clone(),
             address: self.file.dial.get(&node.name).unwrap_or(&node.peer_address).clone(),
+            client_address: node.address.clone(),
         });
         let layout = self.federation.layout();
         let homes =
@@ -165,10 +167,13 @@ impl Config {
         let File { cluster, archive, .. } = &self.file;
         node::Settings {
             layout: self.federation.layout(),
+            regions: self.federation.regions.clone(),
             trust: self.federation.trust(),
             gateways: self.gateways().into(),
             snapshot_bytes: (cluster.snapshot_kib as usize) << 10,
             uncommitted_bytes: (cluster.uncommitted_kib as usize) << 10,
+            backlog_bytes: ((archive.backlog_mib as usize) << 20)
+                .max((archive.seal_kib as usize) << 11),
             archive: hawser_archive::Config {
                 seal_bytes: (archive.seal_kib as usize) << 10,
                 seal_age: Duration::from_secs(archive.seal_age_s.into()),

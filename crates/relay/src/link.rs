@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Follow, Notice, Request};
+use hawser_protocol::wire::{Follow, Notice, Relay, Request};
 use hawser_protocol::{DeviceId, GroupId};
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
@@ -98,6 +98,8 @@ pub enum Update {
     },
     /// A device must be cut off.
     Revoked(DeviceId),
+    /// The relays that devices should use.
+    Relays(Arc<[Relay]>),
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
 }
@@ -110,7 +112,11 @@ impl Update {
                 Some(session.gateway())
             }
             Self::Page(gateway, _) => Some(*gateway),
-            Self::Publish(_) | Self::Canvass { .. } | Self::Revoked(_) | Self::Serving(_) => None,
+            Self::Publish(_)
+            | Self::Canvass { .. }
+            | Self::Revoked(_)
+            | Self::Relays(_)
+            | Self::Serving(_) => None,
         }
     }
 }

@@ -119,5 +119,5 @@ impl Line {
 
 pub(crate) fn hello(who: &Identity, challenge: &Challenge) -> Hello {
     let (certificate, proof) = (who.encoded().clone(), who.prove(challenge));
-    Hello { version: VERSION, certificate, proof, cursors: Vec::new(), credit: u64::MAX }
+    Hello { version: VERSION, certificate, proof, cursors: Vec::new(), credit: u64::MAX, relays: 0 }
 }

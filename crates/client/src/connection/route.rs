@@ -1,7 +1,7 @@
 //! Which relay to dial next.
 //!
 //! The device's own region comes first, then each other region, then its own again; a relay that
-//! failed lately comes after all that did not.
+//! failed lately comes after all that did not, and a retired one after all that are in service.
 
 use hawser_protocol::wire::Relay;
 
@@ -24,7 +24,7 @@ impl Routes {
     }
 
     pub(super) fn is_home(&self, relay: &Relay) -> bool {
-        relay.region == self.home
+        relay.region == self.home && !relay.retired
     }
 
     pub(super) fn shun(&mut self, relay: usize, now_ms: u64) {
@@ -51,7 +51,7 @@ impl Routes {
             // Home gets two tries before the first abroad: one failure is only a node's.
             let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
             let repeats = tried.iter().filter(|&&other| other == index).count();
-            (self.is_shunned(index, now_ms), repeats, rank, chance.number())
+            (self.is_shunned(index, now_ms), repeats, relay.retired, rank, chance.number())
         })
     }
 }

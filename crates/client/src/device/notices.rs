@@ -1,12 +1,14 @@
 //! Frames from the relay, and who each notice is for.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
-    Challenge, Hello, Message, Ready, Reason, Refusal, RelayFrame, Subject, notice::Kind,
+    Challenge, Hello, Message, Ready, Reason, Refusal, Relay, RelayFrame, Subject, notice::Kind,
 };
-use hawser_protocol::{GroupId, VERSION};
+use hawser_protocol::{GroupId, VERSION, relays_digest};
 
 use super::Device;
 use crate::connection::LinkId;
@@ -14,6 +16,7 @@ use crate::context::Scope;
 use crate::event::Event;
 use crate::group::Group;
 use crate::shelf::Shelf;
+use crate::store::Key;
 
 impl Device {
     /// Takes one binary message. Frames on a link that the device has closed are ignored.
@@ -99,6 +102,7 @@ impl Device {
                 self.stirred.extend(&self.unsettled);
             }
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
+            Kind::Relays(listed) => self.learn_relays(&listed.relays),
             Kind::Pong(_) | Kind::Challenge(_) | Kind::Ready(_) => {}
         }
     }
@@ -135,6 +139,7 @@ impl Device {
         let hello = Hello {
             cursors: cursors.collect(),
             version: VERSION,
+            relays: relays_digest(&self.federation.relays),
             certificate: self.cx.identity.encoded().clone(),
             proof: self.cx.identity.prove(challenge),
             credit: self.cx.config.credit_bytes,
@@ -151,6 +156,14 @@ impl Device {
         }
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.stirred.extend(self.groups.keys());
+    }
+
+    fn learn_relays(&mut self, listed: &[Relay]) {
+        if relays_digest(listed) != relays_digest(&self.federation.relays) {
+            Arc::make_mut(&mut self.federation).learn_relays(listed);
+            self.connection.set_federation(Arc::clone(&self.federation));
+            self.cx.outlet.touch(Key::Identity);
+        }
     }
 
     /// The relay is closing the link, and says why.

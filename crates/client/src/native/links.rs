@@ -42,7 +42,6 @@ pub(super) enum News {
 pub(super) struct Links {
     runtime: Handle,
     tls: TlsConnector,
-    relays: Vec<Relay>,
     open: BTreeMap<LinkId, Link>,
     reports: mpsc::UnboundedSender<(LinkId, News)>,
     news: mpsc::UnboundedReceiver<(LinkId, News)>,
@@ -73,13 +72,12 @@ impl Links {
         .with_root_certificates(roots)
         .with_no_client_auth();
         let (tls, (reports, news)) = (Arc::new(config).into(), mpsc::unbounded_channel());
-        let (relays, open) = (federation.relays.clone(), BTreeMap::new());
-        Self { runtime, tls, relays, open, reports, news, bell }
+        Self { runtime, tls, open: BTreeMap::new(), reports, news, bell }
     }
 
     pub(super) fn act(&mut self, action: Action) {
         match action {
-            Action::Dial { link, relay } => self.dial(link, self.relays[relay].clone()),
+            Action::Dial { link, to, .. } => self.dial(link, to),
             // A link that has broken says so itself.
             Action::Send { link, frame } => {
                 drop(self.open.get(&link).map(|it| it.frames.send(frame)))

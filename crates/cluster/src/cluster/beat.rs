@@ -59,7 +59,7 @@ impl Cluster {
         let context = &mut self.context;
         let (roster, config) = (&context.roster, &context.config);
         let listed = roster.nodes.values().filter(|(node, standing)| match standing {
-            Standing::Active | Standing::Draining => true,
+            Standing::Active | Standing::Draining | Standing::Leaving | Standing::Joining => true,
             Standing::Removed => self.shards.iter().any(|shard| shard.has_voter_on(node.id)),
             Standing::Dead => false,
         });

@@ -199,7 +199,7 @@ impl Cluster {
         self.context.is_live(node)
     }
 
-    /// The cluster's members, in order of id: the nodes that are active or draining.
+    /// The cluster's members, in order of id: the nodes that are neither removed nor dead.
     pub fn members(&self) -> impl Iterator<Item = &Node> {
         self.context.roster.members()
     }
@@ -213,6 +213,13 @@ impl Cluster {
     /// as it runs; [`status`](Self::status) shows when the change has been made.
     pub fn change_nodes(&mut self, change: Change) -> Result<(), ChangeError> {
         self.context.request(change)
+    }
+
+    /// Gives the joining nodes their votes, and takes the leaving nodes'. Call it, on every node,
+    /// for as long as the application is ready for that under the list that
+    /// [`members`](Self::members) now shows. Only shard 0's leader acts, and only on that list.
+    pub fn complete_changes(&mut self) {
+        self.shards[0].complete_roster(&mut self.context);
     }
 
     /// Stops serving, and hands every shard that this node leads to another. For shutting down.

@@ -222,7 +222,7 @@ impl Shard {
             // Only shard 0 makes versions of the list. The others will take up its first.
             roster.version = roster.version.max((self.shard.0 == 0).into());
         }
-        let known = |node| last.has_voter_on(node) || roster.is_member(node);
+        let known = |node| last.has_voter_on(node) || roster.votes(node);
         voters.retain(|id| *id == self.id() || known(id.node()));
         let membership = Membership { voters, roster, lineage, cold: true, ..Default::default() };
         let entry = membership.to_entry();

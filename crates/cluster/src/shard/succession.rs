@@ -1,6 +1,6 @@
 //! How a leader changes who votes, and passes leadership on.
 //!
-//! One rule covers restarts, new nodes and removals: each member's vote belongs to its replica that
+//! One rule covers restarts, new nodes and removals: each voting node's vote belongs to its replica that
 //! is keeping up. Every change of voters goes through joint consensus.
 
 use std::collections::BTreeSet;
@@ -10,18 +10,35 @@ use super::leader::Phase;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::membership::Membership;
-use crate::roster::Change;
+use crate::roster::{Change, Roster};
 
 impl Shard {
     /// Makes a change to the list of nodes, if that is still at `version`. For shard 0 only.
     pub(crate) fn change_roster(&mut self, version: u64, change: &Change, context: &mut Context) {
-        if self.membership.roster.version == version && context.roster.version == version {
-            self.change_voters(Some(change), context);
+        self.replace_roster(version, |roster| roster.after(change).ok().flatten(), context);
+    }
+
+    /// Completes the changes that the list now shows. For shard 0 only.
+    pub(crate) fn complete_roster(&mut self, context: &mut Context) {
+        self.replace_roster(context.roster.version, Roster::completed, context);
+    }
+
+    fn replace_roster(
+        &mut self,
+        version: u64,
+        next: impl FnOnce(&Roster) -> Option<Roster>,
+        context: &mut Context,
+    ) {
+        if self.membership.roster.version == version
+            && context.roster.version == version
+            && let Some(next) = next(&self.membership.roster)
+        {
+            self.change_voters(Some(next), context);
         }
     }
 
     /// Proposes the next membership, if one is called for and the last has been applied.
-    pub(super) fn change_voters(&mut self, change: Option<&Change>, context: &mut Context) {
+    pub(super) fn change_voters(&mut self, roster: Option<Roster>, context: &mut Context) {
         if !self.is_steady() {
             return;
         }
@@ -31,7 +48,7 @@ impl Shard {
             if context.roster.version > next.roster.version {
                 next.roster = context.roster.clone();
             }
-            if let Some(Ok(Some(roster))) = change.map(|change| next.roster.after(change)) {
+            if let Some(roster) = roster {
                 next.roster = roster;
             }
             let voters = self.rightful_voters(context);
@@ -60,7 +77,7 @@ impl Shard {
         let mut voters: BTreeSet<_> = caught_up.chain([self.id()]).collect();
         let nodes: BTreeSet<NodeId> = voters.iter().map(|id| id.node()).collect();
         voters.extend(self.membership.voters.iter().filter(|id| !nodes.contains(&id.node())));
-        voters.retain(|id| *id == self.id() || roster.is_member(id.node()));
+        voters.retain(|id| *id == self.id() || roster.votes(id.node()));
         voters
     }
 

@@ -5,7 +5,7 @@
 //! ```
 //! # use hawser_cluster::{sim::*, *};
 //! # use std::time::Duration;
-//! # let node = Node { id: NodeId(0), name: "a".into(), region: "r".into(), address: "".into() };
+//! # let node = Node { id: NodeId(0), name: "a".into(), region: "r".into(), address: "".into(), client_address: "".into() };
 //! # let (nodes, homes, timing) = (vec![node], vec!["r".into()], Timing::default());
 //! # let config = Config { id: NodeId(0), nodes, homes, may_found: true, timing };
 //! let mut hardware = Hardware::new(7, |_from, _to| Duration::from_millis(35));

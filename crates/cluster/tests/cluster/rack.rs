@@ -59,6 +59,7 @@ impl Rack {
         let bind = |_| TcpListener::bind((own, 0)).or_else(|_| TcpListener::bind("127.0.0.1:0"));
         let ports: Vec<_> = (0..count).map(bind).map(Result::unwrap).collect();
         let node = |(id, port): (u16, &TcpListener)| Node {
+            client_address: String::new(),
             id: NodeId(id),
             name: format!("relay-{id}"),
             region: "quay".into(),

@@ -231,6 +231,34 @@ fn growing_from_three_to_nine_and_back_stalls_writes_for_under_a_second() {
 }
 
 #[test]
+fn votes_change_only_when_the_application_completes_the_changes() {
+    let mut world = World::serving(13, 3, 2);
+    world.holds_changes = true;
+    world.start(NodeId(3));
+    world.cluster(NodeId(1)).change_nodes(Change::Add(node(3))).unwrap();
+    world.cluster(NodeId(1)).change_nodes(Change::Remove(NodeId(0))).unwrap();
+    let ends = |world: &mut World| {
+        let nodes = world.cluster(NodeId(2)).status().nodes;
+        [0, 3].map(|node| (nodes[node].standing, nodes[node].votes))
+    };
+    world.run(secs(10));
+    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
+    assert!(world.cluster(NodeId(3)).status().shards.iter().all(|shard| shard.applied > 0));
+
+    // A cold start gives the joiner no vote either.
+    ids(0..4).into_iter().for_each(|id| world.cut_power(id));
+    ids(0..4).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
+
+    world.holds_changes = false;
+    world.run(secs(3));
+    assert_eq!(ends(&mut world), [(Standing::Removed, 0), (Standing::Active, 2)]);
+    world.kill(NodeId(0));
+    world.drain(&ids(1..4), secs(1));
+}
+
+#[test]
 fn changes_that_make_no_sense_are_refused() {
     let mut world = World::serving(11, 1, 1);
     let mut refusal = |change| world.cluster(NodeId(0)).change_nodes(change).unwrap_err();

@@ -19,7 +19,7 @@ pub(crate) const fn secs(count: u64) -> Duration {
 
 pub(crate) fn node(id: u16) -> Node {
     let (name, region) = (format!("relay-{id}"), (id % 3).to_string());
-    Node { id: NodeId(id), name, region, address: String::new() }
+    Node { id: NodeId(id), name, region, address: String::new(), client_address: String::new() }
 }
 
 /// Round trips are 70, 80 and 150 ms between regions, and half a millisecond within one.
@@ -49,6 +49,8 @@ pub(crate) struct World {
     pub(crate) snapshots: f64,
     /// The chance that an entry or a snapshot needs several frames.
     pub(crate) large: f64,
+    /// Whether nodes are left joining or leaving.
+    pub(crate) holds_changes: bool,
     pub(crate) clock_offsets: BTreeMap<NodeId, Duration>,
     /// A planted bug: restart nodes under their old replica ids.
     pub(crate) reuses_ids: bool,
@@ -83,6 +85,7 @@ impl World {
             load: Some(ms(20)),
             snapshots: 0.005,
             large: 0.0,
+            holds_changes: false,
             clock_offsets: BTreeMap::new(),
             reuses_ids: false,
             ended: BTreeMap::new(),
@@ -259,6 +262,9 @@ impl World {
     }
 
     pub(crate) fn react(&mut self, id: NodeId) {
+        if !self.holds_changes {
+            self.cluster(id).complete_changes();
+        }
         while let Some(event) = self.cluster(id).poll_event() {
             self.handle(id, event);
         }

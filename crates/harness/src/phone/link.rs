@@ -1,15 +1,14 @@
 //! One real WebSocket-over-TLS connection to a relay, without blocking.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use bytes::Bytes;
-use hawser_protocol::wire::Federation;
+use hawser_protocol::wire::{Federation, Relay};
 use hawser_protocol::{PATH, limits};
-use hawser_workload::Region;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustls::client::Resumption;
@@ -25,7 +24,8 @@ type Progress = Result<WebSocket<Stream>, HandshakeError<ClientHandshake<Stream>
 /// The relays, as phones dial them.
 pub(crate) struct Directory {
     tls: Arc<ClientConfig>,
-    relays: Vec<(ServerName<'static>, SocketAddr, Region)>,
+    /// Where those that the run began with are, by name.
+    addresses: BTreeMap<String, SocketAddr>,
 }
 
 impl Directory {
@@ -39,17 +39,18 @@ impl Directory {
             .with_no_client_auth();
         // One phone must not resume another's session.
         tls.resumption = Resumption::disabled();
-        let relays = federation.relays.iter().map(|relay| {
-            let address = (relay.address.to_socket_addrs()?.next())
-                .with_context(|| format!("{} has no address", relay.name))?;
-            Ok((relay.name.clone().try_into()?, address, Region(relay.region as u8)))
-        });
-        Ok(Self { tls: Arc::new(tls), relays: relays.collect::<anyhow::Result<_>>()? })
+        let addresses = federation.relays.iter().map(|it| Ok((it.name.clone(), resolve(it)?)));
+        Ok(Self { tls: Arc::new(tls), addresses: addresses.collect::<io::Result<_>>()? })
     }
 
-    pub(super) fn region(&self, relay: usize) -> Region {
-        self.relays[relay].2
+    fn address(&self, relay: &Relay) -> io::Result<SocketAddr> {
+        self.addresses.get(&relay.name).map_or_else(|| resolve(relay), |known| Ok(*known))
     }
+}
+
+fn resolve(relay: &Relay) -> io::Result<SocketAddr> {
+    let first = relay.address.to_socket_addrs()?.next();
+    first.ok_or_else(|| io::Error::other(format!("{} has no address", relay.name)))
 }
 
 /// The connection is over.
@@ -67,12 +68,12 @@ impl Link {
     /// Fails if this machine has run out of something. A relay that refuses is just [`Link::Down`].
     pub(super) fn dial(
         directory: &Directory,
-        relay: usize,
+        relay: &Relay,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
-        let (name, address, _) = &directory.relays[relay];
-        let mut socket = match TcpStream::connect(*address) {
+        let name = ServerName::try_from(relay.name.clone()).map_err(io::Error::other)?;
+        let mut socket = match TcpStream::connect(directory.address(relay)?) {
             Err(error) if is_the_networks_fault(&error) => return Ok(Self::Down),
             socket => socket?,
         };

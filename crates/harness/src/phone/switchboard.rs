@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_checker::Recorder;
 use hawser_client::{Action, LinkId};
+use hawser_protocol::wire::Relay;
 use hawser_workload::{self as plan, ActionKind, Region, Stamp};
 use mio::{Events, Poll, Token, Waker};
 
@@ -53,7 +54,7 @@ impl Handle {
 
 enum Due {
     Act(plan::Action),
-    Dial(LinkId, usize),
+    Dial(LinkId, Box<Relay>),
     Upload(LinkId, Bytes),
     Download(LinkId, Input),
     Wake,
@@ -206,7 +207,8 @@ impl Switchboard {
             Due::Dial(id, relay) => {
                 let Some(line) = station.line(id) else { return Ok(()) };
                 let token = Token(place << 32 | id.0 as usize);
-                line.link = Link::dial(&self.around.directory, relay, self.poll.registry(), token)?;
+                line.link =
+                    Link::dial(&self.around.directory, &relay, self.poll.registry(), token)?;
                 self.pump(place, id);
             }
             Due::Upload(id, frame) => station.line(id).into_iter().for_each(|line| {
@@ -296,8 +298,8 @@ impl Switchboard {
         let round_trip = |region| self.around.round_trip(home, region);
         for (at, action) in phone.take_actions() {
             match action {
-                Action::Dial { link: id, relay } => {
-                    let region = self.around.directory.region(relay);
+                Action::Dial { link: id, to: relay, .. } => {
+                    let (region, relay) = (Region(relay.region as u8), Box::new(relay));
                     station.lines.push(Line { id, region, link: Link::Down });
                     // A round trip for TCP, one for TLS, and the upgrade request on its way.
                     self.timers.set(at + round_trip(region) * 5 / 2, (place, Due::Dial(id, relay)));

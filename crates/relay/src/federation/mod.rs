@@ -91,6 +91,7 @@ impl Federation {
             name: node.name.clone(),
             region: self.regions.iter().position(|it| *it == node.region).unwrap_or(0) as u32,
             address: node.address.clone(),
+            retired: false,
         };
         wire::Federation {
             name: self.name.clone(),

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::limits::FRAME_BYTES;
-use hawser_protocol::wire::{Notice, Reason, Refusal, Subject};
+use hawser_protocol::wire::{Notice, Reason, Refusal, Relays, Subject};
 use hawser_protocol::{About, Denial, DeviceId, Trust};
 use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
@@ -74,6 +74,8 @@ pub struct Gateway {
     rng: ChaCha12Rng,
     serving: bool,
     congested: bool,
+    /// What devices should know of the relays, and its digest.
+    relays: (Relays, u64),
     sessions: Sessions,
     /// The sessions that each device has proved itself on, oldest first.
     devices: HashMap<DeviceId, Vec<SessionId>>,
@@ -95,6 +97,7 @@ impl Gateway {
             rng: ChaCha12Rng::from_seed(seed),
             serving: false,
             congested: false,
+            relays: Default::default(),
             sessions: Sessions::default(),
             devices: HashMap::default(),
             proven: 0,

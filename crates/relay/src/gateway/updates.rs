@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::{Follow, Notice, Reason, Seat, Subject, notice::Kind};
-use hawser_protocol::{About, DeviceId, GroupId};
+use hawser_protocol::wire::{Follow, Notice, Reason, Relay, Relays, Seat, Subject, notice::Kind};
+use hawser_protocol::{About, DeviceId, GroupId, relays_digest};
 use hawser_sequencer::Now;
 use rand::seq::IteratorRandom;
 
@@ -37,6 +37,7 @@ impl Gateway {
                     self.refuse(now, id, Reason::Revoked.because("this device has been revoked"));
                 }
             }
+            Update::Relays(relays) => self.announce(now, &relays),
             Update::Serving(serving) => {
                 self.serving = serving;
                 for slot in (0..self.sessions.slots()).filter(|_| !serving) {
@@ -44,6 +45,15 @@ impl Gateway {
                         self.refuse(now, id, super::unavailable());
                     }
                 }
+            }
+        }
+    }
+
+    fn announce(&mut self, now: Now, relays: &[Relay]) {
+        self.relays = (Relays { relays: relays.into() }, relays_digest(relays));
+        for slot in 0..self.sessions.slots() {
+            if let Some(id) = self.sessions.at(slot).filter(|it| it.is_open()).map(|it| it.id) {
+                self.tell(now, id, self.relays.0.clone().into());
             }
         }
     }
@@ -141,6 +151,9 @@ impl Gateway {
         session.touch(now.instant);
         self.stats.greetings += 1;
         self.tell(now, caller.session, ready);
+        if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {
+            self.tell(now, caller.session, self.relays.0.clone().into());
+        }
         self.follow(now, caller.session, hello.cursors, true);
 
         // Only an accepted session displaces another: a second holder of the invitation cannot.

@@ -3,6 +3,7 @@
 mod datagram;
 mod job;
 mod log;
+mod members;
 mod reads;
 mod routing;
 mod snapshots;
@@ -12,9 +13,10 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_archive::{Archive, Role};
-use hawser_cluster::{Cluster, Event, NodeId, ShardId, Standing};
+use hawser_archive::Archive;
+use hawser_cluster::{Cluster, Event, NodeId, ShardId};
 use hawser_protocol::Trust;
+use hawser_protocol::wire::Relay;
 use hawser_sequencer::{CANVASS_SAMPLE, Layout, Now, Sequencer, Stream};
 
 use self::datagram::Datagram;
@@ -30,6 +32,8 @@ const TICK: Duration = Duration::from_millis(250);
 pub struct Settings {
     /// The federation's shards.
     pub layout: Layout,
+    /// The federation's regions, in its order.
+    pub regions: Vec<String>,
     /// The federation's authority.
     pub trust: Trust,
     /// How many gateways the node has.
@@ -38,6 +42,8 @@ pub struct Settings {
     pub snapshot_bytes: usize,
     /// A leader refuses requests while more than this stays uncommitted in a shard.
     pub uncommitted_bytes: usize,
+    /// A leader refuses requests while more than this of a shard waits to be archived.
+    pub backlog_bytes: usize,
     /// The archive's sizes and rates.
     pub archive: hawser_archive::Config,
 }
@@ -79,6 +85,8 @@ pub struct Stats {
     pub forwarded: u64,
     /// Counter: requests turned away for overload.
     pub overloads: u64,
+    /// Counter: those of them that were turned away because archiving had stalled.
+    pub backlog_refusals: u64,
     /// Counter: datagrams that a link did not take.
     pub unsent_datagrams: u64,
     /// Counter: snapshots saved.
@@ -118,6 +126,8 @@ pub struct Node {
     shards: Vec<Shard>,
     /// The nodes of this one's region.
     neighbours: Vec<NodeId>,
+    /// The relays that the gateways were last told of.
+    relays: Vec<Relay>,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
     /// What the gateways were last told.
     serving: bool,
@@ -138,6 +148,7 @@ impl Node {
             archive: Archive::new(settings.archive.clone(), me, shards, seed),
             shards: (0..shards).map(|_| Shard::default()).collect(),
             neighbours: Vec::new(),
+            relays: Vec::new(),
             readers: BTreeMap::new(),
             serving: false,
             started: now.instant,
@@ -333,24 +344,7 @@ impl Node {
             }
             self.hasten_snapshot(shard);
         }
-    }
-
-    fn list_nodes(&mut self) {
-        let members: Vec<_> = self.cluster.members().collect();
-        let region = |name: &str| members.iter().position(|node| node.region == name);
-        let nodes = members.iter().map(|node| hawser_archive::Node {
-            id: archive_id(node.id),
-            region: region(&node.region).unwrap_or(0) as u16,
-            live: self.cluster.is_live(node.id),
-            role: match self.cluster.standing(node.id) {
-                Some(Standing::Draining) => Role::Leaving,
-                _ => Role::Member,
-            },
-        });
-        self.archive.set_nodes(nodes.collect());
-        let home = members.iter().find(|node| node.id == self.cluster.id()).map(|me| &me.region);
-        let near = members.iter().filter(|node| Some(&node.region) == home);
-        self.neighbours = near.map(|node| node.id).collect();
+        self.complete_changes();
     }
 }
 

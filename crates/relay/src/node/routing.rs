@@ -106,6 +106,10 @@ impl Node {
         {
             return self.turn_away(origin, request.about());
         }
+        if shard.is_some_and(|shard| self.is_unarchived(shard, slack.min(2))) {
+            self.stats.backlog_refusals += 1;
+            return self.turn_away(origin, request.about());
+        }
         self.sequencer.handle_request(self.now, origin, request);
         self.drain_sequencer();
     }
@@ -117,6 +121,12 @@ impl Node {
         *since = (bytes > limit).then(|| since.unwrap_or(now));
         let lasting = since.is_some_and(|since| since + PATIENCE <= now);
         bytes > slack * limit * if lasting { 1 } else { 8 }
+    }
+
+    /// Whether archiving has fallen so far behind that the log, which it trims, must stop growing.
+    fn is_unarchived(&self, shard: u16, slack: usize) -> bool {
+        let bytes = self.archive.unstored_bytes(hawser_archive::ShardId(shard));
+        bytes > slack * self.settings.backlog_bytes
     }
 
     fn turn_away(&mut self, origin: Origin, about: About) {

@@ -253,5 +253,5 @@ impl Rig {
 
 pub(crate) fn hello(who: &Identity, challenge: &Challenge) -> Hello {
     let (certificate, proof) = (who.encoded().clone(), who.prove(challenge));
-    Hello { version: VERSION, certificate, proof, cursors: Vec::new(), credit: PLENTY }
+    Hello { version: VERSION, certificate, proof, cursors: Vec::new(), credit: PLENTY, relays: 0 }
 }

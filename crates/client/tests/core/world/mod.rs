@@ -58,6 +58,7 @@ impl World {
         let (mut rng, now_ms) = (ChaCha20Rng::seed_from_u64(seed), 1_800_000_000_000);
         let authority = Authority::new(SigningKey::generate(&mut rng));
         let node = |n: u32| wire::Relay {
+            retired: false,
             name: format!("node{n}"),
             region: n / 3,
             address: String::new(),

@@ -127,7 +127,7 @@ impl World {
             found.map(|(session, link)| (*session, self.one_way_ms(index, link.node)))
         };
         match action {
-            Action::Dial { link: id, relay: node } => {
+            Action::Dial { link: id, relay: node, .. } => {
                 self.phones[index].dials += 1;
                 self.sessions += 1;
                 self.links.insert(self.sessions, Link { phone: index, id, node, last_down_ms: 0 });

@@ -1,0 +1,66 @@
+//! Keeping a device's list of relays up to date.
+//!
+//! The list comes from a relay, which may lie. So a relay that it leaves out is only retired, and
+//! is still tried last: a captured relay cannot make a device forget the honest ones.
+
+use crate::limits::RELAYS;
+use crate::wire::{Federation, Relay};
+
+/// Equal for lists whose relays in service are the same, in any order. Never zero.
+pub fn relays_digest(relays: &[Relay]) -> u64 {
+    let fnv = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    let each = relays.iter().filter(|relay| !relay.retired).map(|relay| {
+        let text = format!("{} {} {}", relay.name, relay.region, relay.address);
+        text.bytes().fold(0xcbf2_9ce4_8422_2325, fnv)
+    });
+    each.fold(0, u64::wrapping_add).max(1)
+}
+
+impl Federation {
+    /// Puts these relays in service, and retires the rest. Known relays keep their places, except
+    /// that a full list gives up the retired relay that it learned of last.
+    pub fn learn_relays(&mut self, listed: &[Relay]) {
+        let regions = self.regions.len();
+        let sound = |relay: &&Relay| {
+            (relay.region as usize) < regions && relay.name.len().max(relay.address.len()) <= 300
+        };
+        self.relays.iter_mut().for_each(|relay| relay.retired = true);
+        for new in listed.iter().filter(sound).take(RELAYS / 2) {
+            let same = |old: &Relay| old.name == new.name && old.address == new.address;
+            let full = self.relays.len() >= RELAYS;
+            let spare = || self.relays.iter().rposition(|old| full && old.retired);
+            let new = Relay { retired: false, ..new.clone() };
+            match self.relays.iter().position(same).or_else(spare) {
+                Some(place) => self.relays[place] = new,
+                None => self.relays.push(new),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    fn relays(numbers: Range<usize>) -> Vec<Relay> {
+        numbers.map(|number| Relay { name: format!("n{number}"), ..Relay::default() }).collect()
+    }
+
+    #[test]
+    fn no_run_of_lists_makes_a_device_forget_its_first_relays() {
+        let regions = vec!["east".into()];
+        let mut federation = Federation { regions, relays: relays(0..3), ..Federation::default() };
+        for first in (2..2000).step_by(100) {
+            let listed = relays(first..first + 100);
+            federation.learn_relays(&listed);
+            assert_eq!(relays_digest(&federation.relays), relays_digest(&listed));
+        }
+        federation.learn_relays(&relays(5000..9000));
+        assert_eq!(federation.relays.len(), RELAYS);
+        let first: Vec<_> =
+            federation.relays[..3].iter().map(|it| (&*it.name, it.retired)).collect();
+        assert_eq!(first, [("n0", true), ("n1", true), ("n2", true)]);
+    }
+}

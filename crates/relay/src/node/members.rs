@@ -1,0 +1,67 @@
+//! Telling the archive and the devices who the nodes are, and changing that safely.
+//!
+//! More voters make a larger minority, and fewer leave fewer fragments. So a node that is added or
+//! removed is first only joining or leaving, and the votes change once every shard's history would
+//! outlast a minority of the new list as well as of the old.
+
+use hawser_archive::{Role, ShardId};
+use hawser_cluster::Standing;
+use hawser_protocol::wire::Relay;
+
+use super::{Node, archive_id};
+use crate::link::Update;
+
+impl Node {
+    pub(super) fn list_nodes(&mut self) {
+        let (cluster, regions) = (&self.cluster, &self.settings.regions);
+        let region = |name: &str| regions.iter().position(|it| it == name).unwrap_or(0) as u16;
+        let nodes = cluster.members().map(|node| hawser_archive::Node {
+            id: archive_id(node.id),
+            region: region(&node.region),
+            live: cluster.is_live(node.id),
+            role: match cluster.standing(node.id) {
+                Some(Standing::Joining) => Role::Joining,
+                Some(Standing::Leaving) => Role::Leaving,
+                _ => Role::Member,
+            },
+        });
+        self.archive.set_nodes(nodes.collect());
+
+        let home = cluster.members().find(|node| node.id == cluster.id()).map(|me| &me.region);
+        let near = cluster.members().filter(|node| Some(&node.region) == home);
+        self.neighbours = near.map(|node| node.id).collect();
+
+        let active =
+            cluster.members().filter(|it| cluster.standing(it.id) == Some(Standing::Active));
+        let relays = active.map(|node| Relay {
+            name: node.name.clone(),
+            region: region(&node.region).into(),
+            address: node.client_address.clone(),
+            retired: false,
+        });
+        let relays: Vec<_> = relays.collect();
+        if relays != self.relays {
+            self.relays = relays;
+            self.updates.push_back(Update::Relays(self.relays.as_slice().into()));
+        }
+    }
+
+    /// Changes the votes, if some are waiting to change and it is safe.
+    pub(super) fn complete_changes(&mut self) {
+        let cluster = &self.cluster;
+        let with = |standing| {
+            cluster.members().filter(move |it| cluster.standing(it.id) == Some(standing))
+        };
+        let waiting = with(Standing::Joining).chain(with(Standing::Leaving)).next().is_some();
+        // A joiner that is down would count towards the majority, and add nothing to it.
+        if !waiting || !with(Standing::Joining).all(|node| cluster.is_live(node.id)) {
+            return;
+        }
+        // The archive's verdicts hold only for the list that it was last given.
+        self.list_nodes();
+        let settled = |shard| self.archive.health(ShardId(shard)).is_some_and(|it| it.settled);
+        if (0..self.settings.layout.shards()).all(settled) {
+            self.cluster.complete_changes();
+        }
+    }
+}
