@@ -59,10 +59,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
     println!("\nThen invite someone:\n  hawser invite --federation {dir} NAME");
     println!("\nKeep {dir}/authority off the relays, and back it up: it decides who belongs.");
+    println!("Keep {dir}/operator off them too: `hawser admin` proves itself with that.");
     Ok(())
 }
 
-fn node(spec: &str, default_port: u16) -> Result<NodePlan> {
+pub(crate) fn node(spec: &str, default_port: u16) -> Result<NodePlan> {
     let [name, region, address] = spec.split(',').collect::<Vec<_>>()[..] else {
         bail!("write a node as NAME,REGION,HOST or NAME,REGION,HOST:PORT");
     };

@@ -1,5 +1,6 @@
 //! The `hawser` command.
 
+mod admin;
 mod exit;
 mod init;
 mod invite;
@@ -35,6 +36,7 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Member(member::Command),
+    Admin(admin::Args),
     Init(init::Args),
     Invite(invite::Args),
     Relay(relay::Args),
@@ -54,6 +56,7 @@ fn main() -> ExitCode {
 fn run(command: Command, options: member::Options) -> Result<()> {
     match command {
         Command::Member(command) => member::run(command, options),
+        Command::Admin(args) => admin::run(args, options.json),
         Command::Init(args) => init::run(args),
         Command::Invite(args) => invite::run(args),
         Command::Relay(args) => relay::run(args),

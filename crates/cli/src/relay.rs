@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use hawser_relay::config::Log;
 use hawser_relay::{Config, Relay};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
@@ -14,7 +14,8 @@ use tracing_subscriber::prelude::*;
 
 /// Run one relay
 ///
-/// SIGTERM or Ctrl-C makes it hand over its devices and its shards, and exit.
+/// SIGTERM or Ctrl-C makes it hand over its devices and its shards, and exit. SIGHUP makes it read
+/// its certificate and key again.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The relay.toml that `hawser init` made for it
@@ -32,10 +33,18 @@ pub(crate) fn run(args: Args) -> Result<()> {
         std::process::exit(101);
     }));
 
-    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let relay = Relay::start(config)?;
-    let stopper = relay.stopper();
-    std::thread::spawn(move || signals.forever().for_each(|_| stopper.stop()));
+    let remote = relay.remote();
+    std::thread::spawn(move || {
+        for signal in signals.forever() {
+            if signal != SIGHUP {
+                remote.stop();
+            } else if let Err(error) = remote.renew() {
+                tracing::error!(%error, "keeping the old certificate");
+            }
+        }
+    });
     relay.wait()?;
     tracing::info!("stopped");
     Ok(())

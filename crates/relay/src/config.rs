@@ -56,6 +56,8 @@ pub struct Listen {
     pub devices: SocketAddr,
     pub peers: SocketAddr,
     pub admin: SocketAddr,
+    #[serde(default)]
+    pub open_metrics: bool,
 }
 
 /// Declares a table whose keys are all optional.
@@ -136,13 +138,12 @@ impl Config {
     /// The cluster's settings.
     pub fn cluster(&self) -> hawser_cluster::Config {
         let (Federation { nodes, regions, .. }, table) = (&self.federation, &self.file.cluster);
-        let nodes = nodes.iter().map(|node| hawser_cluster::Node {
-            id: NodeId(node.id),
-            name: node.name.clone(),
-            region: node.region.clone(),
+        let known = nodes.iter().filter(|node| node.listed || node.id == self.id);
+        let nodes = known.map(|node| hawser_cluster::Node {
             address: self.file.dial.get(&node.name).unwrap_or(&node.peer_address).clone(),
-            client_address: node.address.clone(),
+            ..node.into()
         });
+        let listed = self.federation.node(&self.file.name).is_some_and(|node| node.listed);
         let layout = self.federation.layout();
         let homes =
             (0..layout.shards()).map(|shard| regions[usize::from(layout.home(shard))].clone());
@@ -150,7 +151,7 @@ impl Config {
             id: NodeId(self.id),
             nodes: nodes.collect(),
             homes: homes.collect(),
-            may_found: table.may_found,
+            may_found: table.may_found && listed,
             timing: Timing {
                 tick: Duration::from_micros(table.tick_us.into()),
                 sync_gap: Duration::from_micros(table.sync_gap_us.into()),
@@ -202,7 +203,7 @@ impl Config {
 impl File {
     /// Returns the node's id, or says what is wrong, naming the key.
     fn check(&self, federation: &Federation) -> Result<u16, String> {
-        let id = |name: &str| federation.nodes.iter().find(|it| it.name == name).map(|it| it.id);
+        let id = |name: &str| federation.node(name).map(|it| it.id);
         for (name, address) in &self.dial {
             id(name).ok_or(format!("`dial.{name}` is not a node of the federation"))?;
             split_address(address).ok_or(format!("`dial.{name}` must be host:port"))?;

@@ -7,12 +7,15 @@
 //! | [`Relay`] | Runs a node and its gateways on threads, sockets and a disk | all |
 //!
 //! The first two speak only through [`link`], and run unchanged in a simulator. [`federation`]
-//! makes the keys and files that nodes start from, and [`Config`] reads them.
+//! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
+//! an operator speaks to a running node.
 
 #[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
+pub mod admin;
 pub mod config;
+mod credentials;
 pub mod federation;
 mod file;
 pub mod gateway;
@@ -24,4 +27,4 @@ mod runtime;
 pub use config::Config;
 pub use file::FileError;
 pub use hawser_sequencer::{Layout, Now};
-pub use runtime::{Relay, RelayError, Stopper};
+pub use runtime::{Relay, RelayError, Remote};

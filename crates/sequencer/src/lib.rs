@@ -29,5 +29,5 @@ pub use job::{Done, Job};
 pub use layout::{Layout, Route, ShardId};
 pub use origin::{Now, Origin};
 pub use output::{Output, Published, Ticket};
-pub use sequencer::{ApplyError, CANVASS_SAMPLE, Sequencer};
+pub use sequencer::{ApplyError, CANVASS_SAMPLE, DeviceReport, GroupReport, Sequencer, TreeReport};
 pub use state::{Snapshot, Span};

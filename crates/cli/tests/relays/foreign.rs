@@ -81,6 +81,7 @@ fn enrol(invitation: &Invitation, line: &mut Line) -> Client<impl MlsConfig + us
         Certificate { grant: grant.clone(), device_key: public.to_vec().into(), signature };
     let certificate = certificate.encode_to_vec();
     let greeted = line.greet_with(|challenge| Hello {
+        relays: 0,
         version: 1,
         certificate: certificate.clone().into(),
         proof: sign(&secret, "hawser hello", [challenge.node.as_bytes(), &challenge.nonce]).into(),

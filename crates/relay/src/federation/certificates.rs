@@ -1,11 +1,13 @@
-//! The TLS root and the nodes' certificates. They use ECDSA on P-256, which browsers accept.
+//! The TLS root and what it certifies. They use ECDSA on P-256, which browsers accept.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, Error, ExtendedKeyUsagePurpose,
-    IsCa, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
+    BasicConstraints, CertificateParams, DnType, Error, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
+
+pub(super) const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 /// A certificate and its key, in PEM.
 pub(super) struct Pem {
@@ -13,24 +15,29 @@ pub(super) struct Pem {
     pub(super) key: String,
 }
 
-pub(super) struct Root(CertifiedIssuer<'static, KeyPair>);
+pub(super) struct Root(Issuer<'static, KeyPair>);
 
 impl Root {
-    pub(super) fn generate(federation: &str) -> Result<Self, Error> {
-        let mut params = params(&format!("{federation} relays"), Vec::new(), 20)?;
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        CertifiedIssuer::self_signed(params, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
-            .map(Self)
+    pub(super) fn generate(federation: &str) -> Result<Pem, Error> {
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+        let certificate = root_params(federation)?.self_signed(&key)?.pem();
+        Ok(Pem { certificate, key: key.serialize_pem() })
     }
 
-    pub(super) fn pem(&self) -> Pem {
-        Pem { certificate: self.0.pem(), key: self.0.key().serialize_pem() }
+    /// The root that [`Root::generate`] made with this key for a federation of this name.
+    pub(super) fn with_key(federation: &str, key: &str) -> Result<Self, Error> {
+        Ok(Self(Issuer::new(root_params(federation)?, KeyPair::from_pem(key)?)))
     }
 
-    /// Certifies a new key for a node, under its name and any other that browsers will dial.
-    pub(super) fn certify(&self, name: &str, host: Option<&str>) -> Result<Pem, Error> {
-        let mut params = params(name, [name].into_iter().chain(host).map(Into::into).collect(), 5)?;
+    /// Certifies a new key, under a name and any other that browsers will dial.
+    pub(super) fn certify(
+        &self,
+        name: &str,
+        host: Option<&str>,
+        lifetime: Duration,
+    ) -> Result<Pem, Error> {
+        let names = [name].into_iter().chain(host).map(Into::into).collect();
+        let mut params = params(name, names, lifetime)?;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -40,14 +47,23 @@ impl Root {
     }
 }
 
-/// Certificates are backdated by a year or more, since a phone's clock may be well out.
-fn params(subject: &str, names: Vec<String>, years: i32) -> Result<CertificateParams, Error> {
-    const YEAR_S: u64 = 31_556_952;
-    let year =
-        1970 + (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / YEAR_S) as i32;
+fn root_params(federation: &str) -> Result<CertificateParams, Error> {
+    let mut params = params(&format!("{federation} relays"), Vec::new(), 20 * YEAR)?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    Ok(params)
+}
+
+/// Certificates are backdated by a year, since a phone's clock may be well out.
+fn params(
+    subject: &str,
+    names: Vec<String>,
+    lifetime: Duration,
+) -> Result<CertificateParams, Error> {
+    let now = date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
-    params.not_before = date_time_ymd(year - 1, 1, 1);
-    params.not_after = date_time_ymd(year + years, 12, 31);
+    params.not_before = now - YEAR;
+    params.not_after = now + lifetime.min(100 * YEAR);
     Ok(params)
 }

@@ -3,11 +3,14 @@
 //! ```text
 //! federation.toml        public: who the relays are, and whom to trust
 //! authority/             secret, and needed only to invite devices and certify nodes
+//! operator/              secret, and needed to give the nodes orders
 //! nodes/NAME/            all that one node needs: relay.toml, its key and its certificate
 //! ```
 
 mod certificates;
+mod directory;
 mod found;
+mod node_plan;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -19,17 +22,24 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, DnsName};
 use serde::{Deserialize, Serialize};
 
-pub use self::found::{FoundError, Founded, NodePlan, Plan, found};
+pub use self::directory::{Directory, DirectoryError};
+pub use self::found::{Founded, Plan, found};
+pub use self::node_plan::NodePlan;
 use crate::file::{self, FileError};
 
 /// The public file's name, in the federation's directory and in each node's.
 pub const FILE: &str = "federation.toml";
+/// The name in an operator's certificate, which no node may have.
+pub(crate) const OPERATOR: &str = "operator.invalid";
+const FORMAT: u32 = 1;
 const AUTHORITY_KEY: &str = "authority/authority.key";
 
 /// The contents of `federation.toml`. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Federation {
+    /// The version of this file's format.
+    pub format: u32,
     /// What people call it.
     pub name: String,
     /// The regions' names. Their number and order never change.
@@ -41,7 +51,7 @@ pub struct Federation {
     pub authority_key: Vec<u8>,
     /// The root of the nodes' certificates, in PEM.
     pub tls_root: String,
-    /// The nodes.
+    /// Every node that was ever certified.
     #[serde(rename = "node")]
     pub nodes: Vec<Member>,
 }
@@ -60,14 +70,30 @@ pub struct Member {
     pub address: String,
     /// Where other nodes reach it, as `host:port`.
     pub peer_address: String,
+    /// Where operators reach it, as `host:port`.
+    pub admin_address: String,
+    /// Whether it is in the cluster, as against not added yet, or removed.
+    pub listed: bool,
 }
 
 impl Federation {
     /// Reads and checks a `federation.toml`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
+        // Another version's keys would otherwise be reported as mistakes.
+        let table: toml::Table = file::read_toml(path)?;
+        let format = table.get("format").and_then(toml::Value::as_integer);
+        if let Some(other) = format.filter(|format| *format != i64::from(FORMAT)) {
+            let problem = format!("it has format {other}, but this release reads only {FORMAT}");
+            return Err(FileError::invalid(path, problem));
+        }
         let federation: Self = file::read_toml(path)?;
         federation.check().map_err(|problem| FileError::invalid(path, problem))?;
         Ok(federation)
+    }
+
+    /// The node with this name.
+    pub fn node(&self, name: &str) -> Option<&Member> {
+        self.nodes.iter().find(|node| node.name == name)
     }
 
     /// Which shard holds each group and device.
@@ -98,7 +124,7 @@ impl Federation {
             authority_key: self.authority_key.clone().into(),
             tls_root: self.root().to_vec().into(),
             regions: self.regions.clone(),
-            relays: self.nodes.iter().map(relay).collect(),
+            relays: self.nodes.iter().filter(|node| node.listed).map(relay).collect(),
         }
     }
 
@@ -116,20 +142,36 @@ impl Federation {
         ensure(self.authority_key.len() == 32, "`authority_key` must be 64 hex digits".into())?;
         ensure(!self.root().is_empty(), "`tls_root` must be a certificate in PEM".into())?;
         ensure(!self.nodes.is_empty(), "there must be at least one `node`".into())?;
-        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
-        for Member { id, name, region, address, peer_address } in &self.nodes {
+        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::from([OPERATOR.to_owned()]));
+        for Member { id, name, region, address, peer_address, admin_address, .. } in &self.nodes {
             let new = ids.insert(id) && names.insert(name.to_lowercase());
             ensure(new, format!("node {name} has the `id` or the `name` of another"))?;
             let dns = DnsName::try_from(name.as_str()).is_ok();
             ensure(dns, format!("the `name` \"{name}\" must have the form of a DNS name"))?;
             let known = self.regions.contains(region);
             ensure(known, format!("the `region` of node {name} is not one of `regions`"))?;
-            for (key, address) in [("address", address), ("peer_address", peer_address)] {
+            for (key, address) in [
+                ("address", address),
+                ("peer_address", peer_address),
+                ("admin_address", admin_address),
+            ] {
                 let sound = split_address(address).is_some();
                 ensure(sound, format!("the `{key}` of node {name} must be host:port"))?;
             }
         }
         Ok(())
+    }
+}
+
+impl From<&Member> for hawser_cluster::Node {
+    fn from(node: &Member) -> Self {
+        Self {
+            id: hawser_cluster::NodeId(node.id),
+            name: node.name.clone(),
+            region: node.region.clone(),
+            address: node.peer_address.clone(),
+            client_address: node.address.clone(),
+        }
     }
 }
 

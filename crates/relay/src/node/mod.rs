@@ -4,6 +4,7 @@ mod datagram;
 mod job;
 mod log;
 mod members;
+mod operator;
 mod reads;
 mod routing;
 mod snapshots;

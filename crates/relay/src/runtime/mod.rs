@@ -3,7 +3,7 @@
 //! ```text
 //! acceptor ──sockets──▶ gateways ──commands──▶ node ──jobs──▶ workers
 //!                       gateways ◀──updates─── node ◀─results─ workers
-//!                       admin ◀────reports──── node ◀────────▶ peers, log
+//!                       admin ◀─────visits────▶ node ◀────────▶ peers, log
 //! ```
 
 mod admin;
@@ -28,25 +28,32 @@ use self::listener::Listener;
 use self::mailbox::Mailbox;
 use self::shared::{NodeMail, Shared, now};
 use self::threads::Threads;
+use self::tls::Certificate;
 use self::workers::Workers;
 use crate::config::Config;
+use crate::file::FileError;
 use crate::gateway::Gateway;
 use crate::node::Node;
 
 /// A running relay. Dropping it stops it without handing over.
 pub struct Relay {
     threads: Threads,
+    certificate: Arc<Certificate>,
 }
 
-/// Asks a [`Relay`] to stop, from any thread.
+/// Controls a [`Relay`] from any thread.
 #[derive(Clone)]
-pub struct Stopper(Arc<Shared>);
+pub struct Remote {
+    shared: Arc<Shared>,
+    certificate: Arc<Certificate>,
+}
 
 impl Relay {
     /// Recovers the node's data, opens its ports and starts its threads. It takes devices once it
     /// has caught up with the cluster.
     pub fn start(mut config: Config) -> Result<Self, RelayError> {
-        let (peers_tls, devices_tls) = tls::load(&config)?;
+        let certificate = Certificate::load(&config)?;
+        let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
         let sockets = devices::make_room(&mut config.file.limits.connections);
         let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
         let devices = Listener::bind("devices", listen.devices)?;
@@ -76,16 +83,17 @@ impl Relay {
         })?;
         let (name, gateways) = (&config.file.name, config.gateways());
         tracing::info!(name, devices = %listen.devices, admin = %listen.admin, gateways, "started");
+        let port = admin::Port::new(config, certificate.clone());
         threads.spawn("admin", move |shared| {
-            admin::serve(admin, &config, shared);
+            port.serve(admin, shared);
             Ok(())
         })?;
-        Ok(Self { threads })
+        Ok(Self { threads, certificate })
     }
 
-    /// A handle by which to stop it.
-    pub fn stopper(&self) -> Stopper {
-        Stopper(self.threads.shared.clone())
+    /// A handle by which to control it.
+    pub fn remote(&self) -> Remote {
+        Remote { shared: self.threads.shared.clone(), certificate: self.certificate.clone() }
     }
 
     /// Waits until the relay has been stopped, or until any of its threads fails.
@@ -94,9 +102,17 @@ impl Relay {
     }
 }
 
-impl Stopper {
+impl Remote {
     /// Has the relay send its devices elsewhere, hand over the shards that it leads, and stop.
     pub fn stop(&self) {
-        self.0.node.post([NodeMail::Leave]);
+        self.shared.node.post([NodeMail::Leave]);
+    }
+
+    /// Has it read its certificate and key again. If they are not sound, it keeps the old ones.
+    pub fn renew(&self) -> Result<(), FileError> {
+        self.certificate.reload()?;
+        self.shared.node.post([NodeMail::Renew(Box::new(self.certificate.for_peers()))]);
+        tracing::info!(expires_s = self.certificate.expires_s(), "using a renewed certificate");
+        Ok(())
     }
 }

@@ -2,11 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_archive::ShardId;
 use hawser_cluster::Driver;
 
 use super::error::RelayError;
-use super::shared::{GatewayMail, NodeMail, Report, Shared, now};
+use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
 use crate::node::Node;
 
@@ -36,7 +35,8 @@ pub(super) fn run(
                     node.handle_command(command);
                 }
                 NodeMail::Done(done) => node.handle_done(*done),
-                NodeMail::Report(asker) => drop(asker.send(report(&node))),
+                NodeMail::Visit(visit) => visit(&mut node),
+                NodeMail::Renew(tls) => driver.renew_tls(*tls)?,
                 NodeMail::Leave => {
                     tracing::info!("handing over");
                     node.cluster_mut().hand_over();
@@ -76,13 +76,4 @@ fn has_left(node: &Node, since: Instant) -> bool {
     let alone =
         cluster.members().all(|other| other.id == cluster.id() || !cluster.is_live(other.id));
     since.elapsed() >= LEAVING[usize::from(!alone && !cluster.has_handed_over())]
-}
-
-fn report(node: &Node) -> Report {
-    let cluster = node.cluster().status();
-    let history =
-        cluster.shards.iter().map(|it| node.archive().health(ShardId(it.shard.0))).collect();
-    let (ready, archive) = (node.is_serving(), node.archive().stats());
-    let time_ms = node.cluster().wall_time(Instant::now()).as_millis() as u64;
-    Report { ready, time_ms, cluster, node: node.stats(), archive, history }
 }

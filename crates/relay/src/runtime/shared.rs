@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Mutex, PoisonError, mpsc};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use hawser_protocol::wire::Message;
 use hawser_sequencer::Now;
@@ -14,6 +14,9 @@ use crate::{gateway, node};
 
 /// With commands of this weight waiting for the node, gateways refuse requests.
 const CONGESTION: usize = 48 << 20;
+
+/// A node that takes longer than this to get to a visit is stuck.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 pub(super) struct Shared {
     pub(super) node: Mailbox<NodeMail>,
@@ -27,7 +30,8 @@ pub(super) struct Shared {
 pub(super) enum NodeMail {
     Command(Command),
     Done(Box<node::Done>),
-    Report(mpsc::Sender<Report>),
+    Visit(Box<dyn FnOnce(&mut node::Node) + Send>),
+    Renew(Box<hawser_cluster::Tls>),
     /// Hand over, and then return.
     Leave,
 }
@@ -51,18 +55,6 @@ pub(super) struct Figures {
     pub(super) gateway: gateway::Stats,
     pub(super) writes: u64,
     pub(super) written_bytes: u64,
-}
-
-/// The node's state at one instant.
-pub(super) struct Report {
-    pub(super) ready: bool,
-    /// The time on which the nodes' clocks agree, since 1970.
-    pub(super) time_ms: u64,
-    pub(super) cluster: hawser_cluster::Status,
-    pub(super) node: node::Stats,
-    pub(super) archive: hawser_archive::Stats,
-    /// For each shard.
-    pub(super) history: Vec<Option<hawser_archive::Health>>,
 }
 
 impl Shared {
@@ -89,6 +81,16 @@ impl Shared {
     /// The node is carrying out a command.
     pub(super) fn obey(&self, command: &Command) {
         self.commanded.fetch_sub(weight(command), Ordering::Relaxed);
+    }
+
+    /// Runs something on the node's thread. `None` if that is stuck, though it may still be run.
+    pub(super) fn visit<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce(&mut node::Node) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, outcome) = mpsc::channel();
+        self.node.post([NodeMail::Visit(Box::new(move |node| drop(sender.send(visit(node)))))]);
+        outcome.recv_timeout(PATIENCE).ok()
     }
 
     pub(super) fn stop(&self) {

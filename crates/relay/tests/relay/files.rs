@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use hawser_relay::federation::{FoundError, Founded, NodePlan, Plan, found, load_authority};
+use hawser_relay::federation::{DirectoryError, Founded, NodePlan, Plan, found, load_authority};
 use hawser_relay::{Config, Relay};
 use tempfile::TempDir;
 
@@ -49,7 +49,7 @@ fn a_nodes_folder_works_alone_and_lacks_the_authoritys_keys() {
             assert!(!fs::read_to_string(file.unwrap().path()).unwrap().contains(secret.trim()));
         }
     }
-    assert!(matches!(found(dir.path(), &plan()), Err(FoundError::Exists(_))));
+    assert!(matches!(found(dir.path(), &plan()), Err(DirectoryError::Exists(_))));
 }
 
 #[test]

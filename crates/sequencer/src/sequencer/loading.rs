@@ -21,8 +21,14 @@ const RETRY: Duration = Duration::from_secs(1);
 pub(super) enum Errand {
     Schedule,
     Judge(Box<Offer>),
-    Enter { to: Origin, about: About, welcomed: bool },
+    Enter {
+        to: Origin,
+        about: About,
+        welcomed: bool,
+    },
     Checkpoint,
+    /// Only to have it in the cache.
+    Inspect,
 }
 
 /// A tree on its way. Everything that wants it shares the one load.
@@ -126,7 +132,7 @@ impl Sequencer {
             (Errand::Enter { to, about, .. }, Err(denial)) => self.refuse(to, about, denial),
             (Errand::Checkpoint, Ok(tree)) => self.start(Work::Export(group, tree)),
             // The next sweep will find it still stale.
-            (Errand::Checkpoint, Err(_)) => {}
+            (Errand::Checkpoint, Err(_)) | (Errand::Inspect, _) => {}
         }
     }
 }

@@ -3,6 +3,7 @@
 mod commits;
 mod devices;
 mod entries;
+mod inspection;
 mod loading;
 mod posts;
 mod reign;
@@ -18,6 +19,7 @@ use foldhash::HashMap;
 use hawser_protocol::wire::{Notice, Reason, Request, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
 
+pub use self::inspection::{DeviceReport, GroupReport, TreeReport};
 use self::loading::Load;
 use self::reign::Reign;
 use crate::desk::Desk;

@@ -1,27 +1,41 @@
 //! `/metrics`, in Prometheus's text format. A name that ends in `_total` is a counter's.
 
-use hawser_cluster::ShardStatus;
-
-use crate::runtime::shared::{Figures, Report, Shared};
+use super::report::Report;
+use crate::admin::{NodeStatus, ShardStatus, Standing};
+use crate::runtime::shared::Figures;
 
 type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 
 #[rustfmt::skip]
 const NODE: &[Metric<Report>] = &[
-    ("ready", "Whether the node takes devices.", |it| it.ready.into()),
-    ("live_nodes", "Nodes in touch with this one, itself included.",
-        |it| it.cluster.nodes.iter().filter(|node| node.live).count() as u64),
+    ("ready", "Whether the node takes devices.", |it| it.status.ready.into()),
+    ("member_nodes", "Nodes that are neither removed nor dead.", |it| members(it, |_| true)),
+    ("live_nodes", "Members in touch with this one, itself included.", |it| members(it, |node| node.live)),
+    ("changing_nodes", "Nodes that are joining or leaving.",
+        |it| members(it, |node| matches!(node.standing, Standing::Joining | Standing::Leaving))),
+    ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
+    ("led_shards", "Shards that this node leads.",
+        |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),
+    ("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
+        |it| it.status.certificate_expires_s),
+    ("resident_bytes", "The process's memory.", |it| it.machine.resident_bytes),
+    ("disk_bytes", "The size of the data directory's file system.", |it| it.machine.disk_bytes),
+    ("disk_free_bytes", "What is free of it.", |it| it.machine.free_disk_bytes),
     ("spare_nodes", "How many more nodes may be lost before a shard stops.",
-        |it| it.cluster.spare_nodes.max(0) as u64),
+        |it| it.status.spare_nodes.max(0) as u64),
     ("sequencing_jobs", "The sequencer's unfinished jobs.", |it| it.node.sequencing_jobs),
     ("entries_total", "Log entries applied.", |it| it.node.entries),
     ("skipped_entries_total", "Committed entries that broke a rule.", |it| it.node.skipped_entries),
     ("records_total", "Groups' records applied.", |it| it.node.records),
     ("forwarded_total", "Requests sent on to a leader.", |it| it.node.forwarded),
     ("overloads_total", "Requests turned away by the node.", |it| it.node.overloads),
+    ("backlog_refusals_total", "Requests turned away because archiving had stalled.",
+        |it| it.node.backlog_refusals),
     ("unsent_datagrams_total", "Datagrams that a link did not take.", |it| it.node.unsent_datagrams),
     ("snapshots_total", "Snapshots saved.", |it| it.node.snapshots),
     ("archive_disk_faults_total", "Failures of the archive's disk.", |it| it.node.disk_faults),
+    ("archive_unsettled_shards", "Shards whose history is not known to outlast any minority.",
+        |it| shards(it, |shard| !shard.history.is_some_and(|health| health.settled))),
     ("archive_unstored_bytes", "History that only the log keeps safe.", |it| it.archive.unstored_bytes),
     ("archive_stored_bytes", "Stored history, before coding.", |it| it.archive.stored_bytes),
     ("archive_segments", "Segments retained.", |it| it.archive.segments),
@@ -37,6 +51,7 @@ const NODE: &[Metric<Report>] = &[
     ("archive_damaged_fragments_total", "Fragments found damaged.", |it| it.archive.fragments_damaged),
     ("archive_scrubbed_bytes_total", "Bytes read back and checked.", |it| it.archive.scrubbed_bytes),
     ("archive_repairs_total", "Segments repaired by this node.", |it| it.archive.repairs),
+    ("archive_recodes_total", "Segments that this node coded afresh.", |it| it.archive.recodes),
 ];
 
 #[rustfmt::skip]
@@ -65,7 +80,15 @@ const SHARDS: &[Metric<ShardStatus>] = &[
     }),
 ];
 
-pub(super) fn render(report: &Report, shared: &Shared) -> String {
+fn members(report: &Report, test: impl Fn(&NodeStatus) -> bool) -> u64 {
+    report.status.nodes.iter().filter(|node| node.standing.is_member() && test(node)).count() as u64
+}
+
+fn shards(report: &Report, test: impl Fn(&ShardStatus) -> bool) -> u64 {
+    report.status.shards.iter().filter(|shard| test(shard)).count() as u64
+}
+
+pub(super) fn render(report: &Report) -> String {
     let mut text = String::new();
     let mut put = |name: &str, help: &str, samples: &[(String, u64)]| {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
@@ -77,13 +100,12 @@ pub(super) fn render(report: &Report, shared: &Shared) -> String {
     for (name, help, value) in NODE {
         put(name, help, &[(String::new(), value(report))]);
     }
-    let gateways: Vec<Figures> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
     for (name, help, value) in GATEWAYS {
-        put(name, help, &[(String::new(), gateways.iter().map(value).sum())]);
+        put(name, help, &[(String::new(), report.gateways.iter().map(value).sum())]);
     }
     for (name, help, value) in SHARDS {
         let sample = |it: &ShardStatus| (format!("{{shard=\"{}\"}}", it.shard), value(it));
-        put(name, help, &report.cluster.shards.iter().map(sample).collect::<Vec<_>>());
+        put(name, help, &report.status.shards.iter().map(sample).collect::<Vec<_>>());
     }
     text
 }

@@ -1,0 +1,119 @@
+//! `hawser admin`.
+
+mod certificates;
+mod console;
+mod inspect;
+mod nodes;
+mod status;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hawser_protocol::{DeviceId, GroupId};
+use hawser_relay::federation::Directory;
+
+use self::console::Console;
+use self::nodes::Goal;
+
+/// Look after a running cluster, as its operator
+///
+/// A command that changes the cluster waits until that is done. It is safe to interrupt and repeat.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The directory that `hawser init` made
+    #[arg(long, global = true, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
+    federation: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the nodes, what they lead, how far they lag, and how many more may be lost
+    Status,
+    /// Make folders for new nodes. Start them, and then add them
+    Certify {
+        /// It takes devices at PORT (7400 by default), peers at PORT+1 and operators at PORT+2
+        #[arg(required = true, value_name = "NAME,REGION,HOST[:PORT]")]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Bring running nodes into the cluster, or back from draining or leaving
+    Add {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Move devices and leadership off nodes, which keep their votes and their history
+    Drain {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Take nodes out of the cluster, once history is safe without them
+    Remove {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Add one node and remove another, moving history only once
+    Replace { old: String, new: String },
+    /// Strike off, at once and for good, nodes that will never run again
+    DeclareDead {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+        /// Go on even if they may hold the only copy of something that was acknowledged
+        #[arg(long)]
+        accept_loss: bool,
+    },
+    /// Give nodes new keys and certificates, which they take up on SIGHUP
+    Renew {
+        /// [default: every node of the cluster, and the operator]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Show a group's epoch, and the health of its tree
+    Group { group: GroupId },
+    /// Show a device: whose it is, whether it is revoked, and its groups
+    Device { device: DeviceId },
+    /// List a person's devices
+    Person { person: String },
+    /// End a device for good: it is cut off, and removed from all its groups
+    Revoke { device: DeviceId },
+}
+
+#[derive(clap::Args)]
+struct Lifetime {
+    /// How long the certificates last
+    #[arg(long, value_name = "TIME", default_value = "5years", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+}
+
+pub(crate) fn run(args: Args, json: bool) -> Result<()> {
+    let directory = Directory::open(&args.federation)
+        .context("--federation must name the directory that `hawser init` made")?;
+    let console = |directory| Console::new(directory, json);
+    let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
+    match args.command {
+        Command::Certify { nodes, lifetime } => {
+            certificates::certify(directory, &nodes, lifetime.valid_for)
+        }
+        Command::Renew { nodes, lifetime } => {
+            certificates::renew(&directory, &nodes, lifetime.valid_for)
+        }
+        Command::Status => status::show(&console(directory)?),
+        Command::Add { nodes } => nodes::change(console(directory)?, all(Goal::Active, nodes)),
+        Command::Drain { nodes } => nodes::change(console(directory)?, all(Goal::Drained, nodes)),
+        Command::Remove { nodes } => nodes::change(console(directory)?, all(Goal::Removed, nodes)),
+        Command::Replace { old, new } => {
+            nodes::change(console(directory)?, vec![(new, Goal::Active), (old, Goal::Removed)])
+        }
+        Command::DeclareDead { nodes, accept_loss } => {
+            nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes))
+        }
+        Command::Group { group } => inspect::group(&console(directory)?, group),
+        Command::Device { device } => inspect::device(&console(directory)?, device),
+        Command::Person { person } => inspect::person(&console(directory)?, person),
+        Command::Revoke { device } => inspect::revoke(&console(directory)?, device),
+    }
+}

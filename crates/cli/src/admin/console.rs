@@ -1,0 +1,89 @@
+//! Reaching the nodes, and answering the operator.
+
+use std::io::{Write, stdout};
+use std::thread;
+
+use anyhow::{Context, Result};
+use hawser_relay::admin::{Operator, Order, OrderError, Status};
+use hawser_relay::federation::{Directory, Federation, Member};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::exit::{Stop, usage};
+
+pub(super) struct Console {
+    pub(super) directory: Directory,
+    operator: Operator,
+    json: bool,
+}
+
+/// What each node said when all were asked at once.
+pub(super) struct Survey(pub(super) Vec<(Member, Result<Status, OrderError>)>);
+
+impl Console {
+    pub(super) fn new(directory: Directory, json: bool) -> Result<Self> {
+        let operator = Operator::load(&directory).context("cannot act as the operator")?;
+        Ok(Self { directory, operator, json })
+    }
+
+    pub(super) fn order<T: DeserializeOwned>(
+        &self,
+        node: &Member,
+        order: &Order,
+    ) -> Result<T, OrderError> {
+        self.operator.order(node, order)
+    }
+
+    /// Asks the listed nodes, and these others, for their status.
+    pub(super) fn survey(&self, others: &[String]) -> Survey {
+        let nodes = self.directory.federation.nodes.iter();
+        let nodes = nodes.filter(|node| node.listed || others.contains(&node.name));
+        thread::scope(|scope| {
+            let ask = |node: &Member| (node.clone(), self.order(node, &Order::Status));
+            let asked: Vec<_> = nodes.map(|node| scope.spawn(move || ask(node))).collect();
+            Survey(asked.into_iter().map(|it| it.join().expect("asking does not panic")).collect())
+        })
+    }
+
+    /// A node that is up to date.
+    pub(super) fn ready_node(&self) -> Result<Member> {
+        let survey = self.survey(&[]);
+        let (node, status) = survey.best()?;
+        anyhow::ensure!(status.ready, "no node is ready; see `hawser admin status`");
+        Ok(node.clone())
+    }
+
+    pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {
+        match self.json {
+            true => Ok(writeln!(stdout(), "{json}")?),
+            false => Ok(writeln!(stdout(), "{}", text.as_ref())?),
+        }
+    }
+}
+
+impl Survey {
+    pub(super) fn of(&self, name: &str) -> Option<&Status> {
+        self.0.iter().find(|(node, _)| node.name == name)?.1.as_ref().ok()
+    }
+
+    /// The node whose view is most to be trusted.
+    pub(super) fn best(&self) -> Result<(&Member, &Status)> {
+        let answers =
+            self.0.iter().filter_map(|(node, status)| Some((node, status.as_ref().ok()?)));
+        let best = answers.max_by_key(|(node, status)| {
+            let applied: u64 = status.shards.iter().map(|shard| shard.applied).sum();
+            (status.ready, node.listed, status.spare_nodes, applied)
+        });
+        best.ok_or_else(|| {
+            let why = self
+                .0
+                .iter()
+                .filter_map(|(node, it)| Some(format!("{}: {}", node.name, it.as_ref().err()?)));
+            anyhow::Error::from(Stop::Offline).context(why.take(3).collect::<Vec<_>>().join("; "))
+        })
+    }
+}
+
+pub(super) fn member<'a>(federation: &'a Federation, name: &str) -> Result<&'a Member> {
+    federation.node(name).ok_or_else(|| usage(format!("no node is named {name}")))
+}

@@ -1,0 +1,188 @@
+//! `hawser admin add`, `drain`, `remove`, `replace` and `declare-dead`.
+//!
+//! Each names a goal for some nodes, checks that the cluster could work once it is reached, and
+//! repeats its orders until the cluster's list shows them. The nodes do the rest by themselves.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use hawser_relay::admin::{NodeStatus, Order, OrderError, Standing, Status};
+use hawser_relay::federation::Member;
+use serde_json::json;
+
+use super::console::{Console, Survey, member};
+
+const PAUSE: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    Active,
+    Drained,
+    Removed,
+    Dead { accept_loss: bool },
+}
+
+pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>) -> Result<()> {
+    let names: Vec<_> = goals.iter().map(|(name, _)| name.clone()).collect();
+    let find = |(name, goal): (String, Goal)| {
+        Ok((member(&console.directory.federation, &name)?.clone(), goal))
+    };
+    let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
+    check(&console.survey(&names), &goals)?;
+
+    let mut said = String::new();
+    loop {
+        let survey = console.survey(&names);
+        let progress = match survey.best() {
+            Ok(_) if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) => break,
+            Ok((asked, view)) => pursue(&console, asked, view, &goals)?,
+            Err(error) => format!("{error:#}"),
+        };
+        if progress != said {
+            eprintln!("Waiting: {progress}.");
+            said = progress;
+        }
+        sleep(PAUSE);
+    }
+
+    let before = console.directory.federation.clone();
+    for (node, goal) in &goals {
+        console.directory.set_listed(&node.name, goal.stays())?;
+        let outcome = goal.outcome();
+        console.say(
+            json!({ "node": node.name, "outcome": outcome }),
+            format!("{} {outcome}.", node.name),
+        )?;
+    }
+    if console.directory.federation != before {
+        eprintln!(
+            "Copy federation.toml to every node, which finds the others by it if it loses its disk."
+        );
+    }
+    Ok(())
+}
+
+/// Gives the orders that the list does not show yet, and says what is left to happen.
+fn pursue(
+    console: &Console,
+    asked: &Member,
+    view: &Status,
+    goals: &[(Member, Goal)],
+) -> Result<String> {
+    let mut unheard = false;
+    for (node, goal) in
+        goals.iter().filter(|(node, goal)| !goal.is_under_way(view.node(&node.name)))
+    {
+        unheard = true;
+        if let Err(OrderError::Refused(why)) = console.order::<()>(asked, &goal.order(node)) {
+            bail!("{}: {why}", node.name);
+        }
+    }
+    let changing = |it: &&NodeStatus| matches!(it.standing, Standing::Joining | Standing::Leaving);
+    let absent = view.nodes.iter().find(|it| it.standing == Standing::Joining && !it.live);
+    let safe = view.shards.iter().filter(|it| it.history.is_some_and(|it| it.settled)).count();
+    Ok(match (absent, view.nodes.iter().find(changing)) {
+        _ if !view.awaited.is_empty() => format!("a cold start needs {}", view.awaited.join(", ")),
+        _ if unheard => "the cluster has yet to record the change".into(),
+        (Some(node), _) => format!("{} is not in touch with {}", node.name, view.name),
+        (_, Some(_)) => format!("history is safe in {safe} of {} shards", view.shards.len()),
+        _ => "votes and leadership are moving".into(),
+    })
+}
+
+/// Refuses what would stop the cluster, or could lose what it has acknowledged.
+fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
+    let (_, view) = survey.best()?;
+    let goal_of = |name: &str| goals.iter().find(|(node, _)| node.name == name).map(|it| it.1);
+    let members: Vec<_> = view.nodes.iter().filter(|node| node.standing.is_member()).collect();
+    for (Member { name, admin_address, .. }, goal) in goals {
+        ensure!(goal_of(name) == Some(*goal), "{name} cannot replace itself");
+        let running = survey.of(name).is_some() || view.node(name).is_some_and(|node| node.live);
+        match goal {
+            Goal::Active => ensure!(
+                survey.of(name).is_some(),
+                "start {name} first: nothing answers at {admin_address}"
+            ),
+            Goal::Dead { accept_loss } => {
+                ensure!(
+                    !running,
+                    "{name} is running; remove it instead, or stop it for good first"
+                );
+                let voters = members.iter().filter(|node| node.standing != Standing::Joining);
+                let dying = voters.clone().filter(|node| goal_of(&node.name).is_some()).count();
+                // A cold start cannot have recorded earlier deaths, so all whom it lacks count.
+                let absent =
+                    voters.clone().filter(|node| !node.live || view.awaited.contains(&node.name));
+                let lost = if view.spare_nodes < 0 { absent.count().max(dying) } else { dying };
+                ensure!(
+                    *accept_loss || 2 * lost < voters.count(),
+                    "half of the nodes or more are gone, so acknowledged messages may be too; \
+                     bring some back, or give --accept-loss"
+                );
+            }
+            Goal::Drained | Goal::Removed => {}
+        }
+    }
+    if goals.iter().all(|(_, goal)| matches!(goal, Goal::Drained | Goal::Removed)) {
+        let staying = members.iter().filter(|node| goal_of(&node.name).is_none_or(Goal::stays));
+        let live = staying.clone().filter(|node| node.live).count();
+        ensure!(2 * live > staying.count(), "a majority of the nodes that stay must be up");
+        let serves = |node: &&NodeStatus| node.serving && goal_of(&node.name).is_none();
+        ensure!(members.iter().any(serves), "no node would be left to take devices");
+    }
+    Ok(())
+}
+
+impl Goal {
+    fn order(self, node: &Member) -> Order {
+        match self {
+            Self::Active => Order::Add(node.clone()),
+            Self::Drained => Order::Drain(node.id),
+            Self::Removed => Order::Remove(node.id),
+            Self::Dead { .. } => Order::DeclareDead(node.id),
+        }
+    }
+
+    fn stays(self) -> bool {
+        matches!(self, Self::Active | Self::Drained)
+    }
+
+    fn is_under_way(self, node: Option<&NodeStatus>) -> bool {
+        use Standing::{Active, Dead, Draining, Joining, Leaving, Removed};
+        matches!(
+            (self, node.map(|node| node.standing)),
+            (Self::Active, Some(Active | Joining))
+                | (Self::Drained, Some(Draining | Leaving))
+                | (Self::Removed, Some(Leaving | Removed | Dead))
+                | (Self::Dead { .. }, Some(Dead))
+        )
+    }
+
+    /// Whether every node that is ready, and there must be one, shows that it is.
+    fn is_reached(self, node: &Member, survey: &Survey) -> bool {
+        let shows = |view: &Status| {
+            let Some(seen) = view.node(&node.name).filter(|it| self.is_under_way(Some(it))) else {
+                return false;
+            };
+            let leads = view.shards.iter().any(|it| it.leader.as_ref() == Some(&node.name));
+            match self {
+                Self::Active => seen.serving && seen.votes == view.shards.len(),
+                Self::Drained => !seen.serving && !leads,
+                Self::Removed | Self::Dead { .. } => !seen.standing.is_member() && seen.votes == 0,
+            }
+        };
+        let views = survey.0.iter().filter_map(|(_, status)| status.as_ref().ok());
+        let mut ready = views.filter(|view| view.ready).peekable();
+        ready.peek().is_some() && ready.all(shows)
+    }
+
+    fn outcome(self) -> &'static str {
+        match self {
+            Self::Active => "votes and takes devices",
+            Self::Drained => "is drained",
+            Self::Removed => "is removed, and may be switched off",
+            Self::Dead { .. } => "is dead, and must never be started again",
+        }
+    }
+}

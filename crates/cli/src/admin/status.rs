@@ -1,0 +1,97 @@
+//! `hawser admin status`.
+
+use std::fmt::Write;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use hawser_relay::admin::{NodeStatus, Status};
+use serde_json::{Map, Value, json};
+
+use super::console::{Console, Survey};
+
+const HEADINGS: [&str; 9] =
+    ["NODE", "ID", "REGION", "STANDING", "LEADS", "LAG", "DEVICES", "CERTIFICATE", "STATE"];
+
+pub(super) fn show(console: &Console) -> Result<()> {
+    let survey = console.survey(&[]);
+    let (_, view) = survey.best()?;
+    let members = view.nodes.iter().filter(|node| node.standing.is_member() || node.votes > 0);
+    let rows = members.map(|node| row(node, view, &survey));
+    let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
+    let text = format!(
+        "{}, as {} sees it\n\n{}\n{}",
+        view.federation,
+        view.name,
+        table(&rows),
+        verdict(view)
+    );
+
+    let answers =
+        survey.0.iter().map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
+    console.say(json!({ "view": view, "nodes": Value::Object(Map::from_iter(answers)) }), text)
+}
+
+fn row(node: &NodeStatus, view: &Status, survey: &Survey) -> [String; 9] {
+    let own = survey.of(&node.name);
+    let figure = |of: &dyn Fn(&Status) -> String| own.map_or("-".into(), of);
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let state = match (own, node.live) {
+        (Some(own), _) => own.waiting_for.as_deref().unwrap_or("ready"),
+        (None, true) => "up, but does not answer here",
+        (None, false) => "DOWN",
+    };
+    [
+        node.name.clone(),
+        node.id.to_string(),
+        node.region.clone(),
+        format!("{:?}", node.standing).to_lowercase(),
+        view.shards.iter().filter(|it| it.leader.as_ref() == Some(&node.name)).count().to_string(),
+        figure(&|own| own.shards.iter().map(|shard| shard.lag).sum::<u64>().to_string()),
+        figure(&|own| own.connections.to_string()),
+        figure(&|own| format!("{} days", own.certificate_expires_s.saturating_sub(now_s) / 86_400)),
+        state.into(),
+    ]
+}
+
+fn table(rows: &[[String; 9]]) -> String {
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let line = |row: &[String; 9]| {
+        let cells = row.iter().enumerate().map(|(at, cell)| format!("{cell:0$}  ", width(at)));
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
+
+fn verdict(view: &Status) -> String {
+    let region_of = |name: &String| view.node(name).map(|node| &node.region);
+    let (shards, leaders) =
+        (view.shards.len(), view.shards.iter().filter(|it| it.leader.is_some()));
+    let at_home =
+        leaders.clone().filter(|it| it.leader.as_ref().and_then(region_of) == Some(&it.home));
+    let mut text = format!(
+        "Shards   {} of {shards} have a leader, {} in their home region.\n",
+        leaders.count(),
+        at_home.count()
+    );
+    text += &match view.spare_nodes {
+        ..0 => "Writes   STOPPED: too few nodes can vote.\n".into(),
+        0 => "Writes   will stop if one more node is lost.\n".into(),
+        spare => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
+    };
+    text += &match view.history() {
+        None => "History  is being surveyed.".into(),
+        Some(health) => format!(
+            "History  stays readable if {} more are lost, and {} any minority.",
+            health.spare_nodes,
+            if health.settled { "outlasts" } else { "does NOT yet outlast" }
+        ),
+    };
+    if let (Some(why), [_, ..]) = (&view.waiting_for, &view.awaited[..]) {
+        let names = view.awaited.join(" ");
+        _ = write!(
+            text,
+            "\n\nA cold start is held up by {names}: {why}.\nIf they are gone for good:\n  hawser admin declare-dead {names}"
+        );
+    }
+    text
+}

@@ -1,0 +1,44 @@
+//! How an operator speaks to a node.
+//!
+//! An [`Order`] is JSON, posted to the node's administrative port over TLS. Both sides show
+//! certificates from the federation's root, and the caller's must be the operator's. Every order
+//! can be repeated safely, and none waits for its effect: the caller watches for that.
+
+mod operator;
+mod status;
+
+use hawser_protocol::wire::Revocation;
+use hawser_protocol::{DeviceId, GroupId};
+pub use hawser_sequencer::{DeviceReport, GroupReport, TreeReport};
+use serde::{Deserialize, Serialize};
+
+pub use self::operator::{Operator, OrderError};
+pub use self::status::{NodeStatus, ShardStatus, Standing, Status};
+use crate::federation::Member;
+
+/// Where orders are posted. It names their version.
+pub(crate) const PATH: &str = "/v1/order";
+
+/// What an operator can ask.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    /// Answered with a [`Status`].
+    Status,
+    /// Has a node join, or ends its draining or leaving.
+    Add(Member),
+    /// Moves devices and leadership off a node, which keeps its votes and its history.
+    Drain(u16),
+    /// Has a node leave, once history is safe without it.
+    Remove(u16),
+    /// Strikes a node off at once, and for good.
+    DeclareDead(u16),
+    /// Answered with a [`GroupReport`], if there is such a group.
+    Group(GroupId),
+    /// Answered with a [`DeviceReport`].
+    Device(DeviceId),
+    /// Answered with a [`DeviceReport`] for each of the person's devices.
+    Person(String),
+    /// Submits the authority's revocation. Answered with a [`DeviceReport`].
+    Revoke(Revocation),
+}

@@ -1,0 +1,85 @@
+//! The operator's end of the administrative port.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::sign::SingleCertAndKey;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use serde::de::DeserializeOwned;
+
+use super::{Order, PATH};
+use crate::credentials::{Credentials, roots};
+use crate::federation::{Directory, Member, OPERATOR};
+use crate::file::FileError;
+
+/// How long to wait for a connection, and then for each read.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+const ANSWER_BYTES: u64 = 16 << 20;
+
+/// Someone who may give a federation's nodes orders.
+#[derive(Debug)]
+pub struct Operator {
+    tls: Arc<ClientConfig>,
+}
+
+/// Why an order got no useful answer.
+#[derive(Debug, thiserror::Error)]
+pub enum OrderError {
+    /// The node is down, stuck, out of reach or not who it should be. It may have taken the order.
+    #[error("no answer: {0}")]
+    Unanswered(#[from] io::Error),
+    /// The node will not do it, for this reason.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl Operator {
+    /// The operator whose certificate and key are in this directory.
+    pub fn load(directory: &Directory) -> Result<Self, FileError> {
+        let (federation, [certificate, key]) = (&directory.federation, directory.operator_files());
+        let Credentials { certified, .. } =
+            Credentials::load(federation, OPERATOR, &certificate, &key)?;
+        let tls = ClientConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3")
+            .with_root_certificates(roots(federation))
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
+        Ok(Self { tls: tls.into() })
+    }
+
+    /// Gives one node an order, and returns its answer.
+    pub fn order<T: DeserializeOwned>(
+        &self,
+        node: &Member,
+        order: &Order,
+    ) -> Result<T, OrderError> {
+        let response = self.post(node, &serde_json::to_string(order).expect("it is plain data"))?;
+        let (head, body) = response.split_once("\r\n\r\n").unwrap_or_default();
+        match head.split(' ').nth(1) {
+            Some("200") => Ok(serde_json::from_str(body).map_err(io::Error::other)?),
+            Some("503") | None => Err(io::Error::other(body.trim()).into()),
+            Some(_) => Err(OrderError::Refused(body.trim().into())),
+        }
+    }
+
+    fn post(&self, node: &Member, body: &str) -> io::Result<String> {
+        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in node.admin_address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE[0]));
+        }
+        let socket = socket?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(PATIENCE[1]))?;
+        let name = node.name.clone().try_into().map_err(io::Error::other)?;
+        let tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
+        let mut stream = StreamOwned::new(tls, socket);
+        let head = format!("POST {PATH} HTTP/1.1\r\nContent-Length: {}", body.len());
+        stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
+        let mut response = String::new();
+        stream.take(ANSWER_BYTES).read_to_string(&mut response)?;
+        Ok(response)
+    }
+}

@@ -1,0 +1,128 @@
+//! How the cluster looks from one node. This is also what `/status` serves.
+
+use hawser_archive::Health;
+use serde::{Deserialize, Serialize};
+
+/// One node's view, at one instant.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Status {
+    /// The node whose view it is.
+    pub name: String,
+    /// Its federation.
+    pub federation: String,
+    /// The release that it runs.
+    pub version: String,
+    /// The time on which the nodes' clocks agree, since 1970.
+    pub time_ms: u64,
+    /// Whether it takes devices.
+    pub ready: bool,
+    /// Why not, if it does not.
+    pub waiting_for: Option<String>,
+    /// The nodes that hold up a cold start, until they are mended or declared dead.
+    pub awaited: Vec<String>,
+    /// How many more nodes may be lost before some shard stops. Negative if one already has.
+    pub spare_nodes: i32,
+    /// Devices' connections to this node.
+    pub connections: u64,
+    /// When its certificate expires, in seconds since 1970.
+    pub certificate_expires_s: u64,
+    /// Every node that is or was a member.
+    pub nodes: Vec<NodeStatus>,
+    /// Every shard, in order.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// How one node looks from the one that was asked.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its number.
+    pub id: u16,
+    /// Its name.
+    pub name: String,
+    /// Its region.
+    pub region: String,
+    /// What the operator has made of it.
+    pub standing: Standing,
+    /// Whether the two are in touch, both ways.
+    pub live: bool,
+    /// Whether it says that it takes devices.
+    pub serving: bool,
+    /// In how many shards it has a vote.
+    pub votes: usize,
+}
+
+/// A [`hawser_cluster::Standing`], as it is sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[expect(missing_docs, reason = "the cluster's type explains each")]
+pub enum Standing {
+    Active,
+    Draining,
+    Leaving,
+    Joining,
+    Removed,
+    Dead,
+}
+
+/// How one shard looks from the node that was asked.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// Which.
+    pub shard: u16,
+    /// The region from which it should be led.
+    pub home: String,
+    /// Its leader, if one is known.
+    pub leader: Option<String>,
+    /// The latest Raft term seen.
+    pub term: u64,
+    /// Whether this node votes in it.
+    pub voter: bool,
+    /// The first entry still in the log.
+    pub first_index: u64,
+    /// The last entry applied.
+    pub applied: u64,
+    /// Entries known to be committed, and not applied here.
+    pub lag: u64,
+    /// How safe its history is, if its leader has said lately.
+    pub history: Option<Health>,
+}
+
+impl Status {
+    /// How a node looks, if the cluster has ever had it.
+    pub fn node(&self, name: &str) -> Option<&NodeStatus> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// The health of the worst shard's history, if that of every shard is known.
+    pub fn history(&self) -> Option<Health> {
+        let best = Health { spare_nodes: u32::MAX, settled: true };
+        self.shards.iter().try_fold(best, |worst, shard| {
+            let Health { spare_nodes, settled } = shard.history?;
+            Some(Health {
+                spare_nodes: spare_nodes.min(worst.spare_nodes),
+                settled: settled && worst.settled,
+            })
+        })
+    }
+}
+
+impl Standing {
+    /// Whether a node of this standing follows the logs.
+    pub fn is_member(self) -> bool {
+        !matches!(self, Self::Removed | Self::Dead)
+    }
+}
+
+impl From<hawser_cluster::Standing> for Standing {
+    fn from(standing: hawser_cluster::Standing) -> Self {
+        use hawser_cluster::Standing as Theirs;
+        match standing {
+            Theirs::Active => Self::Active,
+            Theirs::Draining => Self::Draining,
+            Theirs::Leaving => Self::Leaving,
+            Theirs::Joining => Self::Joining,
+            Theirs::Removed => Self::Removed,
+            Theirs::Dead => Self::Dead,
+        }
+    }
+}

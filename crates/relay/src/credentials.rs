@@ -1,0 +1,77 @@
+//! A certificate from the federation's root, and its key.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, Error, RootCertStore};
+
+use crate::federation::Federation;
+use crate::file::{self, FileError};
+
+pub(crate) struct Credentials {
+    pub(crate) certified: Arc<CertifiedKey>,
+    pub(crate) key: PrivateKeyDer<'static>,
+    /// In seconds since 1970.
+    pub(crate) expires_s: u64,
+}
+
+impl Credentials {
+    /// Loads them, and checks now that they are `name`'s, so that nobody has to refuse them later.
+    pub(crate) fn load(
+        federation: &Federation,
+        name: &str,
+        certificate: &Path,
+        key_path: &Path,
+    ) -> Result<Self, FileError> {
+        let chain = CertificateDer::pem_slice_iter(file::read(certificate)?.as_bytes())
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|error| FileError::invalid(certificate, error))?;
+        verify(federation, name, &chain, UnixTime::now()).map_err(|error| {
+            let problem = format!("not this federation's certificate for {name}: {error}");
+            FileError::invalid(certificate, problem)
+        })?;
+        // The verifier says when a certificate expired, which spares us parsing one.
+        let never = UnixTime::since_unix_epoch(Duration::from_secs(1 << 40));
+        let expires_s = match verify(federation, name, &chain, never) {
+            Err(Error::InvalidCertificate(CertificateError::ExpiredContext {
+                not_after, ..
+            })) => not_after.as_secs(),
+            _ => never.as_secs(),
+        };
+        let key = PrivateKeyDer::from_pem_slice(file::read(key_path)?.as_bytes())
+            .map_err(|_| FileError::invalid(key_path, "not a private key in PEM"))?;
+        let certified = CertifiedKey::from_der(chain, key.clone_key(), &default_provider())
+            .map_err(|error| FileError::invalid(key_path, error))?;
+        Ok(Self { certified: certified.into(), key, expires_s })
+    }
+}
+
+/// The federation's root, alone.
+pub(crate) fn roots(federation: &Federation) -> Arc<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates([federation.root()]);
+    roots.into()
+}
+
+/// Checks that the federation's root has certified a chain for this name.
+pub(crate) fn verify(
+    federation: &Federation,
+    name: &str,
+    chain: &[CertificateDer],
+    now: UnixTime,
+) -> Result<(), Error> {
+    let general = |error: &dyn std::fmt::Display| Error::General(error.to_string());
+    let verifier =
+        WebPkiServerVerifier::builder_with_provider(roots(federation), default_provider().into());
+    let verifier = verifier.build().map_err(|error| general(&error))?;
+    let (leaf, rest) = chain.split_first().ok_or(Error::NoCertificatesPresented)?;
+    let name = ServerName::try_from(name).map_err(|error| general(&error))?;
+    verifier.verify_server_cert(leaf, rest, &name, &[], now).map(drop)
+}

@@ -1,0 +1,149 @@
+//! The operator's copy of a federation, in which nodes are certified and the list is kept.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use super::certificates::{Pem, Root, YEAR};
+use super::node_plan::NodePlan;
+use super::{FILE, Federation, Member, OPERATOR, split_address};
+use crate::file::{self, FileError};
+
+pub(super) const ROOT_KEY: &str = "authority/tls-root.key";
+pub(super) const LIFETIME: Duration = YEAR.saturating_mul(5);
+pub(super) const SECRET: u32 = 0o600;
+pub(super) const PUBLIC: u32 = 0o644;
+const HEADER: &str =
+    "# A Hawser federation. This file is public, and every node needs a recent copy.
+# `name`, `regions` and `shards_per_region` must never change.\n\n";
+
+/// The directory that [`found`](super::found) made. Certifying needs its `authority` folder.
+#[derive(Debug)]
+pub struct Directory {
+    /// Where it is.
+    pub path: PathBuf,
+    /// What its `federation.toml` says.
+    pub federation: Federation,
+}
+
+/// Why a federation's directory was not made or changed.
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    /// What was asked for makes no sense.
+    #[error("{0}")]
+    Plan(String),
+    /// Going on would replace an authority's key.
+    #[error("{} already holds a federation; choose another directory", .0.display())]
+    Exists(PathBuf),
+    /// A file could not be read.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// A certificate could not be made.
+    #[error("cannot make a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    /// A file could not be written.
+    #[error("cannot write {}: {}", .0.display(), .1)]
+    Write(PathBuf, io::Error),
+}
+
+impl Directory {
+    /// Reads the public file.
+    pub fn open(path: &Path) -> Result<Self, FileError> {
+        Ok(Self { path: path.into(), federation: Federation::load(&path.join(FILE))? })
+    }
+
+    /// The folder that holds all that a node needs.
+    pub fn folder(&self, node: &str) -> PathBuf {
+        self.path.join("nodes").join(node)
+    }
+
+    /// The certificate and key by which an operator is known to the nodes.
+    pub fn operator_files(&self) -> [PathBuf; 2] {
+        ["operator.crt", "operator.key"].map(|name| self.path.join("operator").join(name))
+    }
+
+    /// Makes a new node's folder, and returns its config file. It is not listed until it is added.
+    pub fn certify(
+        &mut self,
+        node: &NodePlan,
+        lifetime: Duration,
+    ) -> Result<PathBuf, DirectoryError> {
+        let mut grown = self.federation.clone();
+        let last = grown.nodes.iter().map(|node| node.id).max().unwrap_or(0);
+        grown.nodes.push(node.member(last.wrapping_add(1), false));
+        grown.check().map_err(DirectoryError::Plan)?;
+        self.federation = grown;
+        let config = self.equip(node, lifetime)?;
+        self.save()?;
+        Ok(config)
+    }
+
+    /// Notes whether a node is in the cluster, for invitations and for nodes that start.
+    pub fn set_listed(&mut self, name: &str, listed: bool) -> Result<(), DirectoryError> {
+        let nodes = self.federation.nodes.iter_mut().filter(|node| node.name == name);
+        nodes.for_each(|node| node.listed = listed);
+        self.save()
+    }
+
+    /// Gives a node's folder a new key and certificate.
+    pub fn renew(&self, node: &Member, lifetime: Duration) -> Result<(), DirectoryError> {
+        // Peers and operators are known by name, so no node may be certified for another's.
+        let names = || self.federation.nodes.iter().map(|it| it.name.as_str()).chain([OPERATOR]);
+        let host = split_address(&node.address).map(|(host, _)| host);
+        let host = host.filter(|host| !names().any(|name| name.eq_ignore_ascii_case(host)));
+        let files = ["node.crt", "node.key"].map(|name| self.folder(&node.name).join(name));
+        write_pair(&files, &self.root()?.certify(&node.name, host, lifetime)?)
+    }
+
+    /// Gives the operator a new key and certificate.
+    pub fn renew_operator(&self, lifetime: Duration) -> Result<(), DirectoryError> {
+        write_pair(&self.operator_files(), &self.root()?.certify(OPERATOR, None, lifetime)?)
+    }
+
+    pub(super) fn equip(
+        &self,
+        node: &NodePlan,
+        lifetime: Duration,
+    ) -> Result<PathBuf, DirectoryError> {
+        let config = self.folder(&node.name).join("relay.toml");
+        self.renew(self.federation.node(&node.name).expect("it was just described"), lifetime)?;
+        write(&config, &node.config(), PUBLIC)?;
+        Ok(config)
+    }
+
+    /// Writes the public file here, and in the folder of every node that still has one here.
+    pub(super) fn save(&self) -> Result<(), DirectoryError> {
+        let text =
+            HEADER.to_owned() + &toml::to_string(&self.federation).expect("it is plain data");
+        let folders = self.federation.nodes.iter().map(|node| self.folder(&node.name));
+        let mut folders = [self.path.clone()].into_iter().chain(folders).filter(|it| it.is_dir());
+        folders.try_for_each(|folder| write(&folder.join(FILE), &text, PUBLIC))
+    }
+
+    fn root(&self) -> Result<Root, DirectoryError> {
+        Ok(Root::with_key(&self.federation.name, &file::read(&self.path.join(ROOT_KEY))?)?)
+    }
+}
+
+fn write_pair([certificate, key]: &[PathBuf; 2], pem: &Pem) -> Result<(), DirectoryError> {
+    write(key, &pem.key, SECRET)?;
+    write(certificate, &pem.certificate, PUBLIC)
+}
+
+/// Makes or replaces a file, all at once.
+pub(super) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError> {
+    let (folder, draft) = (path.parent().unwrap_or(path), path.with_added_extension("new"));
+    let attempt = || {
+        DirBuilder::new().recursive(true).mode(0o755).create(folder)?;
+        // One left by an interrupted run could have another mode.
+        drop(fs::remove_file(&draft));
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        File::open(folder)?.sync_all()
+    };
+    attempt().map_err(|error| DirectoryError::Write(path.into(), error))
+}

@@ -1,0 +1,86 @@
+//! A node that is yet to be made, and its config file.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use super::Member;
+
+const CONFIG: &str = include_str!("relay.toml");
+
+/// A node to make.
+#[derive(Debug, Clone)]
+pub struct NodePlan {
+    /// A DNS name, which need not resolve.
+    pub name: String,
+    /// One of the federation's regions.
+    pub region: String,
+    /// Where devices reach it, as `host:port`.
+    pub address: String,
+    /// Where other nodes reach it, as `host:port`.
+    pub peer_address: String,
+    /// Where operators reach it, as `host:port`.
+    pub admin_address: String,
+    /// Where it listens for devices.
+    pub listen_devices: SocketAddr,
+    /// Where it listens for other nodes.
+    pub listen_peers: SocketAddr,
+    /// Where it listens for operators and their monitoring.
+    pub listen_admin: SocketAddr,
+    /// Where it dials particular nodes, by name, in place of their `peer_address`.
+    pub dial: BTreeMap<String, String>,
+    /// Where it keeps its data. A relative path starts from the node's folder.
+    pub data_dir: PathBuf,
+}
+
+impl NodePlan {
+    /// A node on `host` with these ports for devices, peers and administration. It listens on
+    /// every interface unless `host` is a loopback address.
+    pub fn new(name: &str, region: &str, host: &str, [devices, peers, admin]: [u16; 3]) -> Self {
+        let local = IpAddr::from(Ipv4Addr::LOCALHOST);
+        let ip =
+            if host == "localhost" { Ok(local) } else { host.trim_matches(['[', ']']).parse() };
+        let interface = match ip {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => std::net::Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Self {
+            name: name.into(),
+            region: region.into(),
+            address: format!("{host}:{devices}"),
+            peer_address: format!("{host}:{peers}"),
+            admin_address: format!("{host}:{admin}"),
+            listen_devices: (interface, devices).into(),
+            listen_peers: (interface, peers).into(),
+            listen_admin: (interface, admin).into(),
+            dial: BTreeMap::new(),
+            data_dir: "data".into(),
+        }
+    }
+
+    pub(super) fn member(&self, id: u16, listed: bool) -> Member {
+        Member {
+            id,
+            name: self.name.clone(),
+            region: self.region.clone(),
+            address: self.address.clone(),
+            peer_address: self.peer_address.clone(),
+            admin_address: self.admin_address.clone(),
+            listed,
+        }
+    }
+
+    pub(super) fn config(&self) -> String {
+        let quoted = |text: &str| toml::Value::from(text).to_string();
+        let dial =
+            self.dial.iter().map(|(name, to)| format!("{} = {}\n", quoted(name), quoted(to)));
+        CONFIG
+            .replace("$name", &quoted(&self.name))
+            .replace("$devices", &quoted(&self.listen_devices.to_string()))
+            .replace("$peers", &quoted(&self.listen_peers.to_string()))
+            .replace("$admin", &quoted(&self.listen_admin.to_string()))
+            .replace("$dial\n", &dial.collect::<String>())
+            .replace("$data", &quoted(&self.data_dir.to_string_lossy()))
+    }
+}

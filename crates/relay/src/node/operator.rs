@@ -1,0 +1,40 @@
+//! What an operator can ask of a node, besides changes to the [cluster](Node::cluster_mut).
+
+use hawser_protocol::wire::Revocation;
+use hawser_protocol::{DeviceId, GroupId};
+use hawser_sequencer::{DeviceReport, GroupReport};
+
+use super::Node;
+use crate::link::{Caller, SessionId};
+
+/// No gateway has this session's index, so whatever is said to it goes nowhere.
+const NOBODY: Caller =
+    Caller { session: SessionId(u64::MAX), device: DeviceId::from_bytes([0; 16]) };
+
+impl Node {
+    /// Describes a group, if there is one. Ask again if its tree is not loaded yet.
+    pub fn inspect_group(&mut self, group: GroupId) -> Option<GroupReport> {
+        let report = self.sequencer.inspect_group(self.now, group);
+        self.drain_sequencer();
+        report
+    }
+
+    /// Describes a device.
+    pub fn inspect_device(&self, device: DeviceId) -> DeviceReport {
+        self.sequencer.inspect_device(device)
+    }
+
+    /// Describes a person's devices.
+    pub fn inspect_person(&self, person: String) -> Vec<DeviceReport> {
+        self.sequencer.inspect_person(person)
+    }
+
+    /// Submits a revocation, as a device would. Repeat this until the report shows it saved.
+    pub fn revoke(&mut self, revocation: Revocation) -> DeviceReport {
+        let report = self.inspect_device(revocation.device);
+        if !report.revoked {
+            self.submit(NOBODY, revocation.into());
+        }
+        report
+    }
+}

@@ -1,0 +1,60 @@
+//! Carrying out an operator's orders.
+
+use hawser_cluster::{Change, NodeId};
+
+use super::http::Response;
+use super::report::Report;
+use crate::admin::Order;
+use crate::config::Config;
+use crate::node::Node;
+use crate::runtime::shared::Shared;
+
+/// `None` if the node is stuck.
+pub(super) fn obey(
+    body: &[u8],
+    config: &Config,
+    report: impl FnOnce() -> Option<Report>,
+    shared: &Shared,
+) -> Option<Response> {
+    let order = match serde_json::from_slice(body) {
+        Ok(order) => order,
+        Err(error) => return Some(Response::text(400, format!("unknown order: {error}"))),
+    };
+    let change = |change| shared.visit(|node| change_nodes(node, change));
+    match order {
+        Order::Status => Some(Response::json(&report()?.status)),
+        Order::Add(node) if !config.federation.regions.contains(&node.region) => {
+            Some(Response::text(409, format!("there is no region {}", node.region)))
+        }
+        Order::Add(node) => change(Change::Add((&node).into())),
+        Order::Drain(id) => change(Change::Drain(NodeId(id))),
+        Order::Remove(id) => change(Change::Remove(NodeId(id))),
+        Order::DeclareDead(id) => change(Change::DeclareDead(NodeId(id))),
+        Order::Group(id) => {
+            Some(Response::json(&shared.visit(move |node| node.inspect_group(id))?))
+        }
+        Order::Device(id) => {
+            Some(Response::json(&shared.visit(move |node| node.inspect_device(id))?))
+        }
+        Order::Person(name) => {
+            Some(Response::json(&shared.visit(|node| node.inspect_person(name))?))
+        }
+        Order::Revoke(revocation) => {
+            match config.federation.trust().verify_revocation(&revocation, None) {
+                Ok(()) => {
+                    tracing::info!(device = %revocation.device, "an operator asked for a revocation");
+                    Some(Response::json(&shared.visit(|node| node.revoke(revocation))?))
+                }
+                Err(error) => Some(Response::text(409, error)),
+            }
+        }
+    }
+}
+
+fn change_nodes(node: &mut Node, change: Change) -> Response {
+    tracing::info!(?change, "an operator asked for a change of nodes");
+    match node.cluster_mut().change_nodes(change) {
+        Ok(()) => Response::json(&()),
+        Err(error) => Response::text(409, error),
+    }
+}

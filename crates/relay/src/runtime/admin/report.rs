@@ -1,0 +1,152 @@
+//! All that a node can say of itself, at one instant.
+
+use std::fs;
+use std::time::Instant;
+
+use hawser_archive::Health;
+use hawser_cluster::{ColdStart, NodeId};
+
+use crate::admin::{NodeStatus, ShardStatus, Status};
+use crate::config::Config;
+use crate::node::{self, Node};
+use crate::runtime::shared::{Figures, Shared};
+use crate::runtime::tls::Certificate;
+
+pub(super) struct Report {
+    pub(super) status: Status,
+    pub(super) node: node::Stats,
+    pub(super) archive: hawser_archive::Stats,
+    pub(super) gateways: Vec<Figures>,
+    pub(super) machine: Machine,
+}
+
+/// What the operating system says. Whatever it will not say is zero.
+pub(super) struct Machine {
+    pub(super) resident_bytes: u64,
+    pub(super) disk_bytes: u64,
+    pub(super) free_disk_bytes: u64,
+}
+
+/// What only the node's thread can see.
+struct Inside {
+    ready: bool,
+    time_ms: u64,
+    cluster: hawser_cluster::Status,
+    history: Vec<Option<Health>>,
+    node: node::Stats,
+    archive: hawser_archive::Stats,
+}
+
+impl Report {
+    /// `None` if the node is stuck.
+    pub(super) fn gather(
+        config: &Config,
+        certificate: &Certificate,
+        shared: &Shared,
+    ) -> Option<Self> {
+        let inside = shared.visit(|node| Inside::of(node))?;
+        let gateways: Vec<_> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
+        let status = Status {
+            name: config.file.name.clone(),
+            federation: config.federation.name.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            time_ms: inside.time_ms,
+            ready: inside.ready,
+            waiting_for: (!inside.ready).then(|| inside.why_not_ready(config)),
+            awaited: inside.awaited(config),
+            spare_nodes: inside.cluster.spare_nodes,
+            connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
+            certificate_expires_s: certificate.expires_s(),
+            nodes: inside.nodes(),
+            shards: inside.shards(config),
+        };
+        let Inside { node, archive, .. } = inside;
+        Some(Self { status, node, archive, gateways, machine: Machine::of(config) })
+    }
+}
+
+impl Inside {
+    fn of(node: &Node) -> Self {
+        let (cluster, archive) = (node.cluster().status(), node.archive());
+        let history =
+            cluster.shards.iter().map(|it| archive.health(hawser_archive::ShardId(it.shard.0)));
+        Self {
+            ready: node.is_serving(),
+            time_ms: node.cluster().wall_time(Instant::now()).as_millis() as u64,
+            history: history.collect(),
+            cluster,
+            node: node.stats(),
+            archive: archive.stats(),
+        }
+    }
+
+    fn name(&self, id: NodeId, config: &Config) -> String {
+        let listed = self.cluster.nodes.iter().find(|it| it.node.id == id).map(|it| &it.node.name);
+        let configured = config.federation.nodes.iter().find(|it| it.id == id.0).map(|it| &it.name);
+        listed.or(configured).map_or_else(|| id.to_string(), Clone::clone)
+    }
+
+    fn why_not_ready(&self, config: &Config) -> String {
+        use hawser_cluster::Standing::{Dead, Draining, Joining, Leaving, Removed};
+        let me = self.cluster.nodes.iter().find(|it| it.node.name == config.file.name);
+        match (&self.cluster.cold_start, me.map(|me| me.standing)) {
+            (_, Some(Removed | Dead)) => "no longer in the cluster".into(),
+            (Some(cold_start), _) => cold_start.to_string(),
+            (_, Some(Joining)) => "joining: history is being spread to it".into(),
+            (_, Some(Leaving)) => "leaving: history is being moved off it".into(),
+            (_, Some(Draining)) => "drained by an operator".into(),
+            _ => "catching up, stopping, or out of touch with a majority".into(),
+        }
+    }
+
+    fn awaited(&self, config: &Config) -> Vec<String> {
+        match &self.cluster.cold_start {
+            Some(ColdStart::Missing(nodes) | ColdStart::Emptied(nodes)) => {
+                nodes.iter().map(|id| self.name(*id, config)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn nodes(&self) -> Vec<NodeStatus> {
+        let nodes = self.cluster.nodes.iter().map(|it| NodeStatus {
+            id: it.node.id.0,
+            name: it.node.name.clone(),
+            region: it.node.region.clone(),
+            standing: it.standing.into(),
+            live: it.live,
+            serving: it.serving,
+            votes: it.votes,
+        });
+        nodes.collect()
+    }
+
+    fn shards(&self, config: &Config) -> Vec<ShardStatus> {
+        let (regions, layout) = (&config.federation.regions, config.federation.layout());
+        let shards =
+            self.cluster.shards.iter().zip(&self.history).map(|(it, history)| ShardStatus {
+                shard: it.shard.0,
+                home: regions[usize::from(layout.home(it.shard.0))].clone(),
+                leader: it.leader.map(|id| self.name(id, config)),
+                term: it.term,
+                voter: it.voter,
+                first_index: it.first_index,
+                applied: it.applied,
+                lag: it.lag,
+                history: *history,
+            });
+        shards.collect()
+    }
+}
+
+impl Machine {
+    fn of(config: &Config) -> Self {
+        let process = fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let resident = process.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+        let kib = resident.and_then(|it| it.trim_end_matches("kB").trim().parse().ok());
+        let disk = rustix::fs::statvfs(&config.file.data_dir).ok();
+        let [disk_bytes, free_disk_bytes] =
+            disk.map_or([0; 2], |it| [it.f_blocks, it.f_bavail].map(|blocks| blocks * it.f_frsize));
+        Self { resident_bytes: kib.unwrap_or(0u64) << 10, disk_bytes, free_disk_bytes }
+    }
+}
