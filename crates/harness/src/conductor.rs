@@ -61,8 +61,10 @@ impl Conductor {
 
         let (index, parts) = casting.part;
         let devices = plan.devices_of(Part { index, count: parts }).len() as u64;
+        let online = (devices as f64 * plan.workload().population.online) as u64;
+        let connected = casting.shift.map_or(devices, |shift| devices.min(online + shift as u64));
         let each = process::descriptor_allowance() * PHONES_PER_100_DESCRIPTORS / 100;
-        let count = devices.div_ceil(each).max(1) as u32;
+        let count = connected.div_ceil(each).max(1) as u32;
         let (answer, answers) = mpsc::channel();
         let patience = Duration::from_secs(120 + plan.devices().len() as u64 / 200);
         let mut conductor =
@@ -75,7 +77,8 @@ impl Conductor {
             let mut words = BufReader::new(process.child.stdout.take().expect("it is piped"));
             let part = (index * count + crowd, parts * count);
             let cores = casting.cores.div_ceil(count as usize);
-            cue::write(&mut cues, &Casting { part, cores, ..casting.clone() })?;
+            let shift = casting.shift.map(|size| size.div_ceil(count as usize));
+            cue::write(&mut cues, &Casting { part, cores, shift, ..casting.clone() })?;
             conductor.crowds.push((process, cues));
 
             let (answer, commits) = (answer.clone(), conductor.commits.clone());

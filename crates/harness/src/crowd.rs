@@ -113,9 +113,11 @@ impl Crowd {
         let watched: Vec<GroupId> =
             plan.faults().iter().filter_map(|fault| Some(fault.mid_commit?.group)).collect();
         let capture = casting.out.join(format!("wire/{}", part.index));
+        let switchboards = casting.cores.div_ceil(2);
         let around = Arc::new(Surroundings {
             directory: Directory::new(&keys.federation)?,
             counters: Counters::new(&plan),
+            shift: casting.shift.map(|size| size.div_ceil(switchboards)),
             measured: OnceLock::new(),
             lag: Lag::new(),
             distant: false.into(),
@@ -133,7 +135,7 @@ impl Crowd {
         });
 
         let independent_devices = roles.iter().filter(|role| role.independent).count() as u64;
-        let mut shares: Vec<_> = (0..casting.cores.div_ceil(2)).map(|_| Vec::new()).collect();
+        let mut shares: Vec<_> = (0..switchboards).map(|_| Vec::new()).collect();
         for (role, board) in roles.into_iter().zip((0..shares.len()).cycle()) {
             let espionage = espionage.remove(&role.number);
             shares[board].push(Phone::new(role, espionage, around.clone()));

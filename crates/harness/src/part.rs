@@ -4,13 +4,14 @@
 //! time, and keep in step by their wall clocks.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use hawser_checker::{Report, Summary};
-use hawser_workload::{Part, Time};
+use hawser_checker::{Observations, Report, Struck, Summary};
+use hawser_workload::{Fault, Part, Time};
 
 use crate::conductor::Conductor;
 use crate::cores::Cores;
@@ -47,14 +48,19 @@ pub(crate) struct Options {
     /// Add no delay to devices' links, because the network has its own
     #[arg(long)]
     real_distance: bool,
+    /// In set-up and the drain, connect this part's offline devices only so many at a time
+    #[arg(long, value_name = "COUNT")]
+    shift: Option<NonZeroUsize>,
 }
 
 /// Plays one part, and saves its summary. Only the merged summaries have a verdict.
 pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let plan = options.script.plan()?;
     if !plan.faults().is_empty() || !past::span(&plan).is_zero() {
-        eprintln!("A part leaves the relays alone: faults and past_days are not played.");
+        eprintln!("A part leaves the relays alone: faults and past_days are up to you.");
     }
+    let rounds = past::rounds(&plan);
+    ensure!(rounds.is_empty() || options.shift.is_none(), "a past cannot be played in shifts");
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;
     let start = Instant::from(Moment(SystemTime::UNIX_EPOCH + Duration::from_secs(options.start)));
     let zero = Zero(start + Time::ZERO.since(plan.start()));
@@ -68,11 +74,11 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         cores: Cores::default().count(),
         clock_behind: Duration::ZERO,
         add_distance: !options.real_distance,
+        shift: options.shift.map(NonZeroUsize::get),
     };
     let mut conductor = Conductor::start(&plan, &casting, &Cores::default())?;
 
     performance::enrol(&mut conductor)?;
-    let rounds = past::rounds(&plan);
     performance::play_past(&mut conductor, &rounds, |round| {
         let left = Duration::from_millis(options.round_ms * (rounds.len() - round) as u64);
         thread::sleep(zero.until(plan.start() - REST - left));
@@ -93,9 +99,18 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let _phase = Phase::begin("Checking");
     conductor.cue(&Cue::Stop { ended: zero.instant(plan.limit()).into() })?;
     let findings = conductor.finish()?;
-    let observations = findings.observations(options.script.name(), client_cpu);
+    let observations = Observations {
+        faults: plan.faults().iter().map(as_planned).collect(),
+        ..findings.observations(options.script.name(), client_cpu)
+    };
     let summary = hawser_checker::check(&options.out, &plan, options.part, observations)?;
     Ok(summary.save(&options.out.join("summary.bin"))?)
+}
+
+/// Someone else strikes it, so a part knows only when that was meant to be.
+fn as_planned(fault: &Fault) -> Struck {
+    let until = fault.lasts.map(|lasts| fault.at + lasts);
+    Struck { at: fault.at, until, kind: fault.kind, nodes: Vec::new() }
 }
 
 pub(crate) fn merge(summaries: &[PathBuf], out: &Path) -> anyhow::Result<Report> {

@@ -54,6 +54,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         cores: cores.count(),
         clock_behind: span,
         add_distance: true,
+        shift: None,
     };
     let mut conductor = Conductor::start(&plan, &casting, &cores)?;
 

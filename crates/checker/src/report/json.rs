@@ -30,6 +30,14 @@ pub(super) fn render(figures: &Figures) -> Value {
             "stall_ms": stall_ms,
         })
     });
+    let moments = figures.moments.iter().map(|moment| {
+        json!({
+            "at_s": moment.at_s,
+            "wait_ms": moment.wait,
+            "live_per_s": moment.live_per_s,
+            "catch_up_per_s": moment.catch_up_per_s,
+        })
+    });
     let promises = figures.promises.iter().map(|standing| {
         let outcome = json!({"violations": standing.broken, "checked_against": standing.evidence});
         (standing.promise, outcome)
@@ -55,6 +63,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "uploads_per_rotation": figures.uploads_per_rotation(),
         "commits": object(commits),
         "faults": faults.collect::<Value>(),
+        "over_time": moments.collect::<Value>(),
         "relay": observed.relay,
         "clients": {
             "cpu_s": observed.client_cpu_s,

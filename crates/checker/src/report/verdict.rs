@@ -45,8 +45,11 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
     let cpu_s = observed.client_cpu_s;
     writeln!(f, "clients     {cpu_s:.1} CPU-s; at p99, {late} late to act and {lag} to read")?;
     for (fault, stall_ms) in figures.faults() {
-        let (kind, nodes, stall) = (fault.kind.name(), fault.nodes.join(" "), wait(stall_ms));
-        writeln!(f, "fault       {kind} of {nodes} at {}: sends stalled for {stall}", fault.at)?;
+        write!(f, "fault       {}", fault.kind.name())?;
+        if !fault.nodes.is_empty() {
+            write!(f, " of {}", fault.nodes.join(" "))?;
+        }
+        writeln!(f, " at {}: sends stalled for {}", fault.at, wait(stall_ms))?;
     }
     writeln!(f)?;
     for examples in figures.violations.chunk_by(|a, b| a.promise == b.promise) {

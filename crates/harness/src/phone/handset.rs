@@ -37,6 +37,8 @@ pub(crate) struct Phone {
     online: bool,
     enrolling: bool,
     stocked: bool,
+    /// It is online only for a step of set-up.
+    visiting: bool,
     notes: Notes,
     actions: Vec<(Instant, Action)>,
 }
@@ -58,6 +60,7 @@ impl Phone {
             online: false,
             enrolling: false,
             stocked: false,
+            visiting: false,
             notes: Notes::new(),
             actions: Vec::new(),
             around,
@@ -78,7 +81,10 @@ impl Phone {
                     self.take_up(false);
                 }
                 Input::Online => self.set_online(true),
-                Input::Offline => self.set_online(false),
+                Input::Offline => {
+                    self.visiting = false;
+                    self.set_online(false);
+                }
                 Input::Errand(group, errand, epoch) => {
                     let seat = seat_in(&mut self.seats, group, &self.around);
                     seat.hold(errand, epoch, self.number, &self.around, &mut self.notes);
@@ -103,6 +109,8 @@ impl Phone {
             let taken = if as_founder { Device::found } else { Device::adopt };
             taken(&mut self.device, dealt.keys, now).expect("a dealt group is sound");
         }
+        let starts_online = self.around.plan.devices()[self.number.index()].online;
+        self.visiting = self.around.shift.is_some() && !starts_online;
         self.set_online(true);
     }
 
@@ -151,6 +159,10 @@ impl Phone {
             self.enrolling = false;
             self.around.counters.finish_one();
         }
+        if self.visiting && !self.enrolling && self.device.is_settled() {
+            self.visiting = false;
+            self.set_online(false);
+        }
         while let Some(action) = self.device.poll_action() {
             if let (Action::Send { frame, .. }, true) = (&action, self.independent) {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");
@@ -183,6 +195,14 @@ impl Phone {
 
     pub(super) fn take_actions(&mut self) -> impl Iterator<Item = (Instant, Action)> {
         self.actions.drain(..)
+    }
+
+    pub(super) fn is_settled(&self) -> bool {
+        self.device.is_settled()
+    }
+
+    pub(super) fn has_errands(&self) -> bool {
+        self.seats.iter().any(Seat::has_errands)
     }
 
     pub(super) fn wake_at(&self) -> Option<Instant> {

@@ -5,6 +5,7 @@ mod input;
 mod link;
 mod pool;
 mod seat;
+mod shifts;
 mod surroundings;
 mod switchboard;
 

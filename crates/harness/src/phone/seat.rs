@@ -110,6 +110,10 @@ impl Seat {
         None
     }
 
+    pub(super) fn has_errands(&self) -> bool {
+        !(self.held.is_empty() && self.sends.is_empty() && self.wishes.is_empty())
+    }
+
     pub(super) fn give_up(&mut self, notes: &mut Notes) {
         for (errand, _) in std::mem::take(&mut self.held) {
             match errand {

@@ -22,6 +22,8 @@ pub(crate) struct Surroundings {
     pub(crate) counters: Counters,
     /// Whether links have their length yet. Set-up does without.
     pub(crate) distant: AtomicBool,
+    /// How many phones that the plan has offline each switchboard connects at once, if not all.
+    pub(crate) shift: Option<usize>,
     /// From time 0 to the end of traffic.
     pub(crate) measured: OnceLock<Range<Instant>>,
     pub(crate) lag: Lag,

@@ -19,6 +19,7 @@ use mio::{Events, Poll, Token, Waker};
 use super::handset::Phone;
 use super::input::{BRIEF, Errand, Input, LONG};
 use super::link::Link;
+use super::shifts::{LOOK, Shifts};
 use super::surroundings::Surroundings;
 use crate::census::Census;
 use crate::timers::Timers;
@@ -58,6 +59,7 @@ enum Due {
     Upload(LinkId, Bytes),
     Download(LinkId, Input),
     Wake,
+    ChangeShifts,
 }
 
 struct Line {
@@ -88,6 +90,7 @@ pub(crate) struct Switchboard {
     stations: Vec<Station>,
     /// Stations whose inbox has filled.
     ready: VecDeque<usize>,
+    shifts: Option<Shifts>,
     stopping: bool,
 }
 
@@ -115,6 +118,7 @@ impl Switchboard {
             timers: Timers::new(poll.registry(), ALARM)?,
             handle: handle.clone(),
             ready: VecDeque::new(),
+            shifts: around.shift.map(Shifts::new),
             stopping: false,
             around,
             recorder,
@@ -224,6 +228,7 @@ impl Switchboard {
                 station.wake_at = None;
                 self.give(place, Input::Timeout);
             }
+            Due::ChangeShifts => self.change_shifts(),
             Due::Download(..) | Due::Wake => {}
         }
         Ok(())
@@ -237,11 +242,8 @@ impl Switchboard {
         }
         let errand = |group, errand| Input::Errand(group, errand, 0);
         match action.kind {
-            ActionKind::Connect => self.give(place, Input::Online),
-            ActionKind::Disconnect => {
-                self.stations[place].lines.clear();
-                self.give(place, Input::Offline);
-            }
+            ActionKind::Connect => self.connect(place, action.at >= self.around.plan.end()),
+            ActionKind::Disconnect => self.hang_up(place),
             ActionKind::Stall | ActionKind::Resume => {}
             ActionKind::Send { group, n } => {
                 self.give(place, errand(group, Errand::Send(Stamp { n, at: action.at })));
@@ -251,6 +253,31 @@ impl Switchboard {
             }
         }
         self.serve(place);
+    }
+
+    /// In a drain by shifts, a phone with something left to say does not wait for its turn.
+    fn connect(&mut self, place: usize, draining: bool) {
+        let quiet = self.stations[place].phone.as_ref().is_some_and(|phone| !phone.has_errands());
+        match self.shifts.as_mut().filter(|_| draining && quiet).map(|it| it.enlist(place)) {
+            Some(true) => self.change_shifts(),
+            Some(false) => {}
+            None => self.give(place, Input::Online),
+        }
+    }
+
+    fn hang_up(&mut self, place: usize) {
+        self.stations[place].lines.clear();
+        self.give(place, Input::Offline);
+    }
+
+    fn change_shifts(&mut self) {
+        let Some(shifts) = &mut self.shifts else { return };
+        let [leaving, coming] = shifts.change(|place| {
+            self.stations[place].phone.as_ref().is_some_and(|phone| phone.is_settled())
+        });
+        leaving.into_iter().for_each(|place| self.hang_up(place));
+        coming.into_iter().for_each(|place| self.give(place, Input::Online));
+        self.timers.set(Instant::now() + LOOK, (0, Due::ChangeShifts));
     }
 
     fn pump(&mut self, place: usize, id: LinkId) {
