@@ -1,5 +1,7 @@
 //! Every figure that is read from the record, in a form that adds up across groups and parts.
 
+use std::time::Duration;
+
 use hawser_workload::{GroupId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +9,9 @@ use crate::histogram::{Histogram, Wait};
 
 /// Unnamed groups are measured in three classes of starting size.
 pub(crate) const SIZE_CLASSES: [&str; 3] = ["upto_100", "upto_1000", "over_1000"];
+
+/// Capacity is the highest rate at which no more than one delivery in 100 has a greater excess.
+pub(crate) const SLOW: Duration = Duration::from_millis(100);
 
 /// The index in [`SIZE_CLASSES`] of a group that starts with `size` seats.
 pub(crate) fn size_class(size: usize) -> usize {
@@ -90,6 +95,8 @@ impl DeliveryWaits {
 pub(crate) struct Slice {
     /// Of the messages scheduled in it.
     pub(crate) waits: Histogram,
+    /// How many of those waits were more than [`SLOW`] above their floor.
+    pub(crate) slow: u64,
     /// Deliveries made in it.
     pub(crate) live: u64,
     pub(crate) catch_up: u64,
@@ -107,7 +114,7 @@ pub(crate) struct CommitCost {
 
 impl Measures {
     pub(crate) fn new(named_groups: usize, duration_s: f64, faults: usize) -> Self {
-        let slice = Slice { waits: Histogram::new(6), live: 0, catch_up: 0 };
+        let slice = Slice { waits: Histogram::new(6), slow: 0, live: 0, catch_up: 0 };
         Self {
             deliveries: vec![DeliveryWaits::default(); SIZE_CLASSES.len() + named_groups],
             slices: vec![slice; ((duration_s * 4.0) as usize).clamp(1, 120)],
@@ -132,6 +139,7 @@ impl Measures {
         self.lateness.merge(&other.lateness);
         for (ours, theirs) in self.slices.iter_mut().zip(&other.slices) {
             ours.waits.merge(&theirs.waits);
+            ours.slow += theirs.slow;
             ours.live += theirs.live;
             ours.catch_up += theirs.catch_up;
         }

@@ -15,7 +15,7 @@ use super::scope::Scope;
 use super::seat::Seat;
 use crate::event::Event;
 use crate::histogram::Wait;
-use crate::measures::{SIZE_CLASSES, size_class};
+use crate::measures::{SIZE_CLASSES, SLOW, size_class};
 use crate::violation::Promise;
 
 pub(super) fn check(
@@ -159,6 +159,8 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
         let floor = plan.floor(message.sender, scope.id, device);
         measures.deliveries[class].wait.record(wait);
         measures.deliveries[class].excess.record(Wait::between(at + floor, t));
-        measures.slice(at, plan.end()).waits.record(wait);
+        let slice = measures.slice(at, plan.end());
+        slice.waits.record(wait);
+        slice.slow += u64::from(t > at + floor + SLOW);
     }
 }

@@ -49,6 +49,7 @@ pub(super) struct DeliveryRow {
 pub(super) struct Moment {
     pub(super) at_s: f64,
     pub(super) wait: Spread,
+    pub(super) slow: u64,
     pub(super) live_per_s: f64,
     pub(super) catch_up_per_s: f64,
 }
@@ -68,6 +69,7 @@ impl Figures {
         let moments = measures.slices.iter().enumerate().map(|(index, slice)| Moment {
             at_s: (index as f64 + 0.5) * slice_s,
             wait: slice.waits.spread(),
+            slow: slice.slow,
             live_per_s: slice.live as f64 / slice_s,
             catch_up_per_s: slice.catch_up as f64 / slice_s,
         });

@@ -34,6 +34,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         json!({
             "at_s": moment.at_s,
             "wait_ms": moment.wait,
+            "excess_over_100_ms": moment.slow,
             "live_per_s": moment.live_per_s,
             "catch_up_per_s": moment.catch_up_per_s,
         })
