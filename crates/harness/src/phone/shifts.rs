@@ -52,9 +52,9 @@ mod tests {
         let mut shifts = Shifts::new(2);
         assert_eq!([0, 1, 2].map(|place| shifts.enlist(place)), [true, false, false]);
         assert_eq!(shifts.change(|_| false), [vec![], vec![0, 1]]);
-        assert_eq!(shifts.change(|_| true), [vec![], vec![]]);
+        assert!(shifts.change(|_| true).iter().all(Vec::is_empty));
         assert_eq!(shifts.change(|place| place == 1), [vec![1], vec![2]]);
-        assert_eq!(shifts.change(|_| true), [vec![], vec![]]);
+        assert!(shifts.change(|_| true).iter().all(Vec::is_empty));
         assert_eq!(shifts.change(|place| place == 0), [vec![0], vec![1]]);
     }
 }

@@ -42,24 +42,15 @@ fn start_cluster(dir: &Path) -> Vec<Relay> {
     federation::found(dir, &plan).unwrap().configs.iter().map(start).collect()
 }
 
-/// Plays smoke.toml in three parts, of which the last has `bug` planted, and merges them.
-fn play_in_parts(bug: &str) -> Outcome {
+/// Plays a workload in three parts, of which the last has `bug` planted, and merges them.
+fn play_in_parts(file: &str, options: &str, bug: &str) -> Outcome {
     let federation = tempfile::tempdir().unwrap();
     let _relays = start_cluster(federation.path());
     let start = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + SET_UP_S).to_string();
     let play = |(part, bug)| {
         let mut command = load();
-        command.arg("play").arg(workload("workloads/smoke.toml")).env("HAWSER_PLANT", bug);
-        command.args([
-            "--part",
-            part,
-            "--start",
-            &start,
-            "--round-ms",
-            "200",
-            "--set",
-            "drain_s=10",
-        ]);
+        command.arg("play").arg(workload(file)).env("HAWSER_PLANT", bug);
+        command.args(["--part", part, "--start", &start]).args(options.split(' '));
         Outcome::of(command.arg("--federation").arg(federation.path())).exited_with(0)
     };
     let parts = thread::scope(|scope| {
@@ -72,15 +63,28 @@ fn play_in_parts(bug: &str) -> Outcome {
     )
 }
 
+fn smoke_in_parts(bug: &str) -> Outcome {
+    play_in_parts("workloads/smoke.toml", "--round-ms 200 --set drain_s=10", bug)
+}
+
 #[test]
 fn parts_that_never_speak_add_up_to_a_whole_run() {
-    let merged = play_in_parts("").exited_with(0);
+    let merged = smoke_in_parts("").exited_with(0);
     assert!(merged.figure("/sends/acknowledged") > 300.0);
+    assert_eq!(merged.figure("/owed_at_end"), 0.0);
+}
+
+#[test]
+fn offline_devices_get_all_they_are_owed_in_shifts() {
+    let options = "--scale 100 --shift 20 --set warmup_s=1 --set duration_s=5 --set drain_s=15 \
+        --set cluster.rtt_ms=[0,0,0] --set churn.online_s=10";
+    let merged = play_in_parts("workloads/machines/random-faults.toml", options, "").exited_with(0);
+    assert!(merged.figure("/sends/acknowledged") > 100.0);
     assert_eq!(merged.figure("/owed_at_end"), 0.0);
 }
 
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn a_loss_in_one_part_is_caught_by_the_merge() {
-    assert!(play_in_parts("loss").exited_with(1).said().contains("P9"));
+    assert!(smoke_in_parts("loss").exited_with(1).said().contains("P9"));
 }
