@@ -9,6 +9,8 @@ use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{Message, RelayFrame};
 use hawser_workload::{GroupId, RequestId, Stamp};
 
+use super::surroundings::Surroundings;
+
 const MESSAGE: Duration = Duration::from_micros(60);
 const COMMIT: Duration = Duration::from_micros(500);
 const JOIN: Duration = Duration::from_millis(10);
@@ -17,6 +19,13 @@ const JOIN: Duration = Duration::from_millis(10);
 pub(super) const BRIEF: Duration = Duration::from_micros(250);
 /// and anything longer than this goes to the threads that yield to all others.
 pub(super) const LONG: Duration = Duration::from_millis(3);
+/// Work may be overtaken for this many times its own length.
+const PATIENCE: u32 = 50;
+
+/// A record of a group this large takes all of a machine's processors a while. Real phones would
+/// not queue for it at all, so it must not hold up what the same phones get from smaller groups.
+const THRONG: usize = 2000;
+const THRONG_PATIENCE: Duration = Duration::from_millis(250);
 
 pub(crate) enum Input {
     /// Set-up: take up the dealt groups that others will register, and connect.
@@ -42,26 +51,52 @@ pub(crate) enum Errand {
     KeepBack,
 }
 
+/// What some inputs ask of a processor.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
+    pub(super) work: Duration,
+    /// Whether any of it is for this phone, or for it and not too many others.
+    pub(super) pressing: bool,
+}
+
+impl Load {
+    pub(super) fn and(self, other: Self) -> Self {
+        Self { work: self.work + other.work, pressing: self.pressing || other.pressing }
+    }
+
+    /// How long later work may overtake this.
+    pub(super) fn patience(self) -> Duration {
+        self.work * PATIENCE + if self.pressing { Duration::ZERO } else { THRONG_PATIENCE }
+    }
+}
+
 impl Input {
-    pub(super) fn estimate(&self) -> Duration {
-        match self {
+    pub(super) fn load(&self, around: &Surroundings) -> Load {
+        let work = match self {
             Self::Frame(_, frame, _) => {
                 let notices = RelayFrame::decode(frame.clone()).unwrap_or_default().notices;
-                notices.iter().flat_map(|notice| &notice.kind).map(estimate_notice).sum()
+                let kinds = notices.iter().flat_map(|notice| &notice.kind);
+                return kinds.map(|kind| load_of(kind, around)).fold(Load::default(), Load::and);
             }
             Self::Found => JOIN,
             Self::Errand(_, Errand::Send(_), _) => MESSAGE,
             _ => Duration::ZERO,
-        }
+        };
+        Load { work, pressing: true }
     }
 }
 
-fn estimate_notice(notice: &Kind) -> Duration {
-    match notice {
-        Kind::Record(record) if matches!(record.body, Some(Body::Message(_))) => MESSAGE,
+fn load_of(notice: &Kind, around: &Surroundings) -> Load {
+    let work = match notice {
+        Kind::Record(record) => {
+            let group = &around.plan.groups()[around.names.group(record.group).index()];
+            let work = if matches!(record.body, Some(Body::Message(_))) { MESSAGE } else { COMMIT };
+            return Load { work, pressing: group.founders.len() < THRONG };
+        }
         // A Turn may take far longer, but a whole group is waiting for it.
-        Kind::Record(_) | Kind::Turn(_) | Kind::Collect(_) | Kind::Claimed(_) => COMMIT,
+        Kind::Turn(_) | Kind::Collect(_) | Kind::Claimed(_) => COMMIT,
         Kind::Entry(_) => JOIN,
         _ => Duration::ZERO,
-    }
+    };
+    Load { work, pressing: true }
 }

@@ -18,7 +18,9 @@ use tungstenite::handshake::{HandshakeError, MidHandshake};
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, Message, WebSocket};
 
-type Stream = StreamOwned<ClientConnection, TcpStream>;
+use super::socket::{Socket, Thirst};
+
+type Stream = StreamOwned<ClientConnection, Socket>;
 type Progress = Result<WebSocket<Stream>, HandshakeError<ClientHandshake<Stream>>>;
 
 /// The relays, as phones dial them.
@@ -81,7 +83,7 @@ impl Link {
         rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let tls = ClientConnection::new(directory.tls.clone(), name.clone());
-        let stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
+        let stream = StreamOwned::new(tls.map_err(io::Error::other)?, Socket::new(socket));
         let config = WebSocketConfig::default()
             .read_buffer_size(2048)
             .write_buffer_size(0)
@@ -100,23 +102,32 @@ impl Link {
         }
     }
 
-    /// Writes what it can, and hands over every frame that has arrived.
-    pub(super) fn pump(&mut self, mut arrived: impl FnMut(Bytes)) -> Result<(), Broken> {
+    /// Writes what it can, and hands over the frames that have arrived. Returns whether a sip
+    /// may have left some.
+    pub(super) fn pump(
+        &mut self,
+        thirst: Thirst,
+        mut arrived: impl FnMut(Bytes),
+    ) -> Result<bool, Broken> {
         *self = match std::mem::replace(self, Self::Down) {
             Self::Opening(opening) => Self::after(opening.handshake().map(|(socket, _)| socket)),
             link => link,
         };
         let socket = match self {
             Self::Down => return Err(Broken),
-            Self::Opening(_) => return Ok(()),
+            Self::Opening(_) => return Ok(false),
             Self::Open(socket) => socket,
         };
+        socket.get_mut().sock.begin(thirst);
         let flushed = unless_blocked(socket.flush());
         loop {
             match socket.read() {
                 Ok(Message::Binary(frame)) => arrived(frame),
                 Ok(_) => {}
-                Err(error) => return unless_blocked(Err(error)).and(flushed),
+                Err(error) => {
+                    unless_blocked(Err(error)).and(flushed)?;
+                    return Ok(socket.get_ref().sock.has_more());
+                }
             }
         }
     }

@@ -3,9 +3,11 @@
 mod handset;
 mod input;
 mod link;
+mod loan;
 mod pool;
 mod seat;
 mod shifts;
+mod socket;
 mod surroundings;
 mod switchboard;
 

@@ -11,9 +11,6 @@ use std::{io, thread};
 
 use slab::Slab;
 
-/// Work may be overtaken for this many times its own length.
-const PATIENCE: u32 = 50;
-
 type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
@@ -41,11 +38,12 @@ impl Pool {
         Ok(pool)
     }
 
-    pub(super) fn run(&self, estimate: Duration, job: impl FnOnce() + Send + 'static) {
+    /// The job may be overtaken for as long as its `patience`.
+    pub(super) fn run(&self, patience: Duration, job: impl FnOnce() + Send + 'static) {
         let (queue, stirred) = &*self.0;
         let mut queue = queue.lock().expect("a panic ends the process");
         let key = queue.jobs.insert(Box::new(job));
-        queue.order.push(Reverse((Instant::now() + estimate * PATIENCE, key)));
+        queue.order.push(Reverse((Instant::now() + patience, key)));
         drop(queue);
         stirred.notify_one();
     }

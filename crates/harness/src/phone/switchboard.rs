@@ -2,7 +2,8 @@
 //!
 //! The distance from a phone to a relay is played here: frames are held back on the way in and on
 //! the way out. Brief work is done on the loop. For anything longer the phone is lent to a
-//! [`Pool`], and what arrives for it meanwhile waits, as it would on a busy phone.
+//! pool, and what arrives for it meanwhile waits, as it would on a busy phone. If something pressing
+//! arrives before the pool has begun, the phone is recalled, and lent again further up the queue.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -17,9 +18,11 @@ use hawser_workload::{self as plan, ActionKind, Region, Stamp};
 use mio::{Events, Poll, Token, Waker};
 
 use super::handset::Phone;
-use super::input::{BRIEF, Errand, Input, LONG};
-use super::link::Link;
+use super::input::{BRIEF, Errand, Input, Load};
+use super::link::{Broken, Link};
+use super::loan::Loan;
 use super::shifts::{LOOK, Shifts};
+use super::socket::Thirst;
 use super::surroundings::Surroundings;
 use crate::census::Census;
 use crate::timers::Timers;
@@ -66,16 +69,21 @@ struct Line {
     id: LinkId,
     region: Region,
     link: Link,
+    /// It is in [`Switchboard::brimming`].
+    brimming: bool,
 }
 
 struct Station {
     /// `None` while it is lent out.
     phone: Option<Box<Phone>>,
+    loan: Option<Loan>,
+    /// Whether its user is waiting for something, when all that it gets is pressing.
+    expectant: bool,
     region: Region,
     lines: Vec<Line>,
     inbox: Vec<Input>,
-    /// How long the inbox should take.
-    work: Duration,
+    /// That of the inbox.
+    load: Load,
     stalled: bool,
     wake_at: Option<Instant>,
 }
@@ -91,6 +99,8 @@ pub(crate) struct Switchboard {
     /// Stations whose inbox has filled.
     ready: VecDeque<usize>,
     shifts: Option<Shifts>,
+    /// Lines with more to read than a sip.
+    brimming: VecDeque<(usize, LinkId)>,
     stopping: bool,
 }
 
@@ -109,7 +119,9 @@ impl Switchboard {
             phone: Some(Box::new(phone)),
             lines: Vec::new(),
             inbox: Vec::new(),
-            work: Duration::ZERO,
+            load: Load::default(),
+            loan: None,
+            expectant: false,
             stalled: false,
             wake_at: None,
         };
@@ -119,6 +131,7 @@ impl Switchboard {
             handle: handle.clone(),
             ready: VecDeque::new(),
             shifts: around.shift.map(Shifts::new),
+            brimming: VecDeque::new(),
             stopping: false,
             around,
             recorder,
@@ -133,13 +146,14 @@ impl Switchboard {
         let mut events = Events::with_capacity(256);
         while !self.stopping {
             self.timers.arm()?;
-            match self.poll.poll(&mut events, (!self.ready.is_empty()).then_some(Duration::ZERO)) {
+            let busy = !self.ready.is_empty() || !self.brimming.is_empty();
+            match self.poll.poll(&mut events, busy.then_some(Duration::ZERO)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
             for Token(token) in events.iter().map(|event| event.token()) {
                 if token < ORDERS.0 {
-                    self.pump(token >> 32, LinkId(token as u32));
+                    self.pump(token >> 32, LinkId(token as u32), Thirst::Sip);
                 }
             }
             while let Ok(order) = self.orders.try_recv() {
@@ -155,6 +169,10 @@ impl Switchboard {
                 if Instant::now() > until {
                     break;
                 }
+            }
+            let until = Instant::now() + SLICE;
+            while let Some((place, id)) = self.brimming.pop_front_if(|_| Instant::now() < until) {
+                self.pump(place, id, Thirst::Gulp);
             }
         }
         self.stop()
@@ -213,7 +231,7 @@ impl Switchboard {
                 let token = Token(place << 32 | id.0 as usize);
                 line.link =
                     Link::dial(&self.around.directory, &relay, self.poll.registry(), token)?;
-                self.pump(place, id);
+                self.pump(place, id, Thirst::Sip);
             }
             Due::Upload(id, frame) => station.line(id).into_iter().for_each(|line| {
                 line.link.send(frame.clone());
@@ -238,7 +256,7 @@ impl Switchboard {
         let station = &mut self.stations[place];
         if std::mem::replace(&mut station.stalled, action.kind == ActionKind::Stall) {
             let ids: Vec<LinkId> = station.lines.iter().map(|line| line.id).collect();
-            ids.into_iter().for_each(|id| self.pump(place, id));
+            ids.into_iter().for_each(|id| self.pump(place, id, Thirst::Sip));
         }
         let errand = |group, errand| Input::Errand(group, errand, 0);
         match action.kind {
@@ -280,15 +298,26 @@ impl Switchboard {
         self.timers.set(Instant::now() + LOOK, (0, Due::ChangeShifts));
     }
 
-    fn pump(&mut self, place: usize, id: LinkId) {
+    fn pump(&mut self, place: usize, id: LinkId, thirst: Thirst) {
         let station = &mut self.stations[place];
         let (region, stalled) = (station.region, station.stalled);
-        let Some(line) = station.line(id).filter(|_| !stalled) else { return };
+        let Some(line) = station.line(id) else { return };
+        line.brimming &= thirst == Thirst::Sip;
+        if stalled || line.brimming {
+            return;
+        }
         let due = Instant::now() + self.around.round_trip(region, line.region) / 2;
         let mut arrive = |input| self.timers.set(due, (place, Due::Download(id, input)));
-        if line.link.pump(|frame| arrive(Input::Frame(id, frame, due))).is_err() {
-            line.link = Link::Down;
-            arrive(Input::Closed(id));
+        match line.link.pump(thirst, |frame| arrive(Input::Frame(id, frame, due))) {
+            Ok(false) => {}
+            Ok(true) => {
+                line.brimming = true;
+                self.brimming.push_back((place, id));
+            }
+            Err(Broken) => {
+                line.link = Link::Down;
+                arrive(Input::Closed(id));
+            }
         }
     }
 
@@ -297,25 +326,33 @@ impl Switchboard {
         if station.inbox.is_empty() {
             self.ready.push_back(place);
         }
-        station.work += input.estimate();
+        station.load = station.load.and(input.load(&self.around));
+        station.load.pressing |= station.expectant;
         station.inbox.push(input);
+        if let Some(loan) = &station.loan
+            && station.load.pressing
+            && !loan.load.pressing
+            && let Some((phone, inbox)) = loan.recall()
+        {
+            station.inbox.splice(..0, inbox);
+            (station.phone, station.load) = (Some(phone), station.load.and(loan.load));
+            station.loan = None;
+            self.ready.push_back(place);
+        }
     }
 
     fn serve(&mut self, place: usize) {
         let station = &mut self.stations[place];
         let idle = station.stalled || station.inbox.is_empty();
         let Some(mut phone) = station.phone.take_if(|_| !idle) else { return };
-        let (inbox, work) = (std::mem::take(&mut station.inbox), std::mem::take(&mut station.work));
-        if work <= BRIEF {
+        let (inbox, load) = (std::mem::take(&mut station.inbox), std::mem::take(&mut station.load));
+        if load.work <= BRIEF {
             phone.handle(inbox);
             return self.take_back(place, phone);
         }
-        let pool = if work <= LONG { &self.around.brisk } else { &self.around.slow };
         let handle = self.handle.clone();
-        pool.run(work, move || {
-            phone.handle(inbox);
-            handle.send(Order::Return(place, phone));
-        });
+        let done = move |phone| handle.send(Order::Return(place, phone));
+        station.loan = Some(Loan::new(phone, inbox, load, &self.around, done));
     }
 
     /// Carries out what the phone has decided.
@@ -327,7 +364,7 @@ impl Switchboard {
             match action {
                 Action::Dial { link: id, to: relay, .. } => {
                     let (region, relay) = (Region(relay.region as u8), Box::new(relay));
-                    station.lines.push(Line { id, region, link: Link::Down });
+                    station.lines.push(Line { id, region, link: Link::Down, brimming: false });
                     // A round trip for TCP, one for TLS, and the upgrade request on its way.
                     self.timers.set(at + round_trip(region) * 5 / 2, (place, Due::Dial(id, relay)));
                 }
@@ -344,7 +381,8 @@ impl Switchboard {
             self.timers.set(at, (place, Due::Wake));
         }
         phone.testify(&mut self.recorder);
-        station.phone = Some(phone);
+        station.expectant = phone.has_errands();
+        (station.phone, station.loan) = (Some(phone), None);
     }
 }
 
