@@ -261,10 +261,9 @@ impl Turns {
     fn is_time_to_collect(&self, asked_at: Option<Instant>, tree: &Tree, now: Instant) -> bool {
         // Folds and removals that cannot wait for one take it in turns, so neither starves.
         let removal_first = self.just_folded && asked_at.is_some_and(|at| now >= at + COLLECTION);
+        let gathered = self.just_folded || self.queue.has_gathered(now);
         let small = tree.public.member_count() <= SMALL_GROUP;
-        !self.collected
-            && self.queue.has_crowd()
-            && (small || (self.queue.has_gathered(now) && !removal_first))
+        !self.collected && self.queue.has_crowd() && (small || (gathered && !removal_first))
     }
 
     /// The first in the queue, unless a crowd's changes depend on this turn.
