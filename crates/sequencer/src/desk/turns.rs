@@ -24,6 +24,8 @@ const COLLECTION: Duration = Duration::from_millis(250);
 const SLOW_COLLECTION: Duration = Duration::from_millis(750);
 /// After a removal, the time that a distant sender needs to encrypt again and be heard.
 const SPACING: Duration = Duration::from_millis(200);
+/// A removal that has waited this long has been held up by another commit.
+const HELD_UP: Duration = Duration::from_millis(150);
 /// A device that has waited this long is no longer passed over for a quicker one.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// What another region's round trip is worth in encryptions, and how many make no difference.
@@ -68,13 +70,18 @@ pub(crate) struct Turns {
     /// Whether this epoch has had a collection, and whether the last one had.
     collected: bool,
     just_folded: bool,
-    /// No removal is granted before this.
+    /// When the latest turn began.
+    leased_at: Instant,
+    /// No removal is granted before this, but for one that has been held up.
     spaced_until: Instant,
+    /// The last removal was granted early, so the next must wait whatever its age.
+    crowded: bool,
 }
 
 impl Turns {
     pub(crate) fn new(now: Instant) -> Self {
-        let (queue, volunteers, bench, grants, collected, just_folded) = Default::default();
+        let (queue, volunteers, bench, grants, collected, just_folded, crowded) =
+            Default::default();
         Self {
             phase: Phase::Open,
             queue,
@@ -83,6 +90,8 @@ impl Turns {
             grants,
             collected,
             just_folded,
+            leased_at: now,
+            crowded,
             spaced_until: now,
         }
     }
@@ -160,7 +169,8 @@ impl Turns {
         self.queue.retain(stays);
         self.volunteers.retain(|volunteer| stays(volunteer.device));
 
-        if self.is_time_to_collect(asked_at, tree, now) {
+        let held_up = asked_at.is_some_and(|at| now >= at + HELD_UP);
+        if self.is_time_to_collect(held_up, tree, now) {
             let crowd =
                 self.queue.invite_crowd(|device| tree.leaf(device).map_or(0, |leaf| leaf.0));
             self.phase = Phase::Collecting { since: now, invited: crowd.len() };
@@ -168,7 +178,7 @@ impl Turns {
             Some(Move::Collect(crowd))
         } else if going.is_empty() {
             self.next_holder(now)
-        } else if now < self.spaced_until {
+        } else if now < self.spaced_until && (self.crowded || !held_up) {
             self.rejoiner(now).or(Some(Move::Wait(Some(self.spaced_until))))
         } else {
             self.next_remover(tree, now).or_else(|| self.rejoiner(now))
@@ -192,6 +202,7 @@ impl Turns {
     ) -> Duration {
         let lease = usual * self.bench.stretch(holder);
         self.phase = Phase::Leased { holder, due: now + usual, until: now + lease };
+        self.leased_at = now;
         self.forget(holder);
         self.grants.push((holder, grant));
         lease
@@ -257,12 +268,13 @@ impl Turns {
 
     /// A commit has just shut out the messages in flight. Leaves time to send them again.
     pub(crate) fn space(&mut self, now: Instant) {
+        self.crowded = self.leased_at < self.spaced_until;
         self.spaced_until = now + SPACING;
     }
 
-    fn is_time_to_collect(&self, asked_at: Option<Instant>, tree: &Tree, now: Instant) -> bool {
+    fn is_time_to_collect(&self, held_up: bool, tree: &Tree, now: Instant) -> bool {
         // Folds and removals that cannot wait for one take it in turns, so neither starves.
-        let removal_first = self.just_folded && asked_at.is_some_and(|at| now >= at + COLLECTION);
+        let removal_first = self.just_folded && held_up;
         let gathered = self.just_folded || self.queue.has_gathered(now);
         let small = tree.public.member_count() <= SMALL_GROUP;
         !self.collected

@@ -112,6 +112,21 @@ fn removals_are_spaced_so_that_senders_get_a_word_in() {
 }
 
 #[test]
+fn a_removal_that_was_held_up_is_not_spaced_as_well_but_the_next_is() {
+    let mut dock = Dock::open(5);
+    dock.ask_to_remove(0, 4);
+    for target in [3, 2] {
+        let turn = dock.only_turn();
+        dock.ask_to_remove(0, target);
+        dock.node.wait(Duration::from_millis(160));
+        dock.take(turn);
+    }
+    assert_eq!(dock.turns(), []);
+    dock.node.wait(MOMENT);
+    assert_eq!(dock.only_turn().1.remove, [dock.id(2)]);
+}
+
+#[test]
 fn a_revoked_device_halts_its_groups_until_it_is_removed() {
     let mut dock = Dock::new(3, Who::Admins);
     let by_another_person = dock.phones[1].identity.revoke(dock.id(2));
