@@ -7,7 +7,8 @@ use crate::ids::{NodeId, ShardId};
 /// Something that the application must act on, in the order given.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// An entry is committed. Indexes rise, with gaps where the cluster's own entries lie.
+    /// An entry is committed: on a majority of disks, though perhaps not yet on this node's.
+    /// Indexes rise, with gaps where the cluster's own entries lie.
     ///
     /// After a restart the entries since the last snapshot are given again.
     Applied {

@@ -140,6 +140,10 @@ impl Log {
         self.failure.get()
     }
 
+    pub(crate) fn cached(&self, index: u64) -> Option<&Entry> {
+        self.cache.get(index.checked_sub(self.cache.front()?.index)? as usize)
+    }
+
     pub(crate) fn term_at(&self, index: u64) -> u64 {
         self.terms[run_at(&self.terms, index)].1
     }

@@ -134,7 +134,7 @@ impl Shard {
     }
 
     pub(super) fn broadcast_report(&self, context: &mut Context) {
-        if self.leader.is_none() && self.writes.durable_term() == self.node.raft.term {
+        if self.leader.is_none() && self.writes.durable().term == self.node.raft.term {
             let item = Item::Shard(self.shard, ShardItem::Report(self.own_report(context)));
             for outbox in context.peers.values_mut().map(|peer| peer.outbox(Lane::Log)) {
                 outbox.push_express(&item);

@@ -49,9 +49,10 @@ impl Shard {
         self.membership.has_quorum(|id| context.is_live(id.node()))
     }
 
-    /// Whether the node has a vote in a membership that is, or may come to be, in force.
+    /// Whether the node has a vote in a membership that is, or may come to be, in force, even after a
+    /// restart: the operator switches a node off when this is false.
     pub(crate) fn has_voter_on(&self, node: NodeId) -> bool {
-        self.log().memberships_from(self.state.commit).any(|it| it.has_voter_on(node))
+        self.log().memberships_from(self.writes.durable().commit).any(|it| it.has_voter_on(node))
     }
 
     /// A node that is live but has restarted is no help until it serves again.
@@ -69,8 +70,12 @@ impl Shard {
             term: self.node.raft.term,
             voter: self.membership.contains(self.id()),
             first_index: self.log().base() + 1,
-            applied: self.applied,
-            lag: self.freshness.highest_commit.max(self.state.commit).saturating_sub(self.applied),
+            applied: self.delivered,
+            lag: self
+                .freshness
+                .highest_commit
+                .max(self.state.commit)
+                .saturating_sub(self.delivered),
         }
     }
 }

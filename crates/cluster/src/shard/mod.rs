@@ -46,7 +46,10 @@ pub(crate) struct Shard {
     node: RawNode<Log>,
     /// As of the last `Ready`, so never ahead of the entries given to `writes`.
     state: ShardState,
+    /// How far Raft has applied, which is never beyond what is durable here.
     applied: u64,
+    /// How far the application has been given entries, which may be further.
+    delivered: u64,
     /// The membership that Raft is going by.
     membership: Arc<Membership>,
     /// Whether there has been input since the last `advance`.
@@ -93,9 +96,10 @@ impl Shard {
             node: tracker::start(id, log, state, applied, &membership),
             state,
             applied,
+            delivered: applied,
             membership,
             dirty: true,
-            writes: Writes::new(state.term),
+            writes: Writes::new(state),
             snapshots: Snapshots::new(snapshot, context),
             election: Election::default(),
             ballot: None,

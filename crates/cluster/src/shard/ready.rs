@@ -12,7 +12,7 @@ use crate::event::Event;
 use crate::ids::ReplicaId;
 use crate::lane::Lane;
 use crate::log::is_proposal;
-use crate::storage::{ShardWrite, SnapshotMeta};
+use crate::storage::{ShardState, ShardWrite, SnapshotMeta};
 use crate::wire::{Item, ShardItem};
 
 /// Enough for a leader to feed its slower followers without reading the disk.
@@ -25,7 +25,7 @@ pub(super) struct Writes {
     /// Waiting for the disk to be free.
     gathering: Option<(ShardWrite, Waiting)>,
     syncing: Option<Waiting>,
-    durable_term: u64,
+    durable: ShardState,
 }
 
 /// What follows from one write being durable.
@@ -34,13 +34,13 @@ struct Waiting {
     /// The last `Ready` that the write covers.
     ready: u64,
     messages: Vec<Message>,
-    term: u64,
+    state: ShardState,
     snapshot: Option<u64>,
 }
 
 impl Writes {
-    pub(super) fn new(durable_term: u64) -> Self {
-        Self { gathering: None, syncing: None, durable_term }
+    pub(super) fn new(durable: ShardState) -> Self {
+        Self { gathering: None, syncing: None, durable }
     }
 
     /// The next write, which will also carry the shard's latest state.
@@ -52,8 +52,8 @@ impl Writes {
         self.gathering.is_none() && self.syncing.is_none()
     }
 
-    pub(super) fn durable_term(&self) -> u64 {
-        self.durable_term
+    pub(super) fn durable(&self) -> ShardState {
+        self.durable
     }
 
     fn latest(&mut self) -> Option<&mut Waiting> {
@@ -124,13 +124,14 @@ impl Shard {
             self.follow_membership(context);
         }
         committed.into_iter().for_each(|entry| self.apply(entry, context));
+        self.deliver_ahead(context);
 
         let durable = self.applied.min(self.node.raft.raft_log.persisted);
         self.node.advance_apply_to(durable.max(self.node.raft.raft_log.applied));
         let leading = self.leadership.is_some();
         let keep_bytes = if leading { LEADER_CACHE_BYTES } else { FOLLOWER_CACHE_BYTES };
         self.node.mut_store().evict(durable, keep_bytes);
-        self.freshness.reach(self.applied);
+        self.freshness.reach(self.delivered);
         self.open_if_applied(context);
         self.want_frames(context);
     }
@@ -142,16 +143,34 @@ impl Shard {
 
     fn apply(&mut self, entry: Entry, context: &mut Context) {
         self.applied = entry.index;
+        if entry.entry_type != EntryType::EntryNormal {
+            // Saving the commit index keeps a cold start from waiting for nodes that have left.
+            self.writes.next();
+            self.follow_membership(context);
+        }
+        if entry.index > self.delivered {
+            self.deliver(entry, context);
+        }
+    }
+
+    fn deliver(&mut self, entry: Entry, context: &mut Context) {
+        self.delivered = entry.index;
         if is_proposal(&entry) {
             if let Some(leadership) = &mut self.leadership {
                 leadership.note_applied(entry.data.len());
             }
             let Entry { index, data, .. } = entry;
             context.events.push_back(Event::Applied { shard: self.shard, index, data });
-        } else if entry.entry_type != EntryType::EntryNormal {
-            // Saving the commit index keeps a cold start from waiting for nodes that have left.
-            self.writes.next();
-            self.follow_membership(context);
+        }
+    }
+
+    /// A committed entry is on a majority of disks, so the application need not wait for this one.
+    fn deliver_ahead(&mut self, context: &mut Context) {
+        while self.delivered < self.state.commit
+            && self.applied >= self.node.raft.raft_log.persisted
+            && let Some(entry) = self.log().cached(self.delivered + 1)
+        {
+            self.deliver(entry.clone(), context);
         }
     }
 
@@ -183,7 +202,7 @@ impl Shard {
             MsgAppend | MsgHeartbeat | MsgHeartbeatResponse | MsgTimeoutNow
         );
         self.election.note_sent(&message, context);
-        let free = promises_nothing && message.term <= self.writes.durable_term;
+        let free = promises_nothing && message.term <= self.writes.durable.term;
         match self.writes.latest() {
             Some(waiting) if !free => waiting.messages.push(message),
             _ => self.transmit(message, context),
@@ -213,7 +232,7 @@ impl Shard {
     pub(crate) fn take_write(&mut self) -> Option<ShardWrite> {
         let (mut write, mut waiting) = self.writes.gathering.take()?;
         write.state = self.state;
-        waiting.term = self.state.term;
+        waiting.state = self.state;
         waiting.snapshot = write.snapshot.as_ref().map(|meta| meta.index);
         self.writes.syncing = Some(waiting);
         Some(write)
@@ -222,7 +241,7 @@ impl Shard {
     /// The write in flight is durable.
     pub(crate) fn written(&mut self, context: &mut Context) {
         let Some(waiting) = self.writes.syncing.take() else { return };
-        self.writes.durable_term = waiting.term;
+        self.writes.durable = waiting.state;
         self.node.on_persist_ready(waiting.ready);
         self.dirty = true;
         for message in waiting.messages {

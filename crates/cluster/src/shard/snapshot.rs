@@ -47,7 +47,7 @@ impl Snapshots {
 
 impl Shard {
     pub(crate) fn save_snapshot(&mut self, index: u64, data: Bytes, context: &mut Context) {
-        assert!(index <= self.applied, "a snapshot cannot cover entries that were never applied");
+        assert!(index <= self.delivered, "a snapshot cannot cover entries that were never applied");
         let saving = self.snapshots.saving.iter().map(|(meta, _)| meta.index);
         if index > saving.fold(self.snapshots.index(), u64::max) {
             let (term, membership) = (self.log().term_at(index), self.log().membership_at(index));
@@ -118,7 +118,7 @@ impl Shard {
     ) {
         tracing::info!(shard = self.shard.0, index = meta.index, "installing a peer's snapshot");
         self.node.mut_store().install(&meta);
-        self.applied = meta.index;
+        (self.applied, self.delivered) = (meta.index, meta.index);
         context.events.push_back(Event::Restore { shard: self.shard, index: meta.index, snapshot });
         let snapshot = Some(meta.clone());
         *self.writes.next() = ShardWrite { clear: true, snapshot, ..ShardWrite::default() };
@@ -135,7 +135,7 @@ impl Shard {
     pub(super) fn trim(&mut self, context: &Context) {
         while let Some(&(due, index)) = self.snapshots.trims.front() {
             let held = if self.is_needed(index, context) { MAX_HOLD } else { Duration::ZERO };
-            if context.awake < due + held {
+            if context.awake < due + held || index > self.applied {
                 return;
             }
             self.snapshots.trims.pop_front();

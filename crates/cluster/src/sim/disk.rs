@@ -161,8 +161,8 @@ impl ShardImage {
         if write.clear {
             tally.installs += 1;
             self.entries.clear();
+            self.snapshot = write.snapshot.clone();
         }
-        self.snapshot = write.snapshot.or(self.snapshot.take());
         for entry in write.entries {
             tally.truncations += u64::from(!self.entries.split_off(&entry.index).is_empty());
             let last =
@@ -174,6 +174,7 @@ impl ShardImage {
             }
             self.entries.insert(entry.index, entry);
         }
+        self.snapshot = write.snapshot.or(self.snapshot.take());
         if let Some(index) = write.trim {
             assert!(index <= self.snapshot_index(), "no snapshot covers what is trimmed");
             tally.trims += 1;

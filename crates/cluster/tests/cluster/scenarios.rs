@@ -259,6 +259,31 @@ fn votes_change_only_when_the_application_completes_the_changes() {
 }
 
 #[test]
+fn a_node_shown_without_votes_is_not_waited_for_after_a_power_cut() {
+    let mut world = World::serving(23, 2, 1);
+    world.hardware.disk(NodeId(0)).latency = ms(100);
+    world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(1))).unwrap();
+    let end = world.hardware.now() + secs(10);
+    while world.cluster(NodeId(0)).status().nodes[1].votes > 0 {
+        assert!(world.step(end));
+    }
+    ids(0..2).into_iter().for_each(|id| world.cut_power(id));
+    world.start(NodeId(0));
+    world.drain(&ids(0..1), secs(5));
+}
+
+#[test]
+fn a_node_with_a_slow_disk_applies_what_the_others_have_saved() {
+    let mut world = World::serving(24, 3, 1);
+    world.hardware.disk(NodeId(2)).latency = secs(1);
+    for _ in 0..100 {
+        let (committed, _) = world.histories[0].tip();
+        world.run(ms(100));
+        assert!(world.processes[&NodeId(2)].replicas[0].index >= committed);
+    }
+}
+
+#[test]
 fn changes_that_make_no_sense_are_refused() {
     let mut world = World::serving(11, 1, 1);
     let mut refusal = |change| world.cluster(NodeId(0)).change_nodes(change).unwrap_err();
