@@ -17,6 +17,9 @@ use crate::wire::{Item, Position, Report, ShardItem};
 
 /// A replica waits for no more than this many others.
 const MAX_TURNS: usize = 6;
+/// A replica that cannot win still stands this often: its request may bring a voter the news of a
+/// committed membership, and the refusal may bring it the same.
+const HOPELESS_TIMEOUTS: u32 = 4;
 
 /// All times are on the context's waking clock.
 #[derive(Default)]
@@ -27,7 +30,9 @@ pub(super) struct Election {
     turns_from: Duration,
     /// Tries since there was last a leader. Each makes the next wait longer, for slow disks.
     attempts: u32,
-    /// Whether this replica has yet seen that it would win.
+    /// When this replica last stood, or else lost its leader.
+    stood: Duration,
+    /// Whether it would have won, when it last looked.
     hopeful: bool,
     reports: BTreeMap<NodeId, (Duration, Report)>,
 }
@@ -39,7 +44,7 @@ impl Election {
 
     pub(super) fn lose_leader(&mut self, context: &Context) {
         (self.leaderless_since, self.turns_from) = (context.awake, context.awake);
-        (self.attempts, self.hopeful) = (0, false);
+        (self.stood, self.attempts, self.hopeful) = (context.awake, 0, false);
     }
 
     pub(super) fn leaderless_for(&self, context: &Context) -> Duration {
@@ -149,27 +154,29 @@ impl Shard {
         if !ready || !self.node.raft.promotable() {
             return;
         }
+        let (now, timeout) = (context.awake, context.config.timing.election_timeout);
+        let hopeful = self.would_win(self.end(), context);
         // Replicas give up on a leader at different times, but see a quorum at much the same one.
-        if !self.election.hopeful && self.would_win(self.end(), context) {
-            self.election.hopeful = true;
-            self.election.turns_from = self.election.turns_from.max(context.awake);
+        if hopeful && !self.election.hopeful {
+            // After a partition, the first reports to cross it still say that nobody is eager.
+            let healing = self.election.leaderless_for(context) > timeout;
+            let from = if healing { now + timeout / 2 } else { now };
+            self.election.turns_from = self.election.turns_from.max(from);
         }
-        let stagger = context.config.timing.election_timeout / 2;
-        if context.awake >= self.election.turns_from + stagger * self.turn(context) as u32 {
+        self.election.hopeful = hopeful;
+        if hopeful && now >= self.election.turns_from + timeout / 2 * self.turn(context) as u32 {
             self.election.back_off(context);
-            self.node.campaign().expect("a campaign is never refused with an error");
-            self.dirty = true;
-            self.observe_role(context);
+        } else if hopeful || now < self.election.stood + HOPELESS_TIMEOUTS * timeout {
+            return;
         }
+        self.election.stood = now;
+        self.node.campaign().expect("a campaign is never refused with an error");
+        self.dirty = true;
+        self.observe_role(context);
     }
 
     /// How many replicas this one should let go first.
     fn turn(&self, context: &Context) -> usize {
-        // A hopeless candidate still stands in the end: its request may bring a voter the news of
-        // a committed membership, and the refusal may bring it the same.
-        if !self.would_win(self.end(), context) {
-            return MAX_TURNS + 2;
-        }
         let might_win = |node: &&NodeId| match self.election.report(**node, context) {
             Some(report) => report.eager && self.would_win(report.end, context),
             // Its report may be on the way, unless it is the leader whose silence began all this.

@@ -188,6 +188,19 @@ fn without_a_majority_nothing_is_applied() {
 }
 
 #[test]
+fn writes_resume_promptly_however_long_there_was_no_majority() {
+    for seed in 0..8 {
+        let mut world = World::serving(seed, 9, 9);
+        [[0, 3, 6], [1, 4, 7]]
+            .iter()
+            .for_each(|side| world.partition(&side.map(NodeId), true, true));
+        world.run(secs(5 + 3 * seed));
+        world.hardware.heal();
+        world.run_until("all serve again", ms(1500), World::all_serve);
+    }
+}
+
+#[test]
 fn a_rolling_restart_stalls_writes_for_under_a_second() {
     let mut world = World::serving(9, 9, 9);
     for id in ids(0..9) {
