@@ -7,6 +7,10 @@ const BRISK_DIALS: usize = 6;
 const URGENT_GAP_MS: u64 = 300;
 const IDLE_GAP_MS: u64 = 1500;
 const MOST_DOUBLINGS: usize = 4;
+/// However many dials were refused, the gap is no more than this fraction of the time spent
+/// searching, so that a short outage is not followed by a long wait.
+const URGENT_FRACTION: u64 = 8;
+const IDLE_FRACTION: u64 = 3;
 /// Only this many dials are remembered in choosing the next.
 const REMEMBERED: usize = 64;
 
@@ -15,6 +19,9 @@ const REMEMBERED: usize = 64;
 pub(super) struct Search {
     /// The relays dialled, or found silent.
     pub(super) tried: Vec<usize>,
+    /// When the first dial began, and how long after it the last did.
+    began_ms: Option<u64>,
+    searched_ms: u64,
     /// When the last dial began. `None` if the next need not wait for it.
     dialled_ms: Option<u64>,
     /// Stretches the gap after the last dial, in hundredths.
@@ -31,12 +38,15 @@ impl Search {
     }
 
     pub(super) fn next_dial_ms(&self, urgent: bool, relays: usize) -> u64 {
-        let (gap_ms, start_ms) =
-            if urgent { (URGENT_GAP_MS, 0) } else { (IDLE_GAP_MS, self.idle_until_ms) };
+        let (gap_ms, fraction, start_ms) = match urgent {
+            true => (URGENT_GAP_MS, URGENT_FRACTION, 0),
+            false => (IDLE_GAP_MS, IDLE_FRACTION, self.idle_until_ms),
+        };
         // Almost half of a large cluster may be silent, and a run of bad luck there is no outage.
         let extra = self.tried.len().saturating_sub(BRISK_DIALS.max(relays / 3));
         let doublings = (extra / (relays / 8).max(1)).min(MOST_DOUBLINGS);
-        let after = |dialled_ms| dialled_ms + (gap_ms << doublings) * self.stretch / 100;
+        let gap_ms = (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings);
+        let after = |dialled_ms| dialled_ms + gap_ms * self.stretch / 100;
         self.dialled_ms.map_or(start_ms, after).max(self.barred_until_ms)
     }
 
@@ -47,6 +57,7 @@ impl Search {
         }
         self.tried.extend(relay);
         self.dialled_ms = Some(now_ms);
+        self.searched_ms = now_ms - *self.began_ms.get_or_insert(now_ms);
         self.stretch = stretch;
     }
 

@@ -192,6 +192,18 @@ fn dials_back_off_while_every_node_is_down() {
 }
 
 #[test]
+fn a_short_outage_is_not_followed_by_a_long_wait() {
+    let worst_ms = worst_wait_ms(|world, _| {
+        let group = world.phones[0].device.groups().next().unwrap().id();
+        (0..9).for_each(|node| world.set_health(node, Health::CutOff));
+        world.send(0, group, "anyone?");
+        world.run(10_000);
+        (0..9).for_each(|node| world.set_health(node, Health::Up));
+    });
+    assert!(worst_ms <= 2600);
+}
+
+#[test]
 fn an_offline_device_does_nothing() {
     let (mut world, group) = pair(1, 0);
     world.go_offline(0);
