@@ -35,6 +35,8 @@ use crate::link::{Command, SessionId};
 const HELLO_BYTES: usize = 256 << 10;
 /// How long a refused device has to read why.
 const LINGER: Duration = Duration::from_secs(2);
+/// One refused for a frame's size is still sending it, and a reset would take the refusal too.
+const UPLOAD_LINGER: Duration = Duration::from_secs(20);
 /// Each tick looks at a share of the sessions, and this many ticks at all of them.
 const TICK: Duration = Duration::from_millis(125);
 const TICKS_A_SWEEP: usize = 8;
@@ -192,7 +194,7 @@ impl Gateway {
         session.held = false;
         session.touch(now.instant);
         session.schedule(&mut self.lanes);
-        !(matches!(session.phase, Phase::Closing) && session.outbox.is_empty())
+        !(matches!(session.phase, Phase::Closing(_)) && session.outbox.is_empty())
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
@@ -231,7 +233,7 @@ impl Gateway {
         let exceeds = |limit_s: u32| waited.as_secs() >= limit_s.into();
         let Limits { handshake_s, idle_s, .. } = self.settings.limits;
         let denial = match session.phase {
-            Phase::Closing => return (waited >= LINGER).then_some(id),
+            Phase::Closing(linger) => return (waited >= linger).then_some(id),
             // Strangers who say nothing must not keep devices out of a full node.
             Phase::Challenged(_) if crowded && waited >= LINGER => return Some(id),
             Phase::Challenged(_) | Phase::Greeting(_) if exceeds(handshake_s) => {
@@ -259,7 +261,7 @@ impl Gateway {
     /// Queues a notice for a session that has not been refused.
     fn tell(&mut self, now: Now, id: SessionId, notice: Notice) {
         if let Some(session) = self.sessions.get(id)
-            && !matches!(session.phase, Phase::Closing)
+            && !matches!(session.phase, Phase::Closing(_))
         {
             session.push_notice(notice);
             self.schedule(now, id);
@@ -281,10 +283,11 @@ impl Gateway {
     fn dismiss(&mut self, now: Now, id: SessionId, refusal: Refusal) {
         self.detach(id);
         let Some(session) = self.sessions.get(id) else { return };
-        if !matches!(session.phase, Phase::Closing) {
+        if !matches!(session.phase, Phase::Closing(_)) {
+            let linger = if refusal.reason() == Reason::TooLarge { UPLOAD_LINGER } else { LINGER };
             tracing::debug!(session = id.0, reason = ?refusal.reason(), refusal.detail, "dismissed");
             self.stats.dismissals += 1;
-            (session.phase, session.since) = (Phase::Closing, now.instant);
+            (session.phase, session.since) = (Phase::Closing(linger), now.instant);
             session.outbox.discard();
             session.push_notice(refusal);
             session.schedule(&mut self.lanes);

@@ -23,7 +23,7 @@ impl Gateway {
         // Requests are decoded one by one, as a frame of empty ones would swell a hundredfold.
         while let Some(session) = self.sessions.get(id) {
             session.touch(now.instant);
-            if frame.is_empty() || matches!(session.phase, Phase::Closing) {
+            if frame.is_empty() || matches!(session.phase, Phase::Closing(_)) {
                 return session.schedule(&mut self.lanes);
             }
             let before = frame.len();

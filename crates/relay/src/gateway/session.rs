@@ -1,7 +1,7 @@
 //! One device's connection: how far it has got, what it follows, and what it is owed.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Hello, Notice};
@@ -28,8 +28,8 @@ pub(super) enum Phase {
     /// The Hello is sound. Waiting for the node to accept it.
     Greeting(Box<Hello>),
     Open,
-    /// Refused, and saying so.
-    Closing,
+    /// Refused, and given this long to read why.
+    Closing(Duration),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
