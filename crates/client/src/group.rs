@@ -247,13 +247,7 @@ impl Group {
             Standing::Member(member) => member.rotate_ms.filter(|time_ms| *time_ms > now_ms),
             _ => None,
         };
-        let race_ms = Some(self.turns.race_ms).filter(|time_ms| *time_ms > now_ms);
-        self.repeats()
-            .into_iter()
-            .filter_map(|repeat| repeat.deadline())
-            .chain(rotate_ms)
-            .chain(race_ms)
-            .min()
+        self.repeats().into_iter().filter_map(|repeat| repeat.deadline()).chain(rotate_ms).min()
     }
 
     /// Forgets the requests that have waited too long. Returns the most repeats in a row that

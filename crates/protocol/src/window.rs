@@ -36,7 +36,6 @@ impl Window {
     /// Moves to the next epoch, by a commit that may shut out all earlier ones.
     pub fn advance(&mut self, time_ms: u64, closes: bool) {
         let closes = closes && !crate::planted("stale_message");
-        let closes = closes || crate::rival("no_window");
         self.epoch += 1;
         self.ended_ms.push_front(time_ms);
         self.ended_ms.truncate(if closes { 0 } else { Self::EPOCHS });

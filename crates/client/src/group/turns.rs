@@ -23,10 +23,6 @@ pub(super) struct Turns {
     collect: Option<u64>,
     turn: Option<Box<Turn>>,
     pub(super) repeat: Repeat,
-    /// When racing: the last epoch raced for, the losses in a row, and when the backoff ends.
-    raced: Option<u64>,
-    losses: u32,
-    pub(super) race_ms: u64,
 }
 
 impl Turns {
@@ -60,19 +56,6 @@ impl Turns {
         cx.device.arm(&mut self.repeat);
     }
 
-    /// Gives itself a turn, unless it has one in flight or is backing off from a lost race.
-    fn race(&mut self, epoch: u64, cx: &mut Scope) -> Option<Box<Turn>> {
-        if self.raced.take_if(|raced| *raced < epoch).is_some() {
-            self.losses += 1;
-            self.race_ms = cx.device.now_ms + cx.device.chance.below(200 << self.losses.min(7));
-        }
-        if self.asked.is_some() || cx.device.now_ms < self.race_ms {
-            return None;
-        }
-        self.raced = Some(epoch);
-        Some(Box::new(Turn { group: cx.group, epoch, ..Turn::default() }))
-    }
-
     /// Takes the invitations for this epoch, and drops those for earlier ones.
     fn invitations(&mut self, epoch: u64) -> (bool, Option<Box<Turn>>) {
         let collect = self.collect.take_if(|invited| *invited <= epoch);
@@ -97,16 +80,6 @@ impl Group {
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
-        let racing = hawser_protocol::rival("racing")
-            && (agenda.need() != Need::Nothing || !agenda.remove.is_empty())
-            && !agenda.remove.contains(&cx.device.id);
-        if !racing {
-            (self.turns.raced, self.turns.losses) = (None, 0);
-        }
-        let turn = turn.or_else(|| racing.then(|| self.turns.race(epoch, cx)).flatten());
-        if racing && turn.is_none() {
-            return cx.device.arm(&mut self.turns.repeat);
-        }
         if let Some(turn) = turn {
             let answer = match turn.reseat.is_empty() {
                 true => member.commit(&self.name, &agenda, &turn, &mut self.offers, cx),

@@ -220,8 +220,6 @@ impl Turns {
             (Some(_), Phase::Committing) => return None,
             (Some((_, grant)), _) => grant.clone(),
             (None, Phase::Open) if quiet && self.queue.iter().next().is_none() => Grant::default(),
-            (None, Phase::Open) if hawser_protocol::rival("racing") => Grant::default(),
-            (None, _) if hawser_protocol::rival("racing") => return None,
             (None, _) => {
                 if !self.queue.iter().any(|waiter| waiter.origin.device == origin.device) {
                     self.ask(origin, Need::Turn, now);
@@ -277,10 +275,7 @@ impl Turns {
         let removal_first = self.just_folded && held_up;
         let gathered = self.just_folded || self.queue.has_gathered(now);
         let small = tree.public.member_count() <= SMALL_GROUP;
-        !self.collected
-            && !hawser_protocol::rival("strict_turns")
-            && self.queue.has_crowd()
-            && (small || (gathered && !removal_first))
+        !self.collected && self.queue.has_crowd() && (small || (gathered && !removal_first))
     }
 
     /// The first in the queue, unless a crowd's changes depend on this turn.
