@@ -214,6 +214,38 @@ fn catching_up_writes_once_for_many_records_and_reports_progress() {
 }
 
 #[test]
+fn a_download_that_keeps_breaking_resumes_where_it_broke() {
+    let mut world = World::new(1);
+    world.config.credit_bytes = 8000;
+    let group = world.form_group(3, Policy::default());
+    world.go_offline(2);
+    for n in 0..200 {
+        world.wish(n % 2, group, Wish::Rotate);
+        world.send(n % 2, group, "news");
+        world.run(100);
+    }
+    world.settle();
+    let mut breaks = 0;
+    while world.phones[2].heard(group).len() < 200 {
+        let (cursor, asked) = (world.view(2, group).cursor(), world.requests.len());
+        world.go_online(2);
+        while world.view(2, group).cursor() == cursor {
+            world.run(1);
+        }
+        world.go_offline(2);
+        world.run(100);
+        let hello = world.requests[asked..].iter().find_map(|(_, request)| match &request.kind {
+            Some(Kind::Hello(hello)) => Some(hello),
+            _ => None,
+        });
+        assert_eq!(hello.unwrap().cursors[0].next, cursor);
+        breaks += 1;
+    }
+    assert!(breaks >= 10, "{breaks}");
+    world.verify(group);
+}
+
+#[test]
 fn credit_is_given_only_for_what_is_saved() {
     let mut world = World::new(1);
     world.config.credit_bytes = 4000;

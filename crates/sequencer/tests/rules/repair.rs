@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use hawser_protocol::wire::record::Body;
+
 use crate::dock::Dock;
+use crate::turns::crowd;
 
 /// Takes every repair turn for a while, and returns how many there were.
 fn repairs(dock: &mut Dock) -> usize {
@@ -35,6 +38,32 @@ fn repair_leaves_an_idle_group_alone() {
     dock.node.wait(Duration::from_secs(70));
     dock.node.online = (0..128).map(|phone| dock.id(phone)).collect();
     assert_eq!(repairs(&mut dock), 0);
+}
+
+#[test]
+fn repair_stops_when_its_budget_is_spent_and_goes_on_when_that_is_back() {
+    const MEMBERS: usize = 64;
+    let mut dock = Dock::open(MEMBERS);
+    let mut rounds = Vec::new();
+    for _ in 0..6 {
+        let fold = crowd(&mut dock);
+        dock.take(fold);
+        dock.node.online = (0..MEMBERS).map(|phone| dock.id(phone)).collect();
+        rounds.push(repairs(&mut dock));
+        dock.node.online.clear();
+    }
+    assert!(rounds[0] > 0 && rounds[5] == 0, "{rounds:?}");
+    let sizes = dock.node.records.iter().filter_map(|record| match &record.body {
+        Some(Body::Commit(commit)) if commit.repair => Some(commit.commit.len()),
+        _ => None,
+    });
+    let (total, largest) = (sizes.clone().sum::<usize>(), sizes.max().unwrap());
+    assert!((512 * MEMBERS..=520 * MEMBERS + largest).contains(&total), "{total}");
+
+    dock.node.wait(Duration::from_secs(30 * 60));
+    dock.node.online = (0..MEMBERS).map(|phone| dock.id(phone)).collect();
+    dock.commit(0, vec![]);
+    assert!(repairs(&mut dock) > 0);
 }
 
 #[test]

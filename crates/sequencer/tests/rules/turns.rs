@@ -53,7 +53,7 @@ fn a_turn_can_be_given_back() {
 }
 
 /// Has phones 1 and up ask at once, and all but the last answer the collection.
-fn crowd(dock: &mut Dock) -> (usize, Turn) {
+pub(crate) fn crowd(dock: &mut Dock) -> (usize, Turn) {
     let last = dock.phones.len() - 1;
     (0..=last).for_each(|phone| dock.ask(phone, Need::Proposal));
     let first = dock.only_turn();
