@@ -67,6 +67,30 @@ fn repair_stops_when_its_budget_is_spent_and_goes_on_when_that_is_back() {
 }
 
 #[test]
+fn a_tree_that_halves_and_doubles_is_mended_each_time() {
+    let mut dock = Dock::open(140);
+    dock.node.online = (0..128).step_by(4).map(|phone| dock.id(phone)).collect();
+    let mend = |dock: &mut Dock, depth: u32| {
+        let cost = |dock: &Dock| dock.phones[0].mls().public().mean_path_cost();
+        assert_eq!(dock.phones[0].mls().public().depth(), depth);
+        assert!(cost(dock) > f64::from(3 * depth));
+        assert!(repairs(dock) > 0 && cost(dock) <= f64::from(3 * depth));
+        assert_eq!(repairs(dock), 0);
+    };
+    let going = (128..140).map(|phone| dock.phones[0].remove(dock.id(phone))).collect();
+    dock.commit(0, going);
+    mend(&mut dock, 7);
+
+    let newcomers: Vec<usize> = (0..40).map(|_| dock.enrol()).collect();
+    let adds = newcomers.iter().map(|phone| dock.add(*phone)).collect();
+    dock.commit(0, adds);
+    newcomers.iter().for_each(|phone| dock.join(*phone));
+    dock.node.online = newcomers.iter().step_by(4).map(|phone| dock.id(*phone)).collect();
+    mend(&mut dock, 8);
+    assert_eq!(dock.members().len(), 168);
+}
+
+#[test]
 fn repair_waits_until_the_damage_is_over() {
     let mut dock = Dock::open(128);
     dock.node.online = (0..64).map(|phone| dock.id(phone)).collect();
