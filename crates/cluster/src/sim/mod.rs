@@ -116,6 +116,7 @@ pub struct Hardware {
     cuts: BTreeSet<(NodeId, NodeId)>,
     last_arrival: BTreeMap<(NodeId, NodeId, Lane), Instant>,
     sent: (u64, u64),
+    digest: crc32fast::Hasher,
 }
 
 impl Hardware {
@@ -133,6 +134,7 @@ impl Hardware {
             cuts: BTreeSet::new(),
             last_arrival: BTreeMap::new(),
             sent: (0, 0),
+            digest: crc32fast::Hasher::new(),
         }
     }
 
@@ -144,6 +146,11 @@ impl Hardware {
     /// How many frames, and how many bytes, all nodes have sent.
     pub fn sent(&self) -> (u64, u64) {
         self.sent
+    }
+
+    /// A checksum of all those frames, in order, to show that a seed replays exactly.
+    pub fn digest(&self) -> u32 {
+        self.digest.clone().finalize()
     }
 
     /// A node's disk, which starts empty.
@@ -281,6 +288,7 @@ impl Hardware {
 
     fn transmit(&mut self, from: NodeId, Frame { to, lane, bytes }: Frame) {
         self.sent = (self.sent.0 + 1, self.sent.1 + bytes.len() as u64);
+        self.digest.update(&bytes);
         let Weather { loss, duplication, reordering, jitter, .. } = self.weather;
         if self.cuts.contains(&(from, to)) || self.chance(loss) {
             return;

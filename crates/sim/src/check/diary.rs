@@ -1,0 +1,92 @@
+//! One device's side of the story.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use hawser_client::{Event, Failure, GroupEvent, Outcome, Via, Wish};
+use hawser_protocol::{DeviceId, GroupId};
+
+use crate::coverage::Coverage;
+
+pub(crate) struct Diary {
+    pub(crate) device: DeviceId,
+    /// The commands that it took, less those that a crash undid before they were saved.
+    pub(crate) commands: Vec<Command>,
+    /// What it saved or showed, each with the latest time that a sound clock then showed.
+    pub(crate) events: Vec<(u64, Event)>,
+    /// Its owner has tried to revoke it, so it is owed nothing more.
+    pub(crate) revoked: bool,
+}
+
+pub(crate) struct Command {
+    pub(crate) group: GroupId,
+    /// The message's id, or the wish's.
+    pub(crate) id: u64,
+    pub(crate) order: Order,
+}
+
+pub(crate) enum Order {
+    Create,
+    Send(Bytes),
+    Wish(Wish),
+}
+
+impl Diary {
+    pub(crate) fn new(device: DeviceId) -> Self {
+        Self { device, commands: Vec::new(), events: Vec::new(), revoked: false }
+    }
+
+    pub(super) fn groups(&self) -> BTreeSet<GroupId> {
+        let seen = self.events.iter().filter_map(|(_, event)| match event {
+            Event::Group(group, _) => Some(*group),
+            _ => None,
+        });
+        seen.chain(self.commands.iter().map(|command| command.group)).collect()
+    }
+
+    pub(super) fn seen_in(&self, group: GroupId) -> impl Iterator<Item = (u64, &GroupEvent)> {
+        self.events.iter().filter_map(move |(time_ms, event)| match event {
+            Event::Group(id, event) if *id == group => Some((*time_ms, event)),
+            _ => None,
+        })
+    }
+
+    pub(super) fn told_in(&self, group: GroupId) -> impl Iterator<Item = &Command> {
+        self.commands.iter().filter(move |command| command.group == group)
+    }
+
+    pub(crate) fn count(&self, coverage: &mut Coverage) {
+        for (_, event) in &self.events {
+            match event {
+                Event::Group(_, event) => self.count_in_group(event, coverage),
+                Event::Connected { .. } => coverage.hit("device: connections"),
+                Event::Revoked { .. } => coverage.hit("device: revocations"),
+                _ => {}
+            }
+        }
+    }
+
+    fn count_in_group(&self, event: &GroupEvent, coverage: &mut Coverage) {
+        coverage.hit(match event {
+            GroupEvent::Received(_) => "device: messages decrypted",
+            GroupEvent::Saved { .. } => "device: messages acknowledged",
+            GroupEvent::Failed { failure: Failure::Refused(_), .. } => "device: messages refused",
+            GroupEvent::Failed { .. } => "device: messages given up with the seat",
+            GroupEvent::Entered(entered) => match &entered.via {
+                Via::Founding => "device: groups created",
+                Via::Welcome => "device: joins",
+                Via::Rejoining(_) => "recovery: a device rejoins after a gap",
+                Via::Commit(change) if change.committer != self.device => return,
+                Via::Commit(change) if change.repair => "device: commits that repair the tree",
+                Via::Commit(change) if change.updated.len() > 1 => "device: commits that fold",
+                Via::Commit(_) => "device: other commits",
+            },
+            GroupEvent::Removed { .. } => "device: seats lost",
+            GroupEvent::Ended { outcome: Outcome::Done { .. }, .. } => "device: wishes done",
+            GroupEvent::Ended { outcome: Outcome::Moot, .. } => "device: wishes moot",
+            GroupEvent::Ended { .. } => "device: wishes refused",
+            GroupEvent::Uploaded(_) => "device: uploads of commits and proposals",
+            _ => return,
+        });
+    }
+}

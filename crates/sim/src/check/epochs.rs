@@ -1,0 +1,188 @@
+//! A group's epochs as its members saw them: P3, P4, P5 and P11.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use hawser_client::{Change, Entered, GapCause, GroupEvent, Via};
+use hawser_protocol::{DeviceId, GroupId};
+
+use super::diary::{Diary, Order};
+use super::ledger::Ledger;
+use crate::violation::{Verdict, broken, ensure};
+
+pub(super) struct Epochs<'a> {
+    pub(super) group: GroupId,
+    pub(super) all: BTreeMap<u64, Epoch<'a>>,
+    /// For each phone.
+    pub(super) paths: Vec<Path>,
+}
+
+pub(super) struct Epoch<'a> {
+    pub(super) entered: &'a Entered,
+    /// Unknown if only joiners saw it begin.
+    pub(super) change: Option<&'a Change>,
+    pub(super) witnesses: BTreeSet<DeviceId>,
+}
+
+/// One device's way through the epochs.
+#[derive(Default)]
+pub(super) struct Path {
+    /// The epoch that it is in, or was in when a gap began.
+    at: Option<u64>,
+    /// The records that it was told it had missed.
+    pub(super) gaps: Vec<Range<u64>>,
+    /// The first epoch that it was no part of, for each seat that it has lost.
+    pub(super) removals: Vec<u64>,
+}
+
+impl Path {
+    fn open_gap(&mut self) -> Option<&mut Range<u64>> {
+        self.gaps.last_mut().filter(|gap| gap.end == u64::MAX)
+    }
+}
+
+impl<'a> Epochs<'a> {
+    pub(super) fn gather(group: GroupId, diaries: &[&'a Diary], ledger: &Ledger) -> Verdict<Self> {
+        let mut epochs = Self { group, all: BTreeMap::new(), paths: Vec::new() };
+        let mut refused = Vec::new();
+        for (phone, diary) in diaries.iter().enumerate() {
+            let mut path = Path::default();
+            for (time_ms, event) in diary.seen_in(group) {
+                let (at, in_gap) = (path.at, path.open_gap().is_some());
+                match event {
+                    GroupEvent::Entered(entered) => {
+                        let epoch = entered.epoch;
+                        let follows = match entered.via {
+                            Via::Founding => at.is_none() && epoch == 0,
+                            Via::Welcome => at.is_none() && path.removals.last() <= Some(&epoch),
+                            Via::Commit(_) => !in_gap && at.map(|at| at + 1) == Some(epoch),
+                            Via::Rejoining(_) => in_gap && at < Some(epoch),
+                        };
+                        ensure!(
+                            follows,
+                            SameSequence,
+                            "in {group}, phone {phone} went from {at:?} to {entered:?}"
+                        );
+                        path.open_gap().into_iter().for_each(|gap| gap.end = entered.record);
+                        path.at = Some(epoch);
+                        epochs.enter(diary.device, entered)?;
+                    }
+                    GroupEvent::Removed { epoch, .. } => {
+                        let follows = in_gap || at.map(|at| at + 1) == Some(*epoch);
+                        ensure!(
+                            follows,
+                            SameSequence,
+                            "in {group}, phone {phone} went from {at:?} to {event:?}"
+                        );
+                        path.at = None;
+                        path.removals.push(*epoch);
+                    }
+                    GroupEvent::Gap { from, cause } => {
+                        let due = *cause == GapCause::Expired
+                            && ledger.may_have_expired(group, *from, time_ms);
+                        ensure!(due, Retained, "in {group}, phone {phone} saw {event:?}");
+                        if !in_gap {
+                            path.gaps.push(*from..u64::MAX);
+                        }
+                    }
+                    GroupEvent::CommitRefused { commit, .. } => refused.extend(*commit),
+                    GroupEvent::Alarm { .. } => {
+                        broken!(OneLog, "in {group}, phone {phone} saw {event:?}")
+                    }
+                    GroupEvent::Undecryptable { .. } => {
+                        broken!(Delivered, "in {group}, phone {phone} saw {event:?}")
+                    }
+                    GroupEvent::NotCreated(_) if !diary.revoked => {
+                        broken!(Answered, "in {group}, phone {phone} saw {event:?}")
+                    }
+                    _ => {}
+                }
+            }
+            epochs.paths.push(path);
+        }
+        for (number, epoch) in &epochs.all {
+            let applied = refused.contains(&epoch.entered.commit);
+            ensure!(!applied, OneLog, "epoch {number} of {group} began with a refused commit");
+        }
+        Ok(epochs)
+    }
+
+    pub(super) fn has(&self, epoch: u64, device: DeviceId) -> bool {
+        self.all.get(&epoch).is_some_and(|epoch| epoch.witnesses.contains(&device))
+    }
+
+    /// Every member of every epoch entered it, and every removed device was told.
+    pub(super) fn check_complete(
+        &self,
+        diaries: &[&Diary],
+        ledger: &Ledger,
+        now_ms: u64,
+    ) -> Verdict {
+        let group = self.group;
+        for (phone, (diary, path)) in diaries.iter().zip(&self.paths).enumerate() {
+            if diary.revoked {
+                continue;
+            }
+            let created =
+                diary.told_in(group).any(|command| matches!(command.order, Order::Create));
+            let founded = !created || self.has(0, diary.device) || !path.gaps.is_empty();
+            ensure!(founded, Drains, "phone {phone} never finished creating {group}");
+            let last = self.all.last_key_value().map(|(last, _)| *last);
+            let current = path.at.is_none() || path.at == last;
+            ensure!(
+                current,
+                SameSequence,
+                "phone {phone} is in epoch {:?} of {group}, not {last:?}",
+                path.at
+            );
+
+            let mut seated = created;
+            for (number, epoch) in &self.all {
+                let Some(change) = epoch.change else {
+                    seated = epoch.witnesses.contains(&diary.device);
+                    continue;
+                };
+                let removed = change.removed.contains(&diary.device);
+                seated = seated && !removed || change.added.contains(&diary.device);
+                let record = epoch.entered.record;
+                let excused = path.gaps.iter().any(|gap| gap.contains(&record))
+                    || !path.gaps.is_empty() && ledger.may_have_expired(group, record, now_ms);
+                let entered = epoch.witnesses.contains(&diary.device);
+                ensure!(
+                    entered == seated || excused || entered && !path.gaps.is_empty(),
+                    SameSequence,
+                    "phone {phone} has a seat in epoch {number} of {group}: {seated}, but entered it: {entered}"
+                );
+                let told = !removed || excused || path.removals.contains(number);
+                ensure!(
+                    told,
+                    SameSequence,
+                    "phone {phone} was not told of its removal at epoch {number} of {group}"
+                );
+                seated |= entered;
+            }
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, device: DeviceId, entered: &'a Entered) -> Verdict {
+        let (group, number) = (self.group, entered.epoch);
+        let epoch = self.all.entry(number).or_insert(Epoch {
+            entered,
+            change: None,
+            witnesses: BTreeSet::new(),
+        });
+        let first = epoch.entered;
+        let same = (first.commit, first.record) == (entered.commit, entered.record);
+        ensure!(same, OneLog, "epoch {number} of {group} began with two different commits");
+        let same = first.agreement == entered.agreement;
+        ensure!(same, SameSecrets, "epoch {number} of {group} has two secrets");
+        if let Via::Commit(change) | Via::Rejoining(change) = &entered.via {
+            let same = **epoch.change.get_or_insert(change) == **change;
+            ensure!(same, SameSecrets, "members differ on what began epoch {number} of {group}");
+        }
+        let once = epoch.witnesses.insert(device);
+        ensure!(once, SameSequence, "{device} entered epoch {number} of {group} twice");
+        Ok(())
+    }
+}

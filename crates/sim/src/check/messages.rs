@@ -1,0 +1,151 @@
+//! Who decrypted what: P7, P9 and P10.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hawser_client::{Failure, GroupEvent, MessageId, Received};
+use hawser_protocol::wire::Reason;
+
+use super::diary::{Diary, Order};
+use super::epochs::Epochs;
+use super::wishes::is_restricted;
+use crate::violation::{Verdict, broken, ensure};
+
+/// A message, as its sender knows it.
+pub(super) struct Letter<'a> {
+    pub(super) id: MessageId,
+    payload: &'a Bytes,
+    pub(super) fate: Fate,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum Fate {
+    Pending,
+    Saved {
+        epoch: u64,
+        record: Option<u64>,
+    },
+    NeverSent,
+    /// Its sender lost its seat inside a gap.
+    Unknown,
+}
+
+pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdict {
+    let group = epochs.group;
+    for (sender, diary) in diaries.iter().enumerate() {
+        let letters = letters(epochs, diary)?;
+        let mut fates: Vec<_> = letters.iter().map(|letter| letter.fate).collect();
+        let pending = letters.iter().find(|letter| letter.fate == Fate::Pending);
+        if let Some(Letter { id, .. }) = pending.filter(|_| drained && !diary.revoked) {
+            broken!(Drains, "message {id} of phone {sender} to {group} never ended");
+        }
+
+        let mut heard = Vec::new();
+        for (reader, listener) in diaries.iter().enumerate() {
+            let mut read = BTreeMap::new();
+            for (_, event) in listener.seen_in(group) {
+                let GroupEvent::Received(message) = event else { continue };
+                let Received { epoch, record, .. } = *message;
+                if message.sender != diary.device {
+                    continue;
+                }
+                let Some(index) = letters.iter().position(|it| *it.payload == message.payload)
+                else {
+                    broken!(
+                        Delivered,
+                        "phone {reader} read record {record} of {group}, which phone {sender} never sent"
+                    );
+                };
+                let rises = read.last_key_value().is_none_or(|(last, _)| *last < index);
+                ensure!(
+                    rises,
+                    InOrder,
+                    "phone {reader} read record {record} of {group} twice, or late"
+                );
+                let entitled = reader != sender && epochs.has(epoch, listener.device);
+                ensure!(
+                    entitled,
+                    Delivered,
+                    "phone {reader} read record {record} of {group} from outside epoch {epoch}"
+                );
+                // Whatever one device was shown counts as saved, for all.
+                let (shown, fate) = (Fate::Saved { epoch, record: Some(record) }, fates[index]);
+                let agrees =
+                    [shown, Fate::Pending, Fate::Unknown, Fate::Saved { epoch, record: None }]
+                        .contains(&fate);
+                ensure!(
+                    agrees,
+                    OneLog,
+                    "phone {reader} read as {shown:?} of {group} what phone {sender} knows as {fate:?}"
+                );
+                fates[index] = shown;
+                read.insert(index, record);
+            }
+            heard.push(read);
+        }
+
+        for (index, fate) in fates.into_iter().enumerate() {
+            let Fate::Saved { epoch, record } = fate else { continue };
+            for (number, later) in epochs.all.range(epoch + 1..) {
+                let removal = later.change.is_some_and(|change| !change.removed.is_empty());
+                let late = removal && record > Some(later.entered.record);
+                ensure!(
+                    !late,
+                    Immediate,
+                    "{fate:?} of {group} came after the removal at epoch {number}"
+                );
+            }
+            for (reader, listener) in diaries.iter().enumerate().filter(|_| drained) {
+                let mut gaps = epochs.paths[reader].gaps.iter();
+                let owed = reader != sender
+                    && !listener.revoked
+                    && epochs.has(epoch, listener.device)
+                    && !gaps.any(|gap| record.is_none_or(|record| gap.contains(&record)));
+                let delivered = !owed || heard[reader].contains_key(&index);
+                ensure!(
+                    delivered,
+                    Delivered,
+                    "phone {reader} never read {fate:?} of {group}, from phone {sender}"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A device's messages to the group, having checked that they end once and in order.
+pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Letter<'a>>> {
+    let (group, device) = (epochs.group, diary.device);
+    let sent = diary.told_in(group).filter_map(|command| match &command.order {
+        Order::Send(payload) => Some(Letter { id: command.id, payload, fate: Fate::Pending }),
+        _ => None,
+    });
+    let mut letters: Vec<_> = sent.collect();
+    let (mut unended, mut seated) = (letters.iter_mut(), true);
+    for (_, event) in diary.seen_in(group) {
+        let (id, fate) = match event {
+            &GroupEvent::Saved { id, epoch, record, .. } => (id, Fate::Saved { epoch, record }),
+            GroupEvent::Failed { id, failure: Failure::Refused(denial) } => {
+                let just =
+                    denial.reason == Reason::Forbidden && is_restricted(epochs) || diary.revoked;
+                ensure!(just, Answered, "in {group}, {device} saw {event:?}");
+                (*id, Fate::NeverSent)
+            }
+            GroupEvent::Failed { id, failure: Failure::Moot } => {
+                let removed = |(_, it): (u64, &GroupEvent)| {
+                    matches!(it, GroupEvent::Removed { .. } | GroupEvent::NotCreated(_))
+                };
+                seated = seated && !diary.seen_in(group).any(removed);
+                ensure!(!seated, Answered, "in {group}, {device} saw {event:?}, but kept its seat");
+                (*id, Fate::NeverSent)
+            }
+            GroupEvent::Failed { id, failure: Failure::Unknown } => (*id, Fate::Unknown),
+            _ => continue,
+        };
+        match unended.next() {
+            Some(letter) if letter.id == id => letter.fate = fate,
+            _ => broken!(InOrder, "in {group}, {device} saw {event:?} out of turn"),
+        }
+    }
+    Ok(letters)
+}

@@ -1,0 +1,126 @@
+//! How each wish ended: P14, and P7 for the remover's own later messages.
+
+use std::collections::BTreeMap;
+
+use hawser_client::{GroupEvent, Outcome, Wish};
+use hawser_protocol::wire::Reason;
+
+use super::diary::{Diary, Order};
+use super::epochs::{Epochs, Path};
+use super::messages::{Fate, letters};
+use crate::violation::{Verdict, broken, ensure};
+
+pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdict {
+    let group = epochs.group;
+    for (phone, diary) in diaries.iter().enumerate() {
+        let (mut outcomes, letters) = (BTreeMap::new(), letters(epochs, diary)?);
+        for (_, event) in diary.seen_in(group) {
+            if let GroupEvent::Ended { wish, outcome } = event {
+                let once = outcomes.insert(*wish, outcome).is_none();
+                ensure!(once, Answered, "wish {wish} of phone {phone} in {group} ended twice");
+            }
+        }
+        // The first epoch without the devices that this one has had removed so far.
+        let mut floor = 0;
+        for command in diary.told_in(group) {
+            match (&command.order, command.id) {
+                (Order::Wish(wish), id) => {
+                    let Some(outcome) = outcomes.remove(&id) else {
+                        ensure!(
+                            !drained || diary.revoked,
+                            Drains,
+                            "{wish:?} of phone {phone} in {group} never ended"
+                        );
+                        continue;
+                    };
+                    let just = is_just(epochs, diaries, phone, wish, outcome);
+                    ensure!(
+                        just,
+                        Answered,
+                        "wish {id}, {wish:?}, of phone {phone} in {group} ended as {outcome:?}"
+                    );
+                    if let (Wish::Remove(_), Outcome::Done { epoch }) = (wish, outcome) {
+                        floor = floor.max(*epoch);
+                    }
+                }
+                (Order::Send(_), id) => {
+                    let fate = letters.iter().find(|letter| letter.id == id).map(|it| it.fate);
+                    let early = matches!(fate, Some(Fate::Saved { epoch, .. }) if epoch < floor);
+                    ensure!(
+                        !early,
+                        Immediate,
+                        "phone {phone} sent {fate:?} to {group} after asking for the removal of epoch {floor}"
+                    );
+                }
+                (Order::Create, _) => {}
+            }
+        }
+        if let Some((wish, _)) = outcomes.first_key_value() {
+            broken!(Answered, "phone {phone} never made wish {wish} in {group}, but it ended");
+        }
+    }
+    Ok(())
+}
+
+/// Whether any of the group's policies was not open to all.
+pub(super) fn is_restricted(epochs: &Epochs) -> bool {
+    let mut policies = epochs.all.values().filter_map(|epoch| epoch.change?.policy.as_ref());
+    policies.any(|policy| [policy.add, policy.remove, policy.post] != [0; 3])
+}
+
+fn is_just(
+    epochs: &Epochs,
+    diaries: &[&Diary],
+    phone: usize,
+    wish: &Wish,
+    outcome: &Outcome,
+) -> bool {
+    let (diary, Path { removals, gaps, .. }) = (diaries[phone], &epochs.paths[phone]);
+    let changes = || epochs.all.values().filter_map(|epoch| epoch.change);
+    match outcome {
+        Outcome::Done { epoch } => {
+            let change = epochs.all.get(epoch).and_then(|epoch| epoch.change);
+            let added_by = |device| {
+                let mut earlier = epochs.all.range(..=epoch).map(|(_, epoch)| epoch);
+                earlier.any(|it| it.change.is_none_or(|change| change.added.contains(device)))
+            };
+            match wish {
+                Wish::Add(devices) => devices.iter().all(added_by),
+                Wish::Remove(devices) => devices.iter().all(|device| !epochs.has(*epoch, *device)),
+                Wish::Leave => removals.contains(epoch),
+                Wish::Rotate => change.is_some_and(|it| it.updated.contains(&diary.device)),
+                Wish::SetPolicy(policy) => changes().any(|it| it.policy.as_ref() == Some(policy)),
+                Wish::AddPeople(_) | Wish::RemovePeople(_) => true,
+            }
+        }
+        Outcome::Moot => {
+            let unseated = !removals.is_empty() || !gaps.is_empty() || diary.revoked;
+            unseated
+                || match wish {
+                    Wish::Add(devices) => devices.iter().all(|device| {
+                        epochs.has(0, *device) || changes().any(|it| it.added.contains(device))
+                    }),
+                    Wish::Remove(devices) => {
+                        devices.iter().all(|device| changes().any(|it| it.removed.contains(device)))
+                    }
+                    Wish::SetPolicy(_) => true,
+                    _ => false,
+                }
+        }
+        Outcome::Refused(denial) => {
+            let revoked = |device| diaries.iter().any(|it| it.revoked && it.device == device);
+            match (denial.reason, wish) {
+                _ if diary.revoked => true,
+                (Reason::Forbidden, Wish::SetPolicy(_)) => true,
+                (Reason::Forbidden, Wish::Add(_) | Wish::Remove(_)) => is_restricted(epochs),
+                // The last member cannot leave.
+                (Reason::Invalid, Wish::Leave) => epochs.all.values().any(|epoch| {
+                    epoch.witnesses.contains(&diary.device)
+                        && epoch.change.is_none_or(|change| change.members == 1)
+                }),
+                (_, Wish::Add(devices)) => devices.iter().copied().any(revoked),
+                _ => false,
+            }
+        }
+    }
+}

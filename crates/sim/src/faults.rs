@@ -1,0 +1,373 @@
+//! What goes wrong, and when it is put right.
+//!
+//! Each run has its own few kinds of fault and its own pace, so that rare mixtures come up. A
+//! fault may lie in wait for a delicate [`Moment`], and then strikes the node that is having it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use hawser_cluster::sim::Weather;
+use hawser_cluster::{NodeId, ShardId};
+
+use crate::agenda::Agenda;
+use crate::dice::{DAY_MS, ms};
+use crate::operator::Operator;
+use crate::world::{End, Image, MOMENTS, Moment, World};
+
+/// The longest that a fault lasts.
+const SPELL: Duration = ms(10_000);
+/// How long a fault waits for its moment.
+const PATIENCE: Duration = ms(4000);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    Kill,
+    PowerCut,
+    Blackout,
+    Handover,
+    Pause,
+    Wipe,
+    Rollback,
+    LoseMinority,
+    BitRot,
+    Partition,
+    OneWayCut,
+    Flapping,
+    BadWeather,
+    SlowDisk,
+    BrokenDisk,
+    FullDisk,
+    SlowJobs,
+    WrongClock,
+    DaysPass,
+    AddNode,
+    RetireNode,
+    DeclareDead,
+    PhoneCrash,
+    PhoneLinkReset,
+    PhoneLinkSilent,
+    PhoneLinkSlow,
+}
+
+#[rustfmt::skip]
+const FAULTS: [Fault; 26] = {
+    use Fault::*;
+    [Kill, PowerCut, Blackout, Handover, Pause, Wipe, Rollback, LoseMinority, BitRot, Partition,
+     OneWayCut, Flapping, BadWeather, SlowDisk, BrokenDisk, FullDisk, SlowJobs, WrongClock,
+     DaysPass, AddNode, RetireNode, DeclareDead, PhoneCrash, PhoneLinkReset, PhoneLinkSilent,
+     PhoneLinkSlow]
+};
+
+/// What a fault leaves for later.
+enum Sequel {
+    Strike,
+    Kill(usize),
+    Restart(usize),
+    Cut(u64, Vec<(usize, usize)>),
+    Uncut(u64),
+    ClearWeather,
+    MendDisks(usize),
+    SetClock(usize, i64),
+    MendPhoneLink(usize),
+}
+
+pub(crate) struct Faults {
+    kinds: Vec<Fault>,
+    pace: Duration,
+    /// The most days that may pass in all.
+    days: u64,
+    agenda: Agenda<Sequel>,
+    ambush: Option<(Fault, Moment, Instant)>,
+    backups: BTreeMap<usize, Image>,
+    cuts: BTreeMap<u64, Vec<(usize, usize)>>,
+    wrong_clock: bool,
+}
+
+impl Faults {
+    pub(crate) fn new(world: &mut World) -> Self {
+        let (now, dice, mut agenda) = (world.now(), &mut world.dice, Agenda::default());
+        agenda.add(now + dice.up_to(ms(4000)), Sequel::Strike);
+        let odds = dice.of([2, 3, 5]);
+        Self {
+            kinds: FAULTS.into_iter().filter(|_| dice.one_in(odds)).collect(),
+            pace: ms(dice.of([600, 2000, 2000, 5000])),
+            days: dice.of([29, 100]),
+            agenda,
+            ambush: None,
+            backups: BTreeMap::new(),
+            cuts: BTreeMap::new(),
+            wrong_clock: false,
+        }
+    }
+
+    pub(crate) fn next_at(&self) -> Instant {
+        self.agenda.next_at().expect("there is always a next strike")
+    }
+
+    /// Does whatever is due.
+    pub(crate) fn act(&mut self, world: &mut World, operator: &mut Operator) {
+        while let Some((_, sequel)) = self.agenda.pop_due(world.now()) {
+            match sequel {
+                Sequel::Strike => self.strike(world, operator),
+                sequel => self.follow(world, operator, sequel),
+            }
+        }
+    }
+
+    /// A server is having the moment that a fault was waiting for.
+    pub(crate) fn spring(&mut self, world: &mut World, operator: &mut Operator, server: usize) {
+        if let Some((fault, moment, _)) = self.ambush.take()
+            && operator.survivors().contains(&server)
+            && self.inflict(world, operator, fault, server).is_some()
+        {
+            world.coverage.hit(&format!("fault at: {moment:?}"));
+            if fault == Fault::LoseMinority {
+                world.coverage.hit(&format!("minority lost at: {moment:?}"));
+            }
+        }
+    }
+
+    /// Ends every fault but the losses.
+    pub(crate) fn heal(mut self, world: &mut World, operator: &Operator) {
+        world.narrate(format_args!("the faults end"));
+        world.set_tripwire(None);
+        while let Some((_, sequel)) = self.agenda.pop_due(world.now() + 100 * SPELL) {
+            self.follow(world, operator, sequel);
+        }
+        world.phones.iter_mut().for_each(|phone| phone.dies_in = None);
+    }
+
+    fn strike(&mut self, world: &mut World, operator: &mut Operator) {
+        self.agenda.add(world.now() + world.dice.up_to(self.pace), Sequel::Strike);
+        let server = victim(world, operator);
+        if world.dice.one_in(2) {
+            self.backups.insert(server, world.image(server));
+        }
+        let Some(&fault) = world.dice.pick(&self.kinds) else { return };
+        use Fault::*;
+        if matches!(
+            fault,
+            Kill | PowerCut | Blackout | Pause | Wipe | Rollback | LoseMinority | Partition
+        ) && self.ambush.is_none_or(|(.., since)| since + PATIENCE < world.now())
+            && !world.dice.one_in(3)
+        {
+            let moment = world.dice.of(MOMENTS);
+            self.ambush = Some((fault, moment, world.now()));
+            return world.set_tripwire(Some(moment));
+        }
+        let server = victim(world, operator);
+        self.inflict(world, operator, fault, server);
+    }
+
+    /// Returns `None` if the fault cannot happen now.
+    fn inflict(
+        &mut self,
+        world: &mut World,
+        operator: &mut Operator,
+        fault: Fault,
+        server: usize,
+    ) -> Option<()> {
+        let (now, spell) = (world.now(), world.dice.mostly_short(SPELL));
+        let (end, phone) = (now + spell, world.dice.between(0, world.phones.len() - 1));
+        let mut crowd = crowd(world, operator, server);
+        match fault {
+            Fault::Kill => {
+                world.stop(server, End::Killed);
+                self.agenda.add(end, Sequel::Restart(server));
+            }
+            Fault::PowerCut | Fault::Blackout => {
+                if fault == Fault::Blackout {
+                    crowd = operator.survivors();
+                }
+                for &server in &crowd {
+                    world.stop(server, End::PowerCut);
+                    self.agenda.add(now + world.dice.up_to(spell), Sequel::Restart(server));
+                }
+            }
+            Fault::Handover => {
+                world.with_node(server, |node| node.cluster_mut().hand_over());
+                self.agenda.add(now + spell / 4, Sequel::Kill(server));
+                self.agenda.add(end, Sequel::Restart(server));
+            }
+            Fault::Pause => world.freeze(server, spell),
+            Fault::Wipe | Fault::Rollback => {
+                let image =
+                    self.image(world, fault, server).filter(|_| operator.can_spare(server))?;
+                operator.note_recovering(server);
+                world.restore(server, image);
+                self.agenda.add(now + spell / 2, Sequel::Restart(server));
+            }
+            Fault::LoseMinority => {
+                operator.can_spare(server).then_some(())?;
+                for &server in &crowd {
+                    if operator.can_spare(server) {
+                        operator.note_lost(server);
+                        world.restore(server, Image::default());
+                        world.coverage.hit("fault: a node is lost for good");
+                    }
+                }
+            }
+            Fault::BitRot => {
+                let (files, draw) = (&world.servers[server].files, world.dice.number());
+                (operator.can_spare(server) && files.corrupt(draw))
+                    .then(|| operator.note_rotten(server))?;
+            }
+            Fault::Partition | Fault::OneWayCut | Fault::Flapping => {
+                let (key, cuts) = (world.dice.number(), cuts(world, fault, &crowd));
+                let flaps =
+                    if fault == Fault::Flapping { world.dice.between(3, 10) as u32 } else { 1 };
+                for flap in 0..flaps {
+                    let from = now + spell * flap / flaps;
+                    let length = if flaps == 1 { spell } else { world.dice.up_to(spell / flaps) };
+                    self.agenda.add(from, Sequel::Cut(key, cuts.clone()));
+                    self.agenda.add(from + length, Sequel::Uncut(key));
+                }
+            }
+            Fault::BadWeather => {
+                let [loss, duplication, reordering, hiccups] =
+                    [(); 4].map(|()| 0.4 * world.dice.fraction().powi(3));
+                let jitter = world.dice.mostly_short(ms(400));
+                world.hardware.weather = Weather { loss, duplication, reordering, jitter, hiccups };
+                self.agenda.add(end, Sequel::ClearWeather);
+            }
+            Fault::SlowDisk | Fault::BrokenDisk | Fault::FullDisk | Fault::SlowJobs => {
+                let slow = world.dice.up_to(ms(1500));
+                match fault {
+                    Fault::SlowDisk => world.log_disk(server).latency = slow,
+                    Fault::BrokenDisk => world.log_disk(server).broken = true,
+                    Fault::FullDisk => world.servers[server].files.set_full(true),
+                    _ => crowd.iter().for_each(|server| world.servers[*server].job_time = slow),
+                }
+                crowd.iter().for_each(|server| self.agenda.add(end, Sequel::MendDisks(*server)));
+            }
+            Fault::WrongClock => {
+                (!self.wrong_clock && operator.survivors().len() > 2)
+                    .then(|| self.wrong_clock = true)?;
+                let error_ms =
+                    world.dice.of([60_000, 3_600_000, 40 * DAY_MS, 4000 * DAY_MS]) as i64;
+                let wrong_ms = error_ms * world.dice.of([1, -1]);
+                let right_ms = std::mem::replace(&mut world.servers[server].clock_ms, wrong_ms);
+                self.agenda.add(end + spell, Sequel::SetClock(server, right_ms));
+            }
+            Fault::DaysPass => {
+                let jump_ms =
+                    world.dice.of([DAY_MS / 20, DAY_MS, 9 * DAY_MS, 14 * DAY_MS, 31 * DAY_MS]);
+                let total_ms = world.skipped_ms + jump_ms;
+                (total_ms <= self.days * DAY_MS).then(|| world.skipped_ms = total_ms)?;
+            }
+            Fault::AddNode => operator.add(world)?,
+            Fault::RetireNode => operator.retire(world, server)?,
+            Fault::DeclareDead => operator.bury()?,
+            Fault::PhoneCrash if world.dice.one_in(3) => world.crash_phone(phone),
+            Fault::PhoneCrash => world.phones[phone].dies_in = Some(world.dice.between(0, 7)),
+            Fault::PhoneLinkReset => world.break_links(phone, false),
+            Fault::PhoneLinkSilent => world.break_links(phone, true),
+            Fault::PhoneLinkSlow => {
+                world.phones[phone].jitter = world.dice.up_to(ms(1500));
+                self.agenda.add(end, Sequel::MendPhoneLink(phone));
+            }
+        }
+        world.narrate(format_args!(
+            "FAULT {fault:?} for {spell:.3?}: node {server}, {crowd:?} or phone {phone}"
+        ));
+        world.coverage.hit(&format!("fault: {fault:?}"));
+        Some(())
+    }
+
+    /// What a wipe or a rollback leaves. It may touch the log, the archive or both.
+    fn image(&self, world: &mut World, fault: Fault, server: usize) -> Option<Image> {
+        let old = if fault == Fault::Wipe {
+            Image::default()
+        } else {
+            self.backups.get(&server)?.clone()
+        };
+        Some(match world.dice.between(0, 5) {
+            0 => Image { log: old.log, ..world.image(server) },
+            1 => Image { files: old.files, ..world.image(server) },
+            _ => old,
+        })
+    }
+
+    fn follow(&mut self, world: &mut World, operator: &Operator, sequel: Sequel) {
+        let restart = |world: &mut World, server| {
+            if operator.survivors().contains(&server) {
+                world.start(server);
+            }
+        };
+        match sequel {
+            Sequel::Strike => {}
+            Sequel::Kill(server) => world.stop(server, End::Killed),
+            Sequel::Restart(server) => restart(world, server),
+            Sequel::Cut(key, cuts) => {
+                self.cuts.insert(key, cuts);
+                self.apply_cuts(world);
+            }
+            Sequel::Uncut(key) => {
+                self.cuts.remove(&key);
+                self.apply_cuts(world);
+            }
+            Sequel::ClearWeather => world.hardware.weather = Weather::default(),
+            Sequel::MendDisks(server) => {
+                let disk = world.log_disk(server);
+                disk.latency = ms(1);
+                let was_broken = std::mem::take(&mut disk.broken);
+                world.servers[server].files.set_full(false);
+                world.servers[server].job_time = world.shape.job_time;
+                if was_broken {
+                    restart(world, server);
+                }
+            }
+            Sequel::SetClock(server, clock_ms) => {
+                (world.servers[server].clock_ms, self.wrong_clock) = (clock_ms, false);
+            }
+            Sequel::MendPhoneLink(phone) => world.phones[phone].jitter = Duration::ZERO,
+        }
+    }
+
+    fn apply_cuts(&self, world: &mut World) {
+        world.hardware.heal();
+        for &(from, to) in self.cuts.values().flatten() {
+            world.hardware.cut(NodeId(from as u16), NodeId(to as u16));
+        }
+    }
+}
+
+/// Leaders are hit more often than their share.
+fn victim(world: &mut World, operator: &Operator) -> usize {
+    let survivors = operator.survivors();
+    let any = survivors[world.dice.between(0, survivors.len() - 1)];
+    let shard = ShardId(world.dice.between(1, world.shape.layout.shards().into()) as u16 - 1);
+    let leader = world.servers[any].node().and_then(|node| node.cluster().leader(shard));
+    let leader = leader.map(|node| usize::from(node.0)).filter(|it| survivors.contains(it));
+    leader.filter(|_| world.dice.one_in(2)).unwrap_or(any)
+}
+
+/// A server and some others, up to just over half of all, its own region first half the time.
+fn crowd(world: &mut World, operator: &Operator, server: usize) -> Vec<usize> {
+    let mut crowd = operator.survivors();
+    world.dice.shuffle(&mut crowd);
+    let (most, home) = (crowd.len() / 2 + 1, world.shape.region(server));
+    let (some, regional) = (world.dice.between(1, most), world.dice.one_in(2));
+    crowd.sort_by_key(|it| (*it != server, regional && world.shape.region(*it) != home));
+    crowd.truncate(world.dice.of([some, some, (most - 1).max(1)]));
+    crowd
+}
+
+/// The links between a side and the rest: both ways, one way, or only some of them.
+fn cuts(world: &mut World, fault: Fault, side: &[usize]) -> Vec<(usize, usize)> {
+    let (outward, inward) = match fault {
+        Fault::Partition => (true, true),
+        Fault::OneWayCut => world.dice.of([(true, false), (false, true)]),
+        _ => world.dice.of([(true, true), (true, false), (false, true)]),
+    };
+    let (partial, mut cuts) = (world.dice.one_in(4), Vec::new());
+    for &inside in side {
+        for outside in (0..world.servers.len()).filter(|server| !side.contains(server)) {
+            if !(partial && world.dice.one_in(2)) {
+                cuts.extend(outward.then_some((inside, outside)));
+                cuts.extend(inward.then_some((outside, inside)));
+            }
+        }
+    }
+    cuts
+}

@@ -1,0 +1,87 @@
+//! `hawser-sim`: soak many seeds, or replay one.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::{Parser, Subcommand};
+use hawser_sim::{Plant, Totals, run, sweep};
+
+const PROGRESS: Duration = Duration::from_secs(10);
+
+/// Runs Hawser's production cores under faults drawn from a seed, and checks the promises.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Put in a bug, to see it caught.
+    #[arg(long, global = true)]
+    plant: Option<Plant>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run many seeds, and print what they covered.
+    Soak {
+        /// How many.
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+        /// The first. The default is a fresh one.
+        #[arg(long)]
+        from: Option<u64>,
+        /// The default is one for each core.
+        #[arg(long)]
+        threads: Option<usize>,
+    },
+    /// Run one seed, and tell its story.
+    Replay {
+        seed: u64,
+        /// `info` has faults and the nodes' logs, `debug` devices' events, `trace` their frames.
+        #[arg(long, default_value = "info")]
+        log: tracing::Level,
+    },
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, plant } = Arguments::parse();
+    let passed = match command {
+        Command::Soak { seeds, from, threads } => {
+            let from = from.unwrap_or_else(|| fastrand::u64(..1 << 48));
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            soak(from, seeds, plant, threads.unwrap_or(cores))
+        }
+        Command::Replay { seed, log } => replay(seed, plant, log),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn soak(from: u64, seeds: u64, plant: Option<Plant>, threads: usize) -> bool {
+    // The failure's own line has the message, and a replay has the rest.
+    std::panic::set_hook(Box::new(|_| {}));
+    let (began, mut next) = (Instant::now(), PROGRESS);
+    let totals =
+        sweep(from..from + seeds, plant, threads, |seed, Totals { runs, failures, .. }| {
+            if let Some(violation) = failures.get(&seed) {
+                println!("seed {seed} FAILED {violation}");
+            }
+            if began.elapsed() >= next {
+                next += PROGRESS;
+                let rate = *runs as f64 / began.elapsed().as_secs_f64();
+                eprintln!("{runs} of {seeds} seeds, {} failed, {rate:.1} a second", failures.len());
+            }
+        });
+    let (end, failed, took) = (from + seeds, totals.failures.len(), began.elapsed());
+    println!("\n{}", totals.coverage);
+    println!(
+        "seeds {from}..{end}: {} run, {failed} failed, in {took:.0?} on {threads} threads",
+        totals.runs
+    );
+    failed == 0
+}
+
+fn replay(seed: u64, plant: Option<Plant>, log: tracing::Level) -> bool {
+    tracing_subscriber::fmt().without_time().with_ansi(false).with_max_level(log).init();
+    let outcome = run(seed, plant);
+    let verdict = outcome.violation.as_ref().map_or("passed".into(), |it| format!("FAILED {it}"));
+    println!("seed {seed}, trace {:016x}: {verdict}", outcome.trace);
+    outcome.violation.is_none()
+}

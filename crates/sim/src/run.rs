@@ -1,0 +1,174 @@
+//! One run, from its seed to its verdict.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use hawser_protocol::GroupId;
+use hawser_relay::link::Content;
+
+use crate::check::{self, Diary};
+use crate::coverage::Coverage;
+use crate::dice::{Dice, ms};
+use crate::faults::Faults;
+use crate::operator::Operator;
+use crate::shape::{Plant, Shape};
+use crate::users::Users;
+use crate::violation::{Promise, Verdict, Violation, broken, ensure};
+use crate::world::World;
+
+/// How often the operator looks at the cluster.
+const ROUND: Duration = ms(250);
+/// How long each part of the drain may take.
+const DRAIN: Duration = ms(90_000);
+
+/// What came of a run. A seed always gives the same.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first promise found broken, if any was.
+    pub violation: Option<Violation>,
+    /// A hash of every frame that was sent.
+    pub trace: u64,
+    /// What happened along the way.
+    pub coverage: Coverage,
+}
+
+/// Runs one seed. A panic in any core is a violation.
+pub fn run(seed: u64, plant: Option<Plant>) -> Outcome {
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(Shape::draw(&mut dice, plant), dice);
+    world.narrate(format_args!("{:?}", world.shape));
+    let verdict = catch_unwind(AssertUnwindSafe(|| play(&mut world))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+        let detail = text.or(panic.downcast().ok().map(|text| *text)).unwrap_or_default();
+        Err(Violation { promise: Promise::Invariant, detail })
+    });
+    if verdict.is_ok() {
+        world.shut_down();
+    }
+    Outcome { violation: verdict.err(), trace: world.trace(), coverage: world.coverage }
+}
+
+fn play(world: &mut World) -> Verdict {
+    let (mut operator, mut users) = (Operator::new(world), Users::new(world));
+    storm(world, &mut operator, &mut users)?;
+
+    (0..world.phones.len()).for_each(|phone| world.set_online(phone, true));
+    let healed = world.now();
+    drain(world, &mut operator)?;
+    let took = [5, 10, 20, 40, 90].into_iter().find(|s| world.now() - healed <= ms(s * 1000));
+    world.coverage.hit(&format!("run: drained within {:2} s", took.unwrap_or(99)));
+    users.all_talk(world);
+    drain(world, &mut operator)?;
+    for group in world.ledger.groups() {
+        let server = world.dice.pick(operator.survivors()).expect("a majority survives");
+        read_back(world, server, group)?;
+    }
+
+    let size = [1, 2, 3, 4, 5, 8, 12, 39, 40].into_iter().find(|most| world.shape.nodes <= *most);
+    world.coverage.hit(&format!("run: with up to {:2} nodes", size.unwrap_or(40)));
+    world.coverage.add("run: virtual seconds", world.elapsed().as_secs());
+    world.phones.iter().for_each(|phone| phone.diary.count(&mut world.coverage));
+    Ok(())
+}
+
+fn storm(world: &mut World, operator: &mut Operator, users: &mut Users) -> Verdict {
+    let (mut faults, mut round) = (Faults::new(world), world.now());
+    while world.elapsed() < world.shape.storm {
+        if let Some(server) = world.run_until(round.min(users.next_at).min(faults.next_at()))? {
+            faults.spring(world, operator, server);
+        }
+        faults.act(world, operator);
+        if users.next_at <= world.now() {
+            users.act(world);
+        }
+        if round <= world.now() {
+            round += ROUND;
+            operator.attend(world);
+        }
+    }
+    faults.heal(world, operator);
+    Ok(())
+}
+
+/// Runs until nothing is pending and every promise holds.
+fn drain(world: &mut World, operator: &mut Operator) -> Verdict {
+    let end = world.now() + DRAIN;
+    loop {
+        // A failure that a disk reported just before it was mended still stops its node.
+        operator.survivors().into_iter().for_each(|server| world.start(server));
+        world.run_until(world.now() + ROUND)?;
+        operator.attend(world);
+        let verdict = is_quiet(world, operator).and_then(|()| judge(world));
+        if verdict.is_ok() {
+            return verdict;
+        } else if world.now() >= end {
+            // A wrong answer says more than the stall that may have followed from it.
+            let diaries: Vec<&Diary> = world.phones.iter().map(|phone| &phone.diary).collect();
+            return check::so_far(&diaries, &world.ledger).and(verdict);
+        }
+    }
+}
+
+fn is_quiet(world: &World, operator: &Operator) -> Verdict {
+    if let Some(complaint) = operator.complaint(world) {
+        broken!(Drains, "{complaint}");
+    }
+    for (index, phone) in world.phones.iter().enumerate() {
+        let groups = || {
+            let views = phone.device.groups();
+            Vec::from_iter(views.map(|it| {
+                (
+                    it.id().to_string(),
+                    it.status(),
+                    it.cursor(),
+                    it.unsent().count(),
+                    it.wishes().count(),
+                )
+            }))
+        };
+        let (quiet, relay) =
+            (phone.diary.revoked || phone.device.is_settled(), phone.device.relay());
+        ensure!(quiet, Drains, "phone {index}, on node {relay:?}, still waits: {:?}", groups());
+    }
+    Ok(())
+}
+
+fn judge(world: &World) -> Verdict {
+    let diaries: Vec<&Diary> = world.phones.iter().map(|phone| &phone.diary).collect();
+    check::in_full(&diaries, &world.ledger, world.latest_ms())
+}
+
+/// Reads a group's whole history from one node, and compares it with what was published.
+fn read_back(world: &mut World, server: usize, group: GroupId) -> Verdict {
+    let (mut from, head, end) = (0, world.ledger.head(group), world.now() + DRAIN);
+    while from < head {
+        world.read_history(server, group, from);
+        let content = loop {
+            let waited = world.now() >= end;
+            ensure!(!waited, Kept, "node {server} cannot read record {from} of {group}");
+            world.run_until(world.now() + ms(20))?;
+            if let Some(page) = world.pages.pop() {
+                break page.content;
+            }
+        };
+        match content {
+            Content::Records(records) => {
+                world.coverage.add("run: records read back at the end", records.len() as u64);
+                for record in records {
+                    let same = world.ledger.agrees(group, from, &record);
+                    ensure!(same, Kept, "node {server} has another record {from} of {group}");
+                    from += 1;
+                }
+            }
+            Content::Expired(first) => {
+                let due = first > from
+                    && world.ledger.may_have_expired(group, first - 1, world.latest_ms());
+                ensure!(due, Retained, "node {server} has dropped {group} up to record {first}");
+                world.coverage.add("run: records found expired at the end", first - from);
+                from = first;
+            }
+            Content::Unavailable => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! The sizes and settings of one run.
+//!
+//! Most are far smaller than in production, so that a few hundred messages fill segments, trim
+//! logs, overflow caches and run out of credit.
+
+use std::time::Duration;
+
+use hawser_cluster::Timing;
+use hawser_relay::Layout;
+
+use crate::dice::{Dice, ms};
+
+/// A bug to put in on purpose, to show that the checks can fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Plant {
+    /// A restarted node goes on voting under the replica ids of its former self.
+    VoteUnderOldId,
+    /// The log's disk answers writes at once, and syncs them only every second.
+    AckBeforeSync,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Shape {
+    pub(crate) plant: Option<Plant>,
+    /// The nodes that found the cluster.
+    pub(crate) nodes: usize,
+    /// Machines that the operator may add later.
+    pub(crate) spares: usize,
+    pub(crate) layout: Layout,
+    pub(crate) gateways: usize,
+    pub(crate) phones: usize,
+    pub(crate) storm: Duration,
+    /// The most that a thread takes to wake, a job to start, and a phone to save.
+    pub(crate) lag: Duration,
+    pub(crate) job_time: Duration,
+    pub(crate) save_time: Duration,
+    /// The most that a sound clock is off.
+    pub(crate) skew_ms: u64,
+    pub(crate) timing: Timing,
+    pub(crate) snapshot_bytes: usize,
+    pub(crate) uncommitted_bytes: usize,
+    pub(crate) archive: hawser_archive::Config,
+    pub(crate) page_cache_mib: usize,
+    pub(crate) credit_bytes: u64,
+    pub(crate) key_packages: u32,
+}
+
+impl Shape {
+    pub(crate) fn draw(dice: &mut Dice, plant: Option<Plant>) -> Self {
+        let nodes = match dice.between(1, 200) {
+            1 => 40,
+            2 => dice.between(13, 39),
+            3..=12 => dice.between(9, 12),
+            13..=70 => dice.between(1, 8),
+            _ => dice.of([3, 3, 5]),
+        };
+        let regions = dice.between(1, 3).min(nodes) as u8;
+        let archive = hawser_archive::Config {
+            seal_bytes: dice.of([1 << 10, 4 << 10, 4 << 10, 32 << 10, 16 << 20]),
+            seal_age: ms(dice.of([500, 3000, 300_000])),
+            recent_bytes: dice.of([0, 0, 16 << 10, 1 << 20]),
+            cache_bytes: dice.of([0, 16 << 10, 1 << 20]),
+            keeper_bytes: dice.of([0, 0, 16 << 10, 1 << 20]),
+            fetch_bytes: dice.of([4 << 10, 64 << 20]),
+            scrub_rest: ms(dice.of([3000, 3_600_000])),
+            ..Default::default()
+        };
+        Self {
+            plant,
+            nodes,
+            spares: 2,
+            layout: Layout { regions, shards_per_region: dice.of([1, 1, 1, 2]) },
+            gateways: dice.of([1, 1, 2]),
+            phones: if dice.one_in(25) { dice.between(8, 20) } else { dice.between(2, 6) },
+            storm: ms(dice.between(8, 30) as u64 * 1000),
+            lag: ms(dice.of([0, 1, 1, 10])).max(ms(nodes as u64 / 8)),
+            job_time: ms(dice.of([0, 2, 2, 50])),
+            save_time: ms(dice.of([0, 5, 5, 100])),
+            skew_ms: dice.of([0, 20, 2000]),
+            timing: Timing { trim_delay: ms(dice.of([0, 0, 500, 15_000])), ..Timing::default() },
+            snapshot_bytes: dice.of([1, 1, 8 << 10, 16 << 20]),
+            uncommitted_bytes: dice.of([2 << 10, 4 << 20, 4 << 20]),
+            archive,
+            page_cache_mib: dice.of([0, 1]),
+            credit_bytes: dice.of([1 << 10, 8 << 10, 1 << 20]),
+            key_packages: dice.of([0, 1, 3]),
+        }
+    }
+
+    pub(crate) fn region(&self, index: usize) -> usize {
+        index % usize::from(self.layout.regions)
+    }
+}
+
+/// The one-way time between two regions.
+pub(crate) fn distance(from: usize, to: usize) -> Duration {
+    ms([[1, 35, 40], [35, 1, 75], [40, 75, 1]][from][to])
+}

@@ -1,0 +1,199 @@
+//! What people do with their phones.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_client::{Event, PAYLOAD_BYTES, Status, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, Who};
+
+use crate::check::{Command, Order};
+use crate::dice::ms;
+use crate::world::World;
+
+const GROUPS: usize = 3;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Deed {
+    Talk,
+    Create,
+    Add,
+    Remove,
+    Leave,
+    Rotate,
+    AllRotate,
+    SetPolicy,
+    Revoke,
+    Sleep,
+    Wake,
+}
+
+/// Each deed, and its weights in different runs.
+const HABITS: [(Deed, [usize; 3]); 11] = [
+    (Deed::Talk, [20, 40, 80]),
+    (Deed::Create, [1, 2, 2]),
+    (Deed::Add, [6, 10, 14]),
+    (Deed::Remove, [0, 2, 6]),
+    (Deed::Leave, [0, 1, 3]),
+    (Deed::Rotate, [0, 4, 10]),
+    (Deed::AllRotate, [0, 0, 2]),
+    (Deed::SetPolicy, [0, 0, 2]),
+    (Deed::Revoke, [0, 0, 1]),
+    (Deed::Sleep, [0, 2, 4]),
+    (Deed::Wake, [3, 6, 10]),
+];
+
+pub(crate) struct Users {
+    pub(crate) next_at: Instant,
+    deeds: Vec<Deed>,
+    pace: Duration,
+    /// Stays offline from when it can be added until the drain, so it reads only history.
+    absentee: Option<usize>,
+    groups: usize,
+    messages: u64,
+}
+
+impl Users {
+    pub(crate) fn new(world: &mut World) -> Self {
+        let dice = &mut world.dice;
+        let weighted = HABITS.map(|(deed, weights)| std::iter::repeat_n(deed, dice.of(weights)));
+        Self {
+            deeds: weighted.into_iter().flatten().collect(),
+            pace: ms(dice.of([150, 400, 400, 1000])),
+            absentee: dice.of([None, Some(1), Some(1)]).filter(|_| world.phones.len() > 2),
+            groups: 0,
+            messages: 0,
+            next_at: world.now(),
+        }
+    }
+
+    /// Has somebody do something.
+    pub(crate) fn act(&mut self, world: &mut World) {
+        let gap = if world.dice.one_in(4) { ms(10) } else { self.pace };
+        self.next_at = world.now() + world.dice.up_to(gap);
+        if let Some(absentee) = self.absentee.filter(|it| is_stocked(world, *it)) {
+            world.set_online(absentee, false);
+        }
+        let present = (0..world.phones.len()).filter(|phone| Some(*phone) != self.absentee);
+        let (Some(phone), Some(&deed)) = (world.dice.pick(present), world.dice.pick(&self.deeds))
+        else {
+            return;
+        };
+        let group = world.dice.pick(seats(world, phone));
+        match (deed, group) {
+            (Deed::Sleep | Deed::Wake, _) => world.set_online(phone, deed == Deed::Wake),
+            (Deed::Revoke, _) => revoke(world, phone),
+            (Deed::Create, _) => self.create(world, phone),
+            (_, None) if self.groups == 0 => self.create(world, phone),
+            (_, None) => {}
+            (Deed::Talk, Some(group)) => {
+                (0..world.dice.of([1, 1, 2, 6])).for_each(|_| self.talk(world, phone, group));
+            }
+            (Deed::Add, Some(group)) => add(world, phone, group),
+            (Deed::Remove, Some(group)) => remove(world, phone, group),
+            (Deed::Leave, Some(group)) => wish(world, phone, group, Wish::Leave),
+            (Deed::Rotate, Some(group)) => wish(world, phone, group, Wish::Rotate),
+            (Deed::AllRotate, Some(group)) => {
+                (0..world.phones.len()).for_each(|phone| wish(world, phone, group, Wish::Rotate));
+            }
+            (Deed::SetPolicy, Some(group)) => {
+                let [add, remove, post] =
+                    [(); 3].map(|()| world.dice.of([Who::Anyone, Who::Anyone, Who::Admins]).into());
+                let policy = Policy { add, remove, post, ..open_policy(world, phone) };
+                wish(world, phone, group, Wish::SetPolicy(policy));
+            }
+        }
+    }
+
+    /// Has every phone send a message to each of its groups.
+    pub(crate) fn all_talk(&mut self, world: &mut World) {
+        for phone in 0..world.phones.len() {
+            seats(world, phone).into_iter().for_each(|group| self.talk(world, phone, group));
+        }
+    }
+
+    fn create(&mut self, world: &mut World, phone: usize) {
+        if self.groups < GROUPS {
+            self.groups += 1;
+            let policy = open_policy(world, phone);
+            let group = world.with_device(phone, |phone, now_ms| {
+                let group = phone.device.create_group("dock", policy, now_ms).expect("it is sound");
+                phone.diary.commands.push(Command { group, id: 0, order: Order::Create });
+                group
+            });
+            world.narrate(format_args!("phone {phone} creates {group}"));
+            add(world, phone, group);
+        }
+    }
+
+    fn talk(&mut self, world: &mut World, phone: usize, group: GroupId) {
+        self.messages += 1;
+        let most =
+            if world.dice.one_in(300) { PAYLOAD_BYTES } else { world.dice.of([20, 20, 600]) };
+        let mut payload = format!("m{} ", self.messages).into_bytes();
+        payload.resize(payload.len().max(world.dice.between(0, most)), b'.');
+        let payload = Bytes::from(payload);
+        world.with_device(phone, |phone, now_ms| {
+            if let Ok(id) = phone.device.send(group, payload.clone(), now_ms) {
+                phone.diary.commands.push(Command { group, id, order: Order::Send(payload) });
+            }
+        });
+    }
+}
+
+fn open_policy(world: &World, admin: usize) -> Policy {
+    Policy { admins: vec![world.phones[admin].device.person().into()], ..Policy::default() }
+}
+
+fn seats(world: &World, phone: usize) -> Vec<GroupId> {
+    let groups = world.phones[phone].device.groups();
+    groups.filter(|group| group.status() != Status::Removed).map(|group| group.id()).collect()
+}
+
+fn is_stocked(world: &World, phone: usize) -> bool {
+    world.phones[phone].diary.events.iter().any(|(_, event)| *event == Event::Stocked)
+}
+
+fn add(world: &mut World, phone: usize, group: GroupId) {
+    let view = world.phones[phone].device.group(group);
+    let others =
+        (0..world.phones.len()).filter(|other| *other != phone && is_stocked(world, *other));
+    let ids = others.map(|other| world.phones[other].device.id());
+    let mut outsiders: Vec<_> =
+        ids.filter(|id| view.and_then(|it| it.member(*id)).is_none()).collect();
+    world.dice.shuffle(&mut outsiders);
+    outsiders.truncate(world.dice.of([1, 2, 20]));
+    if !outsiders.is_empty() {
+        wish(world, phone, group, Wish::Add(outsiders));
+    }
+}
+
+fn remove(world: &mut World, phone: usize, group: GroupId) {
+    let device = &world.phones[phone].device;
+    let members = device.group(group).into_iter().flat_map(|group| group.members());
+    let mut others: Vec<_> = members.map(|it| it.device).filter(|id| *id != device.id()).collect();
+    world.dice.shuffle(&mut others);
+    others.truncate(world.dice.of([1, 1, 2]));
+    if !others.is_empty() {
+        wish(world, phone, group, Wish::Remove(others));
+    }
+}
+
+fn wish(world: &mut World, phone: usize, group: GroupId, wish: Wish) {
+    world.narrate(format_args!("phone {phone} wishes {wish:?} in {group}"));
+    world.with_device(phone, |phone, now_ms| {
+        if let Ok(id) = phone.device.wish(group, wish.clone(), now_ms) {
+            phone.diary.commands.push(Command { group, id, order: Order::Wish(wish) });
+        }
+    });
+}
+
+/// The first person may lose a phone, and revoke it from the other.
+fn revoke(world: &mut World, phone: usize) {
+    if phone == 0 && is_stocked(world, 1) {
+        world.narrate(format_args!("phone 0 revokes phone 1"));
+        let device = world.phones[1].device.id();
+        world.phones[1].diary.revoked = true;
+        world.with_device(0, |phone, now_ms| phone.device.revoke(device, now_ms));
+    }
+}

@@ -1,0 +1,142 @@
+//! The threads that run a server's gateways, and their ends of the phones' links.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
+use hawser_relay::link::{SessionId, Update};
+
+use super::servers::{Mail, peer};
+use super::{Alarm, ServerStep, World};
+
+/// One gateway's thread.
+pub(super) struct Porter {
+    pub(super) gateway: Gateway,
+    sockets: BTreeMap<SessionId, Socket>,
+    mail: Vec<Update>,
+    alarm: Alarm,
+}
+
+struct Socket {
+    link: u64,
+    /// The fragments of a frame that is not whole yet.
+    partial: Vec<u8>,
+}
+
+impl World {
+    pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {
+        let limits = Limits { page_cache_mib: self.shape.page_cache_mib, ..Limits::default() };
+        let settings = Settings {
+            index: index as u8,
+            node: peer(&self.shape, server).name,
+            trust: self.authority.trust(),
+            connections: limits.connections,
+            limits,
+        };
+        let gateway = Gateway::new(self.clock(server), settings, self.dice.seed());
+        Porter { gateway, sockets: BTreeMap::new(), mail: Vec::new(), alarm: Alarm::default() }
+    }
+
+    pub(super) fn mail_porters(&mut self, server: usize, update: Update) {
+        for index in 0..self.shape.gateways {
+            if update.gateway().is_none_or(|gateway| usize::from(gateway) == index) {
+                self.process(server).porters[index].mail.push(update.clone());
+                let at = self.soon(self.shape.lag);
+                self.wake_porter_at(server, index, at);
+            }
+        }
+    }
+
+    pub(super) fn wake_porter(&mut self, server: usize, index: usize) {
+        let now = self.clock(server);
+        let porter = &mut self.process(server).porters[index];
+        if porter.alarm.rings(now.instant) {
+            porter.mail.drain(..).for_each(|update| porter.gateway.handle_update(now, update));
+            let expired = porter.gateway.handle_timeout(now);
+            expired.into_iter().for_each(|session| self.close_session(server, session));
+            self.serve(server, index);
+        }
+    }
+
+    pub(super) fn accept(&mut self, server: usize, link: u64) {
+        let (now, index) = (self.clock(server), self.dice.between(0, self.shape.gateways - 1));
+        let porter = &mut self.process(server).porters[index];
+        let session = porter.gateway.open(now);
+        porter.sockets.insert(session, Socket { link, partial: Vec::new() });
+        self.serve(server, index);
+    }
+
+    pub(super) fn receive(&mut self, server: usize, link: u64, frame: &[u8]) {
+        let now = self.clock(server);
+        let Some(session) = self.session(server, link) else { return self.reset(link) };
+        let index = usize::from(session.gateway());
+        self.process(server).porters[index].gateway.handle_frame(now, session, frame);
+        self.serve(server, index);
+    }
+
+    pub(super) fn release(&mut self, server: usize, link: u64) {
+        let Some(session) = self.session(server, link) else { return };
+        self.give_back(server, session);
+        self.serve(server, session.gateway().into());
+    }
+
+    pub(super) fn drop_session(&mut self, server: usize, link: u64) {
+        if let Some(session) = self.session(server, link) {
+            self.close_session(server, session);
+        }
+    }
+
+    fn session(&mut self, server: usize, link: u64) -> Option<SessionId> {
+        let mut sockets = self.process(server).porters.iter().flat_map(|porter| &porter.sockets);
+        sockets.find(|(_, socket)| socket.link == link).map(|(session, _)| *session)
+    }
+
+    fn give_back(&mut self, server: usize, session: SessionId) {
+        let now = self.clock(server);
+        if !self.process(server).porters[usize::from(session.gateway())]
+            .gateway
+            .release(now, session)
+        {
+            self.close_session(server, session);
+        }
+    }
+
+    fn close_session(&mut self, server: usize, session: SessionId) {
+        let porter = &mut self.process(server).porters[usize::from(session.gateway())];
+        porter.gateway.close(session);
+        if let Some(socket) = porter.sockets.remove(&session) {
+            self.reset(socket.link);
+        }
+    }
+
+    /// Writes all that the sockets will take, and passes on all that is for the node.
+    fn serve(&mut self, server: usize, index: usize) {
+        loop {
+            let Porter { gateway, sockets, .. } = &mut self.process(server).porters[index];
+            let lent = Lane::ALL.into_iter().find_map(|lane| gateway.poll_session(lane));
+            let Some(session) = lent else { break };
+            let Socket { link, partial } = sockets.get_mut(&session).expect("it is open");
+            let (link, fragment) = (*link, gateway.poll_fragment(session, partial));
+            if fragment.is_some_and(|fragment| fragment.last) {
+                let frame = std::mem::take(partial);
+                self.send_down(link, frame.into());
+            }
+            match self.blocked_until(link) {
+                Some(at) => self.on_server(at, server, ServerStep::Writable(link)),
+                None => self.give_back(server, session),
+            }
+        }
+        let now = self.clock(server);
+        while let Some(command) = self.process(server).porters[index].gateway.poll_command(now) {
+            self.mail_node(server, Mail::Command(command));
+        }
+        let deadline = self.process(server).porters[index].gateway.deadline();
+        self.wake_porter_at(server, index, deadline.max(now.instant));
+    }
+
+    fn wake_porter_at(&mut self, server: usize, index: usize, at: Instant) {
+        if self.process(server).porters[index].alarm.set(at) {
+            self.on_server(at, server, ServerStep::GatewayWakes(index));
+        }
+    }
+}

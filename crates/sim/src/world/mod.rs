@@ -1,0 +1,225 @@
+//! Servers, phones and the links between them, and the clock that jumps to whatever is next.
+//!
+//! The cluster's own [`Hardware`] supplies the clock, the logs' disks and the links between nodes.
+//! This adds what `hawser_relay::Relay` and a phone's driver would: threads, sockets and stores.
+
+mod gateways;
+mod links;
+mod phones;
+mod servers;
+mod tripwire;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_cluster::NodeId;
+use hawser_cluster::sim::Hardware;
+use hawser_mls::SigningKey;
+use hawser_protocol::Authority;
+use hawser_protocol::wire::{Federation, Relay};
+use hawser_relay::link::Page;
+use hawser_relay::node::{Done, Job};
+use xxhash_rust::xxh3::Xxh3;
+
+use self::links::Link;
+pub(crate) use self::phones::Phone;
+pub(crate) use self::servers::{End, Image, Server, peer};
+use self::tripwire::Tripwire;
+pub(crate) use self::tripwire::{MOMENTS, Moment};
+use crate::agenda::Agenda;
+use crate::check::Ledger;
+use crate::coverage::Coverage;
+use crate::dice::{DAWN_MS, Dice};
+use crate::shape::{Shape, distance};
+use crate::violation::{Verdict, ensure};
+
+/// More steps than this at one instant mean that some core is spinning.
+const SPIN: u32 = 1_000_000;
+
+/// Something due on one run of a server's process, or of a phone's.
+enum Step {
+    Server(usize, u64, ServerStep),
+    Phone(usize, u64, PhoneStep),
+}
+
+enum ServerStep {
+    NodeWakes,
+    GatewayWakes(usize),
+    JobRuns(Box<Job>),
+    JobReturns(Box<Done>),
+    Connects(u64),
+    Frame(u64, Bytes),
+    /// The link's socket can take more.
+    Writable(u64),
+    HangsUp(u64),
+}
+
+enum PhoneStep {
+    Wakes,
+    /// The batch reaches the disk, and a little later the device is told so.
+    Writes,
+    Saved,
+    Frame(u64, Bytes),
+    Reset(u64),
+}
+
+pub(crate) struct World {
+    pub(crate) shape: Shape,
+    pub(crate) dice: Dice,
+    pub(crate) hardware: Hardware,
+    pub(crate) servers: Vec<Server>,
+    pub(crate) phones: Vec<Phone>,
+    /// The nodes in every server's config file.
+    pub(crate) configured: Vec<usize>,
+    /// How far all clocks have been put forward.
+    pub(crate) skipped_ms: u64,
+    pub(crate) ledger: Ledger,
+    pub(crate) coverage: Coverage,
+    /// Answers to [`World::read_history`].
+    pub(crate) pages: Vec<Page>,
+    tripwire: Option<Tripwire>,
+    authority: Authority,
+    federation: Federation,
+    links: BTreeMap<u64, Link>,
+    links_made: u64,
+    agenda: Agenda<Step>,
+    began: Instant,
+    trace: Xxh3,
+}
+
+impl World {
+    /// A world whose founding servers have just been started.
+    pub(crate) fn new(shape: Shape, mut dice: Dice) -> Self {
+        let regions = usize::from(shape.layout.regions);
+        let region = move |node: NodeId| usize::from(node.0) % regions;
+        let hardware = Hardware::new(dice.number(), move |a, b| distance(region(a), region(b)));
+        let authority = Authority::new(SigningKey::from_seed(&dice.seed()));
+        let machines = 0..shape.nodes + shape.spares;
+        let relay = |index| Relay {
+            name: peer(&shape, index).name,
+            region: shape.region(index) as u32,
+            address: String::new(),
+        };
+        let (authority_key, relays) =
+            (authority.public_key(), machines.clone().map(relay).collect());
+        let mut world = Self {
+            servers: machines.map(|_| Server::new(&shape, &mut dice)).collect(),
+            phones: Vec::new(),
+            configured: (0..shape.nodes).collect(),
+            skipped_ms: 0,
+            ledger: Ledger::default(),
+            coverage: Coverage::default(),
+            pages: Vec::new(),
+            tripwire: None,
+            authority,
+            federation: Federation { authority_key, relays, ..Federation::default() },
+            links: BTreeMap::new(),
+            links_made: 0,
+            agenda: Agenda::default(),
+            began: hardware.now(),
+            trace: Xxh3::new(),
+            hardware,
+            shape,
+            dice,
+        };
+        (0..world.shape.nodes).for_each(|server| world.start(server));
+        (0..world.shape.phones).for_each(|_| world.unbox());
+        world
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.hardware.now()
+    }
+
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.now() - self.began
+    }
+
+    /// The true time since 1970, which no core knows.
+    pub(crate) fn true_ms(&self) -> u64 {
+        DAWN_MS + self.skipped_ms + self.elapsed().as_millis() as u64
+    }
+
+    /// The latest time that a sound clock might show.
+    pub(crate) fn latest_ms(&self) -> u64 {
+        self.true_ms() + self.shape.skew_ms + 1
+    }
+
+    /// A hash of every frame that anything has sent, and when.
+    pub(crate) fn trace(&self) -> u64 {
+        self.trace.digest() ^ u64::from(self.hardware.digest())
+    }
+
+    /// Lets time pass. Stops early, and says where, if a server trips the tripwire.
+    pub(crate) fn run_until(&mut self, end: Instant) -> Verdict<Option<usize>> {
+        let mut spin = (self.now(), 0);
+        loop {
+            let until = self.agenda.next_at().map_or(end, |at| at.min(end));
+            let server = if let Some((NodeId(node), input)) = self.hardware.next(until) {
+                self.give(node.into(), input);
+                Some(node.into())
+            } else if let Some((place, step)) = self.agenda.pop_due(self.now()) {
+                match step {
+                    Step::Server(server, ..) if self.servers[server].thaws > self.now() => {
+                        self.agenda.postpone(self.servers[server].thaws, place, step);
+                        None
+                    }
+                    Step::Server(server, run, step) if self.servers[server].run == run => {
+                        self.step_server(server, step)?;
+                        Some(server)
+                    }
+                    Step::Phone(phone, run, step) if self.phones[phone].run == run => {
+                        self.step_phone(phone, step)?;
+                        None
+                    }
+                    Step::Server(..) | Step::Phone(..) => None,
+                }
+            } else {
+                return Ok(None);
+            };
+            if server.is_some_and(|server| self.trips(server)) {
+                return Ok(server);
+            }
+            spin = (self.now(), if spin.0 == self.now() { spin.1 + 1 } else { 0 });
+            ensure!(spin.1 < SPIN, Invariant, "time has stopped, at server {server:?}");
+        }
+    }
+
+    /// Tells the story of the run, when it is being replayed.
+    pub(crate) fn narrate(&self, what: std::fmt::Arguments) {
+        tracing::info!(target: "sim", "{:.3?} {what}", self.elapsed());
+    }
+
+    fn on_server(&mut self, at: Instant, server: usize, step: ServerStep) {
+        self.agenda.add(at, Step::Server(server, self.servers[server].run, step));
+    }
+
+    fn on_phone(&mut self, at: Instant, phone: usize, step: PhoneStep) {
+        self.agenda.add(at, Step::Phone(phone, self.phones[phone].run, step));
+    }
+
+    fn soon(&mut self, most: Duration) -> Instant {
+        self.now() + self.dice.up_to(most)
+    }
+}
+
+/// A timer that may be set again and again, and rings once, at the earliest time asked for.
+#[derive(Default)]
+struct Alarm(Option<Instant>);
+
+impl Alarm {
+    /// Returns whether a step must be scheduled for that time.
+    fn set(&mut self, at: Instant) -> bool {
+        let earlier = self.0.is_none_or(|set| at < set);
+        if earlier {
+            self.0 = Some(at);
+        }
+        earlier
+    }
+
+    /// Returns whether it is due, and if so clears it.
+    fn rings(&mut self, now: Instant) -> bool {
+        self.0.take_if(|at| *at <= now).is_some()
+    }
+}

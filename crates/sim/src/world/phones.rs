@@ -1,0 +1,204 @@
+//! A device with its store, its clock and its driver.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_client::{Batch, Config, Device, Event};
+use hawser_mls::rand_core::SeedableRng;
+use hawser_protocol::Terms;
+use hawser_protocol::wire::Invitation;
+use rand_chacha::ChaCha20Rng;
+
+use super::{Alarm, PhoneStep, World};
+use crate::check::Diary;
+use crate::dice::{DAY_MS, ms};
+use crate::violation::{Verdict, ensure};
+
+pub(crate) struct Phone {
+    pub(crate) device: Device,
+    pub(crate) diary: Diary,
+    pub(crate) online: bool,
+    /// The most that its network delays a frame. If any, the server's socket fills up too.
+    pub(crate) jitter: Duration,
+    /// The process dies after this many more steps of saving.
+    pub(crate) dies_in: Option<usize>,
+    pub(super) run: u64,
+    clock_ms: i64,
+    config: Config,
+    invitation: Invitation,
+    store: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The batch being saved, and how many of the diary's commands it covers.
+    saving: Option<(Batch, usize)>,
+    /// How many commands the store holds.
+    durable: usize,
+    alarm: Alarm,
+}
+
+impl World {
+    /// Adds a phone. Each person has two.
+    pub(super) fn unbox(&mut self) {
+        let (index, until_ms) = (self.phones.len(), self.true_ms() + 900 * DAY_MS);
+        let person = format!("person{}", index / 2);
+        let terms = Terms { person, enrol_by_ms: until_ms, valid_until_ms: until_ms };
+        let mut rng = ChaCha20Rng::from_seed(self.dice.seed());
+        let invitation = self.authority.invite(self.federation.clone(), terms, &mut rng);
+        let invitation = invitation.expect("the name is sound");
+        let config = Config {
+            region: self.shape.region(index) as u32,
+            credit_bytes: self.shape.credit_bytes,
+            key_packages: Some(self.shape.key_packages),
+            ..Config::default()
+        };
+        let device = Device::enrol(&invitation, config.clone(), self.dice.seed());
+        let device = device.expect("the invitation is sound");
+        self.phones.push(Phone {
+            diary: Diary::new(device.id()),
+            device,
+            online: false,
+            jitter: Duration::ZERO,
+            dies_in: None,
+            run: 0,
+            clock_ms: self.dice.of([
+                0,
+                0,
+                0,
+                -3000,
+                90_000,
+                -40 * DAY_MS as i64,
+                40 * DAY_MS as i64,
+            ]),
+            config,
+            invitation,
+            store: BTreeMap::new(),
+            saving: None,
+            durable: 0,
+            alarm: Alarm::default(),
+        });
+        self.set_online(index, true);
+    }
+
+    /// Gives a device a command, at the time by its own clock.
+    pub(crate) fn with_device<T>(
+        &mut self,
+        phone: usize,
+        act: impl FnOnce(&mut Phone, u64) -> T,
+    ) -> T {
+        let now_ms = self.phone_ms(phone);
+        let result = act(&mut self.phones[phone], now_ms);
+        self.drive(phone);
+        result
+    }
+
+    pub(crate) fn set_online(&mut self, phone: usize, online: bool) {
+        self.with_device(phone, |phone, now_ms| {
+            phone.online = online;
+            if online { phone.device.go_online(now_ms) } else { phone.device.go_offline() }
+        });
+    }
+
+    /// Kills the process, and starts it again from its store.
+    pub(crate) fn crash_phone(&mut self, index: usize) {
+        self.narrate(format_args!("phone {index} crashes"));
+        self.hang_up_all(index);
+        let (seed, phone) = (self.dice.seed(), &mut self.phones[index]);
+        (phone.run, phone.saving, phone.alarm) = (phone.run + 1, None, Alarm::default());
+        phone.diary.commands.truncate(phone.durable);
+        phone.device = match phone.store.is_empty() {
+            true => {
+                Device::enrol(&phone.invitation, phone.config.clone(), seed).expect("it did before")
+            }
+            false => Device::load(phone.store.clone(), phone.config.clone(), seed)
+                .expect("the store loads"),
+        };
+        let online = phone.online;
+        self.set_online(index, online);
+    }
+
+    pub(super) fn step_phone(&mut self, index: usize, step: PhoneStep) -> Verdict {
+        let (now, now_ms) = (self.now(), self.phone_ms(index));
+        let phone = &mut self.phones[index];
+        if matches!(step, PhoneStep::Writes | PhoneStep::Saved) {
+            if phone.dies_in.take_if(|steps| *steps == 0).is_some() {
+                self.coverage.hit(match step {
+                    PhoneStep::Writes => "fault: a phone dies just before a write",
+                    _ => "fault: a phone dies just after a write",
+                });
+                self.crash_phone(index);
+                return Ok(());
+            }
+            phone.dies_in = phone.dies_in.map(|steps| steps - 1);
+        }
+        match step {
+            PhoneStep::Wakes if phone.alarm.rings(now) => phone.device.handle_timeout(now_ms),
+            PhoneStep::Wakes => return Ok(()),
+            PhoneStep::Writes => self.write_batch(index),
+            PhoneStep::Saved => {
+                let (batch, _) = phone.saving.take().expect("a batch is being saved");
+                phone.device.handle_saved();
+                for saved in batch.events {
+                    let shown = phone.device.poll_event();
+                    let same = shown.as_ref() == Some(&saved);
+                    ensure!(same, Invariant, "phone {index} saved {saved:?}, but showed {shown:?}");
+                }
+            }
+            PhoneStep::Frame(link, frame) => {
+                let Some(link) = self.links.get(&link) else { return Ok(()) };
+                tracing::trace!(target: "sim", "{:.3?} phone {index} gets {:?}", self.hardware.now() - self.began, <hawser_protocol::wire::RelayFrame as hawser_protocol::wire::Message>::decode(frame.clone()));
+                phone.device.handle_frame(link.id, frame, now_ms);
+            }
+            PhoneStep::Reset(link) => {
+                let Some(link) = self.links.remove(&link) else { return Ok(()) };
+                phone.device.handle_closed(link.id, now_ms);
+            }
+        }
+        self.drive(index);
+        Ok(())
+    }
+
+    fn write_batch(&mut self, index: usize) {
+        let phone = &mut self.phones[index];
+        let (batch, commands) = phone.saving.as_mut().expect("a batch is being saved");
+        for (key, value) in batch.changes.drain(..) {
+            match value {
+                Some(value) => phone.store.insert(key, value),
+                None => phone.store.remove(&key),
+            };
+        }
+        phone.durable = *commands;
+        batch.events.clone().into_iter().for_each(|event| self.witness(index, event));
+        let at = self.soon(self.shape.save_time);
+        self.on_phone(at, index, PhoneStep::Saved);
+    }
+
+    /// Does all that a device asks of its driver.
+    fn drive(&mut self, index: usize) {
+        let phone = &mut self.phones[index];
+        if let Some(batch) = phone.device.poll_batch() {
+            phone.saving = Some((batch, phone.diary.commands.len()));
+            let at = self.soon(self.shape.save_time);
+            self.on_phone(at, index, PhoneStep::Writes);
+        }
+        while let Some(action) = self.phones[index].device.poll_action() {
+            self.act(index, action);
+        }
+        while let Some(event) = self.phones[index].device.poll_event() {
+            self.witness(index, event);
+        }
+        if let Some(due_ms) = self.phones[index].device.poll_timeout() {
+            let at = self.now() + ms(due_ms.saturating_sub(self.phone_ms(index)));
+            if self.phones[index].alarm.set(at) {
+                self.on_phone(at, index, PhoneStep::Wakes);
+            }
+        }
+    }
+
+    fn witness(&mut self, index: usize, event: Event) {
+        tracing::debug!(target: "sim", "{:.3?} phone {index} sees {event:?}", self.elapsed());
+        let latest_ms = self.latest_ms();
+        self.phones[index].diary.events.push((latest_ms, event));
+    }
+
+    fn phone_ms(&self, phone: usize) -> u64 {
+        self.true_ms().saturating_add_signed(self.phones[phone].clock_ms)
+    }
+}

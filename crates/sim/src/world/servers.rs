@@ -1,0 +1,287 @@
+//! A relay's machine: its disks, its clock, and the thread that runs its node.
+
+use std::time::{Duration, Instant};
+
+use hawser_archive::SimDisk;
+use hawser_cluster::sim::{Backup, Input};
+use hawser_cluster::{Config, NodeId};
+use hawser_protocol::GroupId;
+use hawser_relay::Now;
+use hawser_relay::link::{Command, Update};
+use hawser_relay::node::{Class, Done, Node, Settings};
+
+use super::gateways::Porter;
+use super::{Alarm, ServerStep, World};
+use crate::dice::{Dice, ms};
+use crate::shape::{Plant, Shape};
+use crate::violation::{Verdict, broken, ensure};
+
+/// The gateway that [`World::read_history`] poses as.
+const AUDITOR: u8 = u8::MAX;
+
+pub(crate) struct Server {
+    pub(crate) files: SimDisk,
+    /// How far its wall clock is ahead.
+    pub(crate) clock_ms: i64,
+    pub(crate) job_time: Duration,
+    /// Counts starts and ends, so that what was meant for one process does not reach the next.
+    pub(super) run: u64,
+    pub(super) thaws: Instant,
+    /// Whether dials are refused, rather than ignored, while there is no process.
+    pub(super) powered: bool,
+    pub(super) stores: u64,
+    pub(super) process: Option<Process>,
+    /// Kept only for [`Plant::VoteUnderOldId`].
+    former: Option<Node>,
+}
+
+pub(super) struct Process {
+    pub(super) node: Node,
+    pub(super) porters: Vec<Porter>,
+    pub(super) mail: Vec<Mail>,
+    alarm: Alarm,
+}
+
+pub(super) enum Mail {
+    Command(Command),
+    Done(Box<Done>),
+}
+
+/// How a process ends: whether its connections close, or only fall silent.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum End {
+    Killed,
+    PowerCut,
+}
+
+/// A copy of both of a server's disks. The default is empty.
+#[derive(Clone, Default)]
+pub(crate) struct Image {
+    pub(crate) log: Backup,
+    pub(crate) files: SimDisk,
+}
+
+/// How the cluster knows a server.
+pub(crate) fn peer(shape: &Shape, server: usize) -> hawser_cluster::Node {
+    let (name, region) = (format!("node{server}"), format!("region{}", shape.region(server)));
+    hawser_cluster::Node { id: NodeId(server as u16), name, region, address: String::new() }
+}
+
+impl Server {
+    pub(super) fn new(shape: &Shape, dice: &mut Dice) -> Self {
+        Self {
+            files: SimDisk::default(),
+            clock_ms: dice.between(0, 2 * shape.skew_ms as usize) as i64 - shape.skew_ms as i64,
+            job_time: shape.job_time,
+            run: 0,
+            thaws: Instant::now(),
+            powered: true,
+            stores: 0,
+            process: None,
+            former: None,
+        }
+    }
+
+    pub(crate) fn node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
+    }
+}
+
+impl World {
+    pub(crate) fn log_disk(&mut self, server: usize) -> &mut hawser_cluster::sim::Disk {
+        self.hardware.disk(NodeId(server as u16))
+    }
+
+    pub(crate) fn image(&mut self, server: usize) -> Image {
+        Image { log: self.log_disk(server).backup(), files: self.servers[server].files.clone() }
+    }
+
+    /// Cuts the power, and swaps the disks for a copy.
+    pub(crate) fn restore(&mut self, server: usize, image: Image) {
+        self.stop(server, End::PowerCut);
+        self.log_disk(server).restore(image.log);
+        self.servers[server].files = image.files;
+        self.servers[server].files.set_full(false);
+    }
+
+    /// Starts the relay, unless it is running or its disk is broken.
+    pub(crate) fn start(&mut self, server: usize) {
+        if self.servers[server].process.is_some() {
+            return;
+        }
+        let (shape, now) = (&self.shape, self.clock(server));
+        let mut nodes = self.configured.clone();
+        nodes.extend((!nodes.contains(&server)).then_some(server));
+        let home = |shard| format!("region{}", shape.layout.home(shard));
+        let config = Config {
+            id: NodeId(server as u16),
+            may_found: nodes.iter().copied().eq(0..shape.nodes),
+            nodes: nodes.into_iter().map(|server| peer(shape, server)).collect(),
+            homes: (0..shape.layout.shards()).map(home).collect(),
+            timing: shape.timing,
+        };
+        let settings = Settings {
+            layout: shape.layout,
+            trust: self.authority.trust(),
+            gateways: shape.gateways,
+            snapshot_bytes: shape.snapshot_bytes,
+            uncommitted_bytes: shape.uncommitted_bytes,
+            archive: shape.archive.clone(),
+        };
+        self.log_disk(server).skips_sync = self.shape.plant == Some(Plant::AckBeforeSync);
+        let Ok(mut cluster) = self.hardware.boot(config) else { return };
+        self.narrate(format_args!("node {server} starts"));
+        if let Some(former) = self.servers[server].former.take() {
+            cluster.plant_old_ids(former.cluster());
+        }
+        let node = Node::new(now, settings, cluster, self.dice.number());
+        let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
+        let machine = &mut self.servers[server];
+        machine.files.restart();
+        machine.process =
+            Some(Process { node, porters, mail: Vec::new(), alarm: Alarm::default() });
+        (machine.run, machine.powered) = (machine.run + 1, true);
+        self.wake_node(server);
+    }
+
+    pub(crate) fn stop(&mut self, server: usize, end: End) {
+        let now = self.now();
+        let machine = &mut self.servers[server];
+        let process = machine.process.take();
+        (machine.run, machine.thaws, machine.powered) = (machine.run + 1, now, end == End::Killed);
+        match end {
+            End::Killed => self.hardware.kill(NodeId(server as u16)),
+            End::PowerCut => self.hardware.cut_power(NodeId(server as u16)),
+        }
+        let Some(process) = process else { return };
+        self.narrate(format_args!("node {server} ends: {end:?}"));
+        self.count(&process);
+        self.orphan_links(server, end);
+        if self.shape.plant == Some(Plant::VoteUnderOldId) {
+            self.servers[server].former = Some(process.node);
+        }
+    }
+
+    /// Stops all of a server's threads for a while.
+    pub(crate) fn freeze(&mut self, server: usize, time: Duration) {
+        self.hardware.freeze(NodeId(server as u16), time);
+        self.servers[server].thaws = self.servers[server].thaws.max(self.now() + time);
+    }
+
+    /// Does something to a node, as its admin port would, unless it is down or frozen.
+    pub(crate) fn with_node(&mut self, server: usize, act: impl FnOnce(&mut Node)) {
+        let awake = self.servers[server].thaws <= self.now();
+        if let Some(process) = self.servers[server].process.as_mut().filter(|_| awake) {
+            act(&mut process.node);
+            self.wake_node(server);
+        }
+    }
+
+    /// Asks a node for a page, which comes to [`World::pages`].
+    pub(crate) fn read_history(&mut self, server: usize, group: GroupId, from: u64) {
+        self.mail_node(server, Mail::Command(Command::Read { gateway: AUDITOR, group, from }));
+    }
+
+    pub(super) fn clock(&self, server: usize) -> Now {
+        let wall_ms = self.true_ms().saturating_add_signed(self.servers[server].clock_ms);
+        Now { instant: self.now(), wall_ms }
+    }
+
+    pub(super) fn give(&mut self, server: usize, input: Input) {
+        let (_span, now) = (self.span(server), self.now());
+        input.give_to(self.process(server).node.cluster_mut(), now);
+        self.wake_node(server);
+    }
+
+    pub(super) fn step_server(&mut self, server: usize, step: ServerStep) -> Verdict {
+        if self.servers[server].process.is_none() {
+            self.refuse_dial(server, &step);
+            return Ok(());
+        }
+        let (_span, now) = (self.span(server), self.now());
+        match step {
+            ServerStep::NodeWakes if self.process(server).alarm.rings(now) => self.turn(server)?,
+            ServerStep::NodeWakes => {}
+            ServerStep::JobRuns(job) => {
+                self.servers[server].stores += u64::from(job.class() == Class::Storing);
+                let done = Box::new(job.run(&self.servers[server].files));
+                let at = self.soon(self.servers[server].job_time);
+                self.on_server(at, server, ServerStep::JobReturns(done));
+            }
+            ServerStep::JobReturns(done) => self.mail_node(server, Mail::Done(done)),
+            ServerStep::GatewayWakes(index) => self.wake_porter(server, index),
+            ServerStep::Connects(link) => self.accept(server, link),
+            ServerStep::Frame(link, frame) => self.receive(server, link, &frame),
+            ServerStep::Writable(link) => self.release(server, link),
+            ServerStep::HangsUp(link) => self.drop_session(server, link),
+        }
+        Ok(())
+    }
+
+    pub(super) fn process(&mut self, server: usize) -> &mut Process {
+        self.servers[server].process.as_mut().expect("only a running server takes steps")
+    }
+
+    pub(super) fn mail_node(&mut self, server: usize, mail: Mail) {
+        self.process(server).mail.push(mail);
+        self.wake_node(server);
+    }
+
+    fn wake_node(&mut self, server: usize) {
+        let at = self.soon(self.shape.lag);
+        self.wake_node_at(server, at);
+    }
+
+    fn wake_node_at(&mut self, server: usize, at: Instant) {
+        if self.process(server).alarm.set(at) {
+            self.on_server(at, server, ServerStep::NodeWakes);
+        }
+    }
+
+    /// One round of the node's thread.
+    fn turn(&mut self, server: usize) -> Verdict {
+        let now = self.clock(server);
+        let Process { node, mail, .. } = self.process(server);
+        node.cluster_mut().handle_timeout(now.instant);
+        if node.cluster().failure().is_some() {
+            self.coverage.hit("recovery: a node with a broken disk takes itself out");
+            self.stop(server, End::Killed);
+            return Ok(());
+        }
+        node.handle_time(now);
+        for mail in mail.drain(..) {
+            match mail {
+                Mail::Command(command) => node.handle_command(command),
+                Mail::Done(done) => node.handle_done(*done),
+            }
+        }
+        if let Err(error) = node.advance() {
+            broken!(OneLog, "node {server} stops: {error}");
+        }
+        let skipped = node.stats().skipped_entries;
+        ensure!(skipped == 0, OneLog, "node {server} applied an entry that breaks the rules");
+
+        while let Some(update) = self.process(server).node.poll_update() {
+            if let Update::Publish(publication) = &update {
+                self.ledger.note(publication, self.latest_ms())?;
+            }
+            match update {
+                Update::Page(AUDITOR, page) => self.pages.push(page),
+                update => self.mail_porters(server, update),
+            }
+        }
+        while let Some(job) = self.process(server).node.poll_job() {
+            let at = self.soon(self.servers[server].job_time);
+            self.on_server(at, server, ServerStep::JobRuns(Box::new(job)));
+        }
+        let node = &mut self.servers[server].process.as_mut().expect("it is running").node;
+        self.hardware.collect(node.cluster_mut());
+        let deadline = node.deadline().max(now.instant + ms(1) / 10);
+        self.wake_node_at(server, deadline);
+        Ok(())
+    }
+
+    fn span(&self, server: usize) -> tracing::span::EnteredSpan {
+        tracing::info_span!("node", id = server, at = ?self.elapsed()).entered()
+    }
+}

@@ -1,0 +1,60 @@
+//! A fixed set of seeds, and the proof that the simulator can fail and can replay.
+
+use std::ops::Range;
+use std::process::Command;
+
+use hawser_sim::{Plant, Promise, Totals, sweep};
+
+fn run_all(seeds: Range<u64>, plant: Option<Plant>) -> Totals {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    sweep(seeds, plant, threads, |_, _| {})
+}
+
+fn assert_caught(plant: Plant, seeds: Range<u64>) {
+    let Totals { failures, .. } = run_all(seeds, Some(plant));
+    let forked = failures.values().any(|it| it.promise == Promise::OneLog);
+    assert!(forked, "the checks missed {plant:?}: {failures:#?}");
+}
+
+#[test]
+fn every_promise_holds_under_every_fault() {
+    let Totals { failures, coverage, .. } = run_all(0..200, None);
+    assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
+    for path in [
+        "archive: fetches from a keeper",
+        "archive: fetches that had to be decoded",
+        "device: seats lost",
+        "fault: a node is lost for good",
+        "fault: a phone dies just after a write",
+        "fault: Blackout",
+        "fault: Rollback",
+        "fault: Wipe",
+        "log: trims",
+        "recovery: a damaged fragment is found",
+        "recovery: a new leader overwrites entries",
+        "recovery: a node becomes Removed",
+        "recovery: a segment is coded afresh",
+        "recovery: a segment is repaired",
+        "recovery: a snapshot comes from a peer",
+        "recovery: the dead are declared, to release a cold start",
+        "relay: a reader falls behind",
+        "run: records found expired at the end",
+    ] {
+        assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_in_another_process() {
+    for seed in 0..6 {
+        let mut replay = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
+        let output = replay.args(["replay", &seed.to_string(), "--log", "debug"]).output().unwrap();
+        let trace = format!("trace {:016x}", hawser_sim::run(seed, None).trace);
+        assert!(String::from_utf8_lossy(&output.stdout).contains(&trace), "seed {seed} differs");
+    }
+}
+
+#[test]
+fn an_acknowledgement_before_the_sync_is_caught() {
+    assert_caught(Plant::AckBeforeSync, 0..60);
+}
