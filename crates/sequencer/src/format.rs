@@ -1,8 +1,9 @@
 //! How the sequencer's own data is stored: a version byte, then postcard.
 
 use bytes::Bytes;
-use serde::Serialize;
+use foldhash::HashMap;
 use serde::de::DeserializeOwned;
+use serde::{Serialize, Serializer};
 
 const VERSION: u8 = 1;
 
@@ -22,6 +23,16 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + size);
     bytes.push(VERSION);
     postcard::to_io(value, bytes).expect("our types always serialise into memory").into()
+}
+
+/// Writes a map in order of key, so that equal states have equal bytes on every node.
+pub(crate) fn sorted<K: Ord + Serialize, V: Serialize, S: Serializer>(
+    map: &HashMap<K, V>,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    let mut pairs = Vec::from_iter(map);
+    pairs.sort_unstable_by_key(|(key, _)| *key);
+    to.collect_map(pairs)
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {

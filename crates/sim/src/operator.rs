@@ -92,8 +92,13 @@ impl Operator {
             world.narrate(format_args!("a cold start waits for {missing:?}"));
             world.coverage.hit("recovery: the dead are declared, to release a cold start");
         }
+        // A change of the list waits for the lost nodes' share of history.
+        if self.change.is_some() && world.elapsed() > world.shape.storm {
+            self.bury();
+        }
         let deaths = self.burying.iter().map(|server| Change::DeclareDead(NodeId(*server as u16)));
-        for change in deaths.chain(self.change.clone()) {
+        let change = self.change.clone().filter(|it| !self.burying.contains(&subject(it)));
+        for change in deaths.chain(change) {
             world.with_node(asked, |node| _ = node.cluster_mut().change_nodes(change));
         }
 
@@ -114,7 +119,8 @@ impl Operator {
     /// What is still to be put right, if anything.
     pub(crate) fn complaint(&self, world: &World) -> Option<String> {
         let survivors = self.survivors();
-        if let Some(idle) = survivors.iter().find(|server| !is_serving(world, **server)) {
+        let mut staying = survivors.iter().filter(|it| self.change.as_ref().map(subject) != Some(**it));
+        if let Some(idle) = staying.find(|server| !is_serving(world, **server)) {
             let status = world.servers[*idle].node().map(|node| node.cluster().status());
             let why = status.map(|it| (it.cold_start, it.shards));
             return Some(format!(
@@ -123,7 +129,7 @@ impl Operator {
             ));
         }
         // With nodes lost and not buried, no further minority can be spared.
-        if self.lost != self.burying {
+        if self.lost != self.burying && self.change.is_none() {
             return None;
         }
         let unsettled = survivors.iter().find(|server| !is_settled(world, **server));

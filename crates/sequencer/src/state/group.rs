@@ -45,7 +45,9 @@ pub(crate) struct Group {
     pub(crate) departure: Departure,
     pub(crate) checkpoints: Checkpoints,
     window: Window,
+    #[serde(serialize_with = "crate::format::sorted")]
     seats: HashMap<DeviceId, Seat>,
+    #[serde(serialize_with = "crate::format::sorted")]
     former: HashMap<DeviceId, Vec<Former>>,
 }
 

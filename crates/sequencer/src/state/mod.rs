@@ -51,7 +51,9 @@ pub(crate) struct Shard {
     /// The time of the latest entry.
     pub(crate) time_ms: u64,
     pub(crate) swept_ms: u64,
+    #[serde(serialize_with = "crate::format::sorted")]
     groups: HashMap<GroupId, Arc<Group>>,
+    #[serde(serialize_with = "crate::format::sorted")]
     devices: HashMap<DeviceId, Arc<Device>>,
     revoked: BTreeMap<DeviceId, Revocation>,
 }

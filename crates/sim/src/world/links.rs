@@ -1,9 +1,11 @@
 //! Connections between phones and servers. Like TCP, one keeps order and loses only its end.
 
-use std::time::Instant;
+use std::fmt::Debug;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_client::{Action, LinkId};
+use hawser_protocol::wire::{DeviceFrame, Message, RelayFrame};
 
 use super::servers::End;
 use super::{PhoneStep, ServerStep, World};
@@ -47,7 +49,7 @@ impl World {
             }
             Action::Send { link, frame } => {
                 let Some(link) = find(link) else { return };
-                self.note(link, &frame);
+                self.note::<DeviceFrame>(link, &frame);
                 self.send_up(link, ServerStep::Frame(link, frame));
             }
             Action::Close { link } => find(link).into_iter().for_each(|link| self.hang_up(link)),
@@ -78,7 +80,7 @@ impl World {
     }
 
     pub(super) fn send_down(&mut self, link: u64, frame: Bytes) {
-        self.note(link, &frame);
+        self.note::<RelayFrame>(link, &frame);
         self.reach_phone(link, PhoneStep::Frame(link, frame));
     }
 
@@ -120,7 +122,7 @@ impl World {
         Some((*last, link))
     }
 
-    fn one_way(&self, phone: usize, server: usize) -> std::time::Duration {
+    fn one_way(&self, phone: usize, server: usize) -> Duration {
         ms(10) + distance(self.shape.region(phone), self.shape.region(server))
     }
 
@@ -128,7 +130,10 @@ impl World {
         self.links.iter().filter(|(_, link)| test(link)).map(|(key, _)| *key).collect()
     }
 
-    fn note(&mut self, link: u64, frame: &[u8]) {
+    fn note<F: Message + Default + Debug>(&mut self, link: u64, frame: &[u8]) {
+        if let Some(Link { phone, server, .. }) = self.links.get(&link) {
+            tracing::trace!(target: "sim", "{:.3?} phone {phone}, node {server}: {:?}", self.elapsed(), F::decode(frame));
+        }
         self.trace.update(&self.elapsed().as_nanos().to_le_bytes());
         self.trace.update(&link.to_le_bytes());
         self.trace.update(frame);

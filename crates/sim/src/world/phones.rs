@@ -143,7 +143,6 @@ impl World {
             }
             PhoneStep::Frame(link, frame) => {
                 let Some(link) = self.links.get(&link) else { return Ok(()) };
-                tracing::trace!(target: "sim", "{:.3?} phone {index} gets {:?}", self.hardware.now() - self.began, <hawser_protocol::wire::RelayFrame as hawser_protocol::wire::Message>::decode(frame.clone()));
                 phone.device.handle_frame(link.id, frame, now_ms);
             }
             PhoneStep::Reset(link) => {
