@@ -48,8 +48,8 @@ impl Shard {
     }
 
     pub(crate) fn cold_start_status(&self, context: &Context) -> Option<ColdStart> {
-        let stranded = self.leader.is_none() && self.is_stranded(context);
-        stranded.then(|| self.muster(context).err().unwrap_or(ColdStart::Resuming))
+        let cold = self.leader.is_none() && self.is_beyond_election(context);
+        cold.then(|| self.muster(context).err().unwrap_or(ColdStart::Resuming))
     }
 
     pub(super) fn start_cold(&mut self, context: &mut Context) {
@@ -59,8 +59,7 @@ impl Shard {
         if self.ballot.as_ref().is_some_and(|ballot| context.awake < ballot.until) {
             return self.pursue_ballot(context);
         }
-        let patience = PATIENCE * context.config.timing.election_timeout;
-        if !self.is_stranded(context) && self.election.leaderless_for(context) < patience {
+        if !self.is_beyond_election(context) {
             return;
         }
         let Ok(reports) = self.muster(context) else { return };
@@ -77,6 +76,11 @@ impl Shard {
             self.retire(term, None, summoned, founding, context);
             self.pursue_ballot(context);
         }
+    }
+
+    fn is_beyond_election(&self, context: &Context) -> bool {
+        let patience = PATIENCE * context.config.timing.election_timeout;
+        self.is_stranded(context) || self.election.leaderless_for(context) >= patience
     }
 
     /// Whether the ids still running make no quorum of any membership that could be in force.

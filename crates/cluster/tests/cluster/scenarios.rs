@@ -460,3 +460,20 @@ fn an_idle_link_carries_one_small_frame_a_heartbeat() {
     assert_eq!(frames, 9 * 8 * 10);
     assert!(bytes / frames < 100, "{} bytes a frame", bytes / frames);
 }
+
+/// The last change of voters is in the survivors' logs, so they look able to elect a leader.
+#[test]
+fn a_shard_that_elects_nobody_says_whom_it_waits_for() {
+    for delay in (0..600).step_by(20) {
+        let mut world = World::serving(21, 5, 1);
+        world.cut_power(NodeId(4));
+        world.kill(NodeId(1));
+        world.start(NodeId(1));
+        world.run(ms(delay));
+        world.cut_power(NodeId(0));
+        world.run(secs(12));
+        let status = world.cluster(NodeId(2)).status();
+        let waiting = Some(ColdStart::Missing(vec![NodeId(0), NodeId(4)]));
+        assert!(status.serving || status.cold_start == waiting, "after {delay} ms: {status:?}");
+    }
+}
