@@ -177,7 +177,7 @@ impl Connection {
         }
     }
 
-    /// Gives up a link that has misbehaved or turned the device away.
+    /// Gives up a link that has misbehaved, or taken too long.
     pub(crate) fn abandon(&mut self, link: LinkId, wait_ms: u64, chance: &mut Chance, now_ms: u64) {
         if !self.is_current(link) && self.dialling(link).is_none() {
             return;
@@ -187,6 +187,18 @@ impl Connection {
         if let Some(search) = self.search.as_mut().filter(|_| wait_ms > 0) {
             search.bar_until(now_ms + wait_ms + chance.below(wait_ms));
         }
+    }
+
+    /// Gives up a link whose relay is alive, but will not take the device now.
+    pub(crate) fn rebuffed(
+        &mut self,
+        link: LinkId,
+        wait_ms: u64,
+        chance: &mut Chance,
+        now_ms: u64,
+    ) {
+        self.abandon(link, wait_ms, chance, now_ms);
+        self.search.iter_mut().for_each(Search::rebuffed);
     }
 
     /// Gives up the current link.
@@ -293,11 +305,11 @@ impl Connection {
             .map(|search| search.next_dial_ms(self.pulse.is_urgent(), self.federation.relays.len()))
     }
 
-    /// Relays that no dial is waiting for. The current one counts only if there is no other.
+    /// Relays that no dial is waiting for. A silent one is among them, though the search counts it
+    /// as tried: the fault may be only the link's, and every other relay may be gone.
     fn free_relays(&self) -> impl Iterator<Item = usize> {
         let count = self.federation.relays.len();
-        let current = self.current.filter(|_| count > 1);
-        (0..count).filter(move |relay| self.dials.iter().chain(&current).all(|l| l.relay != *relay))
+        (0..count).filter(|relay| self.dials.iter().all(|dial| dial.relay != *relay))
     }
 
     fn choose(

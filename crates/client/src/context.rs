@@ -37,6 +37,12 @@ impl Context {
         self.now_ms.saturating_add_signed(self.skew_ms)
     }
 
+    /// The relays' clock is known to have passed this time. The skew is too small if the device
+    /// slept between a Ready's arrival and its reading.
+    pub(crate) fn note_passed(&mut self, time_ms: u64) {
+        self.skew_ms = self.skew_ms.saturating_add_unsigned(time_ms.saturating_sub(self.log_ms()));
+    }
+
     /// Makes a request, and starts the timer for repeating it.
     pub(crate) fn request(&mut self, request: impl Into<Request>, repeat: &mut Repeat) {
         self.outlet.request(request.into());

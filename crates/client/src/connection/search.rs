@@ -24,6 +24,8 @@ pub(super) struct Search {
     searched_ms: u64,
     /// When the last dial began. `None` if the next need not wait for it.
     dialled_ms: Option<u64>,
+    /// How many dials there have been since a relay was last found alive, though not serving.
+    unanswered: Option<usize>,
     /// Stretches the gap after the last dial, in hundredths.
     stretch: u64,
     /// An idle device waits until this time, so that a relay's devices do not return as one.
@@ -45,6 +47,9 @@ impl Search {
         // Almost half of a large cluster may be silent, and a run of bad luck there is no outage.
         let extra = self.tried.len().saturating_sub(BRISK_DIALS.max(relays / 3));
         let doublings = (extra / (relays / 8).max(1)).min(MOST_DOUBLINGS);
+        // Backing off spares the living. While some are, the dead between them are passed briskly.
+        let passing = self.unanswered.is_some_and(|dials| (1..relays).contains(&dials));
+        let doublings = if passing { 0 } else { doublings };
         let gap_ms = (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings);
         let after = |dialled_ms| dialled_ms + gap_ms * self.stretch / 100;
         self.dialled_ms.map_or(start_ms, after).max(self.barred_until_ms)
@@ -58,7 +63,13 @@ impl Search {
         self.tried.extend(relay);
         self.dialled_ms = Some(now_ms);
         self.searched_ms = now_ms - *self.began_ms.get_or_insert(now_ms);
+        self.unanswered = self.unanswered.map(|dials| dials + 1);
         self.stretch = stretch;
+    }
+
+    /// A relay has turned the device away.
+    pub(super) fn rebuffed(&mut self) {
+        self.unanswered = Some(0);
     }
 
     /// A dial has failed outright, and there is a relay left that has not.

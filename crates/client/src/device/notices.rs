@@ -179,7 +179,7 @@ impl Device {
         } else {
             // One node's being cut off is no reason to keep away from the others.
             let wait_ms = if reason == Reason::Overloaded { refusal.retry_after_ms } else { 0 };
-            self.connection.abandon(link, wait_ms.into(), &mut self.cx.chance, self.cx.now_ms);
+            self.connection.rebuffed(link, wait_ms.into(), &mut self.cx.chance, self.cx.now_ms);
         }
     }
 

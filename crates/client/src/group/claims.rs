@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::KeyPackage;
 use hawser_protocol::DeviceId;
+use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Claim, Lookup};
 
 use super::wishes::{Targets, Wishes};
@@ -39,6 +40,8 @@ impl Claims {
             *self = Self::default();
             return;
         }
+        // The device may have been away for months since it claimed these.
+        self.packages.retain(|_, package| !has_expired(package, cx));
         if self.repeat.is_barred() {
             return;
         }
@@ -96,6 +99,10 @@ impl Claims {
         let whole = targets.people.is_empty() && targets.devices.iter().all(|d| held(d).is_some());
         whole.then(|| targets.devices.iter().filter_map(held))
     }
+}
+
+pub(super) fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
+    package.lifetime().is_some_and(|lifetime| lifetime.not_after < unix_time(cx.device.log_ms()))
 }
 
 fn put(id: u64, question: &Question, cx: &mut Scope) {

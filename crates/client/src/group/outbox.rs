@@ -23,6 +23,9 @@ use crate::wish::WishId;
 const LETTERS: usize = 65_536;
 const FLIGHT_LETTERS: usize = 128;
 const FLIGHT_BYTES: usize = 512 << 10;
+/// How far out of order a sender's keys may be used. A letter that is encrypted again comes after
+/// later ones that already were: at most a flight on either side of it, and a blank for each.
+pub(super) const REORDERING: u32 = 4 * FLIGHT_LETTERS as u32;
 /// A letter remembers this many of its ciphertexts, which is more than a window has epochs.
 const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
 

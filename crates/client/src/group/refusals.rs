@@ -9,7 +9,7 @@ use hawser_protocol::wire::{Certificate, Claimed, Found, Reason, Refusal, Subjec
 use hawser_protocol::{Denial, DeviceId};
 
 use super::agenda::Agenda;
-use super::claims::{Claims, Question};
+use super::claims::{Claims, Question, has_expired};
 use super::{Group, Standing};
 use crate::context::Scope;
 use crate::directory;
@@ -50,7 +50,14 @@ impl Group {
             cx.alarm(self.feed.cursor, Lie::WrongKeyPackage { device });
             return Err(Reason::BadCredential.because("the relay offered another's key package"));
         };
+        if let Some(lifetime) = package.lifetime() {
+            // The relay took it only while it was valid.
+            cx.device.note_passed(lifetime.not_before.0.saturating_mul(1000));
+        }
         certificate.check_valid_at(cx.device.log_ms())?;
+        if has_expired(&package, cx) {
+            return Err(Reason::Expired.because("its key packages have expired"));
+        }
         let allowed = |roster: &Roster| {
             roster.policy().may_add(cx.device.identity.person(), certificate.person())
         };

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use hawser_mls::{TreeSource, Welcome};
+use hawser_mls::{Limits, TreeSource, Welcome};
 use hawser_protocol::wire::{Entry, Gap, Head, Record, Seat};
 use hawser_protocol::{DeviceId, Window};
 
 use super::content::{NAME_EXTENSION, name_in};
+use super::outbox::REORDERING;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
 use crate::event::{Entered, Failure, GapCause, GroupEvent, Lie, Via};
@@ -180,7 +181,8 @@ impl Group {
 }
 
 impl Member {
-    pub(super) fn new(keys: hawser_mls::Group, roster: Roster, cx: &mut Scope) -> Self {
+    pub(super) fn new(mut keys: hawser_mls::Group, roster: Roster, cx: &mut Scope) -> Self {
+        keys.set_limits(Limits { reordering: REORDERING, ..keys.limits() });
         let (since, (creating, rotated_ms, rotate_ms)) = (roster.epoch(), Default::default());
         let window = Window::new(since);
         let mut member = Self { keys, roster, window, since, creating, rotated_ms, rotate_ms };

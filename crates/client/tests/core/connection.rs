@@ -214,3 +214,28 @@ fn an_offline_device_does_nothing() {
     assert_eq!(world.requests.iter().filter(|(phone, _)| *phone == 0).count(), requests);
     world.verify(group);
 }
+
+#[test]
+fn a_silent_link_to_the_only_living_node_is_replaced() {
+    let (mut world, group) = pair(1, 0);
+    let node = world.phones[0].device.relay().unwrap();
+    (0..9).filter(|other| *other != node).for_each(|other| world.set_health(other, Health::Dead));
+    let mut replaced = false;
+    world.tamper = Box::new(move |phone, notice| {
+        replaced |= phone == 0 && matches!(notice.kind, Some(Kind::Challenge(_)));
+        Vec::from_iter(replaced.then_some(notice))
+    });
+    assert!(wait_ms(&mut world, group) <= 6000);
+}
+
+#[test]
+fn dead_nodes_do_not_slow_the_return_after_an_outage() {
+    for seed in 0..10 {
+        let (mut world, _) = pair(seed, 0);
+        (0..9).for_each(|n| world.set_health(n, if n < 4 { Health::Dead } else { Health::CutOff }));
+        world.run(100_000 + 20_000 * seed);
+        (4..9).for_each(|node| world.set_health(node, Health::Up));
+        world.run(38_000);
+        assert!(world.phones[0].device.relay().is_some(), "seed {seed}");
+    }
+}

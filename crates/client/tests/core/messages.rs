@@ -322,3 +322,19 @@ fn a_slow_acknowledgement_does_not_put_off_the_repeat_of_a_later_message() {
     world.run(300);
     assert_eq!(world.phones[1].heard(group), ["a", "b", "c"]);
 }
+
+#[test]
+fn a_message_outlives_the_encrypting_again_of_a_whole_flight_before_it() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept =
+        Box::new(|request| matches!(request.kind, Some(Kind::Post(_))).then(Vec::new));
+    (0..127).for_each(|n| _ = world.send(1, group, &format!("stale {n}")));
+    world.wish(0, group, Wish::Rotate);
+    world.run(400);
+    assert_eq!(world.view(1, group).epoch(), Some(2));
+    world.send(1, group, "first with the new keys");
+    world.run(100);
+    world.intercept = Box::new(|_| None);
+    world.verify(group);
+    assert_eq!(world.phones[0].heard(group).len(), 128);
+}

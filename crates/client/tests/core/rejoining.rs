@@ -178,3 +178,21 @@ fn a_wish_that_was_granted_during_a_gap_still_ends() {
     assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
     assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Moot));
 }
+
+#[test]
+fn a_device_learns_that_its_group_is_over_though_that_has_expired() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(0);
+    world.wish(1, group, Wish::Leave);
+    world.run(5000);
+    world.go_offline(1);
+    let revoker = world.enrol("p0");
+    world.settle();
+    let (lost, now_ms) = (world.id(0), world.now_ms);
+    world.phones[revoker].device.revoke(lost, now_ms);
+    world.settle();
+    world.skip_days(70);
+    world.go_online(1);
+    world.settle();
+    assert_eq!(world.view(1, group).status(), Status::Removed);
+}

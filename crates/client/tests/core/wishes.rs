@@ -2,7 +2,7 @@
 
 use hawser_client::{GroupEvent, Outcome, Shared, Status, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Policy, Reason, Who, request::Kind};
+use hawser_protocol::wire::{Policy, Reason, Who, notice, request::Kind};
 
 use crate::world::{DAY_MS, World};
 
@@ -261,4 +261,36 @@ fn more_devices_than_fit_in_a_proposal_are_added_by_one_commit() {
     let group = world.form_group(270, Policy::default());
     assert_eq!(world.view(269, group).epoch(), Some(1));
     world.verify(group);
+}
+
+#[test]
+fn a_key_package_that_expired_while_its_claimer_was_away_is_claimed_again() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.intercept = Box::new(|request| matches!(request.kind, Some(Kind::Ask(_))).then(Vec::new));
+    let wish = world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.run(500);
+    world.go_offline(0);
+    world.intercept = Box::new(|_| None);
+    world.skip_days(75);
+    world.go_online(0);
+    world.settle();
+    assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Done { .. })));
+}
+
+#[test]
+fn a_claimer_whose_clock_has_fallen_behind_still_adds() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.tamper = Box::new(|phone, mut notice| {
+        if let (0, Some(notice::Kind::Ready(ready))) = (phone, &mut notice.kind) {
+            ready.time_ms -= 31 * DAY_MS;
+        }
+        vec![notice]
+    });
+    world.skip_days(0);
+    let outcome = world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    assert!(matches!(outcome, Outcome::Done { .. }), "{outcome:?}");
 }

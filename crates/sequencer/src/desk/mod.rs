@@ -49,6 +49,8 @@ pub(crate) struct Desk {
     pub(crate) proposed: Option<Proposed>,
     /// When the desk is next to be looked at.
     pub(crate) alarm: Option<Instant>,
+    /// When this leader last logged a departure.
+    pub(crate) departed: Option<Instant>,
 }
 
 pub(crate) struct Proposed {
@@ -70,6 +72,7 @@ impl Desk {
             recovery: Recovery::default(),
             proposed: None,
             alarm: None,
+            departed: None,
         }
     }
 

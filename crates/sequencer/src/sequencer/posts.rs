@@ -22,6 +22,9 @@ impl Sequencer {
             // A repeat. Its answer is the record that the first one made.
             return Ok(());
         }
+        if desk.tip.is_over() {
+            return self.restate_end(group);
+        }
         desk.repair.note_activity(now);
         if !desk.tip.departure.devices.is_empty() {
             desk.turns.volunteer(origin);

@@ -1,6 +1,6 @@
 //! Hearing what devices want changed, and telling them when to commit.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{ASK_REMOVALS, DEVICE_PROPOSALS, KEY_PACKAGE_BYTES};
 use hawser_protocol::wire::{Ask, Collect, Need, Propose, Reason, Removal, Warrants, record::Body};
@@ -12,6 +12,9 @@ use crate::desk::{Move, check_removal};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::trees::Tree;
+
+/// The least time before the end of a group is logged again.
+const RESTATE: Duration = Duration::from_secs(5);
 
 impl Sequencer {
     /// Takes one node's answer to an [`Output::Canvass`].
@@ -34,6 +37,9 @@ impl Sequencer {
         desk.tip.seat(origin.device)?;
         if let Some(person) = reporter {
             desk.recovery.report(origin, person, ask.unreadable);
+        }
+        if desk.tip.is_over() {
+            return self.restate_end(group);
         }
         // A suspended device can still have others removed.
         let mut outcome = desk.check_may_commit(origin.device, now);
@@ -116,7 +122,20 @@ impl Sequencer {
         revoked.into_iter().for_each(|device| self.expel(device));
     }
 
+    /// A member does not know that its group is over: the departures expired before it read them.
+    pub(super) fn restate_end(&mut self, group: GroupId) -> Result<(), Denial> {
+        let now = self.now.instant;
+        let desk = self.desk(group)?;
+        if desk.departed.is_none_or(|at| at + RESTATE <= now) {
+            let warrants = desk.tip.departure.warrants.clone();
+            self.depart(group, warrants);
+        }
+        Err(Reason::Halted.because("every member has left, so the group is over"))
+    }
+
     fn depart(&mut self, group: GroupId, warrants: Warrants) {
+        let now = self.now.instant;
+        self.desk(group).into_iter().for_each(|desk| desk.departed = Some(now));
         let logged = self.append(group, Body::Departure(warrants), None);
         debug_assert!(logged.is_ok(), "the gate takes any departure");
     }

@@ -150,8 +150,11 @@ impl Group {
         departure.devices.extend(asked.chain(revoked.filter(|id| self.seats.contains_key(id))));
         departure.devices.sort_unstable();
         departure.devices.dedup();
-        departure.warrants.removals.extend_from_slice(&warrants.removals);
-        departure.warrants.revocations.extend_from_slice(&warrants.revocations);
+        // The end of a group is logged again for those who missed it.
+        if departure.warrants != *warrants {
+            departure.warrants.removals.extend_from_slice(&warrants.removals);
+            departure.warrants.revocations.extend_from_slice(&warrants.revocations);
+        }
         self.departure = departure;
     }
 
@@ -165,6 +168,11 @@ impl Group {
 
     pub(crate) fn seat(&self, device: DeviceId) -> Result<Seat, Denial> {
         self.seats.get(&device).copied().ok_or_else(stranger)
+    }
+
+    /// Whether every member is departing, so that nobody is left to commit that.
+    pub(crate) fn is_over(&self) -> bool {
+        self.departure.devices.len() == self.seats.len()
     }
 
     pub(crate) fn is_departing(&self, device: DeviceId) -> bool {
