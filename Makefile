@@ -1,4 +1,4 @@
-.PHONY: demo setup wasm-check test lint bench fuzz
+.PHONY: demo setup wasm-check test lint soak bench fuzz
 
 # Where `make setup` puts Rust, if it has to.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -20,6 +20,19 @@ test: lint
 bench: setup
 	cargo build --release --locked -p hawser-cli -p hawser-harness
 	target/release/hawser-load run workloads/harbor-day.toml --out target/bench
+
+SEEDS ?= 10000
+# Optimised, but with every assertion and overflow check on.
+SOAK := --profile soak --locked
+
+## soak: SEEDS fresh seeds of the whole system's simulator, and more of the log's and the archive's
+soak:
+	cargo run $(SOAK) -p hawser-sim -- soak --seeds $(SEEDS)
+	from=$$(date +%s)000000; \
+	HAWSER_SEEDS=$$from..$$((from + $(SEEDS))) \
+		cargo test $(SOAK) -p hawser-cluster --test cluster soak -- --ignored --nocapture && \
+	ARCHIVE_SEEDS=$$from..$$((from + $(SEEDS) / 10)) \
+		cargo test $(SOAK) -p hawser-archive --test archive chaos -- --nocapture
 
 ## lint: rustfmt and clippy, with warnings as errors
 lint: setup

@@ -28,6 +28,8 @@ enum Fault {
     Pause,
     Wipe,
     Rollback,
+    /// A node helps one side of a cut to commit, and comes back on the other side without that.
+    Defection,
     LoseMinority,
     BitRot,
     Partition,
@@ -50,10 +52,10 @@ enum Fault {
 }
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 26] = {
+const FAULTS: [Fault; 27] = {
     use Fault::*;
-    [Kill, PowerCut, Blackout, Handover, Pause, Wipe, Rollback, LoseMinority, BitRot, Partition,
-     OneWayCut, Flapping, BadWeather, SlowDisk, BrokenDisk, FullDisk, SlowJobs, WrongClock,
+    [Kill, PowerCut, Blackout, Handover, Pause, Wipe, Rollback, Defection, LoseMinority, BitRot,
+     Partition, OneWayCut, Flapping, BadWeather, SlowDisk, BrokenDisk, FullDisk, SlowJobs, WrongClock,
      DaysPass, AddNode, RetireNode, DeclareDead, PhoneCrash, PhoneLinkReset, PhoneLinkSilent,
      PhoneLinkSlow]
 };
@@ -63,6 +65,7 @@ enum Sequel {
     Strike,
     Kill(usize),
     Restart(usize),
+    Rollback(usize, Box<Image>),
     Cut(u64, Vec<(usize, usize)>),
     Uncut(u64),
     ClearWeather,
@@ -128,7 +131,7 @@ impl Faults {
     }
 
     /// Ends every fault but the losses.
-    pub(crate) fn heal(mut self, world: &mut World, operator: &Operator) {
+    pub(crate) fn heal(mut self, world: &mut World, operator: &mut Operator) {
         world.narrate(format_args!("the faults end"));
         world.set_tripwire(None);
         while let Some((_, sequel)) = self.agenda.pop_due(world.now() + 100 * SPELL) {
@@ -196,6 +199,20 @@ impl Faults {
                 operator.note_recovering(server);
                 world.restore(server, image);
                 self.agenda.add(now + spell / 2, Sequel::Restart(server));
+            }
+            Fault::Defection => {
+                operator.can_spare(server).then_some(())?;
+                let mut others = operator.survivors();
+                others.retain(|other| *other != server);
+                world.dice.shuffle(&mut others);
+                let (first, second) = others.split_at(others.len() / 2);
+                let turn = now + ms(1000) + spell / 2;
+                for (side, from, until) in [(first, now, turn), (second, turn, turn + ms(4000))] {
+                    let key = world.dice.number();
+                    self.agenda.add(from, Sequel::Cut(key, cuts(world, Fault::Partition, side)));
+                    self.agenda.add(until, Sequel::Uncut(key));
+                }
+                self.agenda.add(turn, Sequel::Rollback(server, Box::new(world.image(server))));
             }
             Fault::LoseMinority => {
                 operator.can_spare(server).then_some(())?;
@@ -288,9 +305,10 @@ impl Faults {
         })
     }
 
-    fn follow(&mut self, world: &mut World, operator: &Operator, sequel: Sequel) {
+    fn follow(&mut self, world: &mut World, operator: &mut Operator, sequel: Sequel) {
+        let survivors = operator.survivors();
         let restart = |world: &mut World, server| {
-            if operator.survivors().contains(&server) {
+            if survivors.contains(&server) {
                 world.start(server);
             }
         };
@@ -298,6 +316,13 @@ impl Faults {
             Sequel::Strike => {}
             Sequel::Kill(server) => world.stop(server, End::Killed),
             Sequel::Restart(server) => restart(world, server),
+            Sequel::Rollback(server, image) => {
+                if survivors.contains(&server) && operator.can_spare(server) {
+                    operator.note_recovering(server);
+                    world.restore(server, *image);
+                    world.start(server);
+                }
+            }
             Sequel::Cut(key, cuts) => {
                 self.cuts.insert(key, cuts);
                 self.apply_cuts(world);

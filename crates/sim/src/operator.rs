@@ -102,7 +102,7 @@ impl Operator {
             world.with_node(asked, |node| _ = node.cluster_mut().change_nodes(change));
         }
 
-        if !survivors.iter().all(|server| is_settled(world, *server)) {
+        if !self.staying().all(|server| is_settled(world, server)) {
             return;
         }
         for server in self.recovering.extract_if(.., |server| is_serving(world, *server)) {
@@ -119,7 +119,8 @@ impl Operator {
     /// What is still to be put right, if anything.
     pub(crate) fn complaint(&self, world: &World) -> Option<String> {
         let survivors = self.survivors();
-        let mut staying = survivors.iter().filter(|it| self.change.as_ref().map(subject) != Some(**it));
+        let mut staying =
+            survivors.iter().filter(|it| self.change.as_ref().map(subject) != Some(**it));
         if let Some(idle) = staying.find(|server| !is_serving(world, **server)) {
             let status = world.servers[*idle].node().map(|node| node.cluster().status());
             let why = status.map(|it| (it.cold_start, it.shards));
@@ -132,10 +133,16 @@ impl Operator {
         if self.lost != self.burying && self.change.is_none() {
             return None;
         }
-        let unsettled = survivors.iter().find(|server| !is_settled(world, **server));
+        let unsettled = self.staying().find(|server| !is_settled(world, *server));
         (unsettled.map(|server| format!("node {server} does not call history safe")))
             .or(self.change.as_ref().map(|change| format!("{change:?} has not finished")))
             .or(self.burying.first().map(|server| format!("node {server} is not shown as dead")))
+    }
+
+    /// The survivors, less one that is being removed, which may never hear the end of that.
+    fn staying(&self) -> impl Iterator<Item = usize> {
+        let leaves = |server: usize| self.change == Some(Change::Remove(NodeId(server as u16)));
+        self.survivors().into_iter().filter(move |server| !leaves(*server))
     }
 
     fn follow_change(&mut self, world: &mut World) {
@@ -200,11 +207,10 @@ fn is_serving(world: &World, server: usize) -> bool {
     world.servers[server].node().is_some_and(|node| node.is_serving())
 }
 
-/// Whether a node says that all history would outlast any minority, or is no longer a member.
+/// Whether a node says that all history would outlast any minority.
 fn is_settled(world: &World, server: usize) -> bool {
     world.servers[server].node().is_some_and(|node| {
         let health = |shard| node.archive().health(hawser_archive::ShardId(shard));
-        node.cluster().standing(NodeId(server as u16)) == Some(Standing::Removed)
-            || (0..world.shape.layout.shards()).all(|it| health(it).is_some_and(|it| it.settled))
+        (0..world.shape.layout.shards()).all(|it| health(it).is_some_and(|it| it.settled))
     })
 }

@@ -58,3 +58,8 @@ fn a_seed_replays_exactly_in_another_process() {
 fn an_acknowledgement_before_the_sync_is_caught() {
     assert_caught(Plant::AckBeforeSync, 0..60);
 }
+
+#[test]
+fn a_vote_under_an_old_id_is_caught() {
+    assert_caught(Plant::VoteUnderOldId, 0..150);
+}

@@ -145,7 +145,14 @@ impl<'a> Epochs<'a> {
                 let removed = change.removed.contains(&diary.device);
                 seated = seated && !removed || change.added.contains(&diary.device);
                 let record = epoch.entered.record;
+                // A seat that began and ended while the device was away is forgotten with its records.
+                let ends =
+                    |it: &&Epoch| it.change.is_some_and(|it| it.removed.contains(&diary.device));
+                let end = self.all.range(number..).map(|(_, epoch)| epoch).find(ends);
                 let excused = path.gaps.iter().any(|gap| gap.contains(&record))
+                    || end.is_some_and(|end| {
+                        ledger.may_have_expired(group, end.entered.record, now_ms)
+                    })
                     || !path.gaps.is_empty() && ledger.may_have_expired(group, record, now_ms);
                 let entered = epoch.witnesses.contains(&diary.device);
                 ensure!(

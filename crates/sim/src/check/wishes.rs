@@ -84,9 +84,18 @@ fn is_just(
                 let mut earlier = epochs.all.range(..=epoch).map(|(_, epoch)| epoch);
                 earlier.any(|it| it.change.is_none_or(|change| change.added.contains(device)))
             };
+            let removed_by = |device| {
+                let mut earlier = epochs.all.range(..=epoch).filter_map(|(_, epoch)| epoch.change);
+                earlier.any(|change| change.removed.contains(device))
+            };
             match wish {
                 Wish::Add(devices) => devices.iter().all(added_by),
-                Wish::Remove(devices) => devices.iter().all(|device| !epochs.has(*epoch, *device)),
+                // Another member may have added back one that was removed first.
+                Wish::Remove(devices) => {
+                    let is_out = |device| !epochs.has(*epoch, device);
+                    devices.iter().copied().any(is_out)
+                        && devices.iter().all(|device| is_out(*device) || removed_by(device))
+                }
                 Wish::Leave => removals.contains(epoch),
                 Wish::Rotate => change.is_some_and(|it| it.updated.contains(&diary.device)),
                 Wish::SetPolicy(policy) => changes().any(|it| it.policy.as_ref() == Some(policy)),
