@@ -74,10 +74,11 @@ impl Operator {
             })
     }
 
-    /// Begins to drain a node, and then to remove it.
-    pub(crate) fn retire(&mut self, world: &World, server: usize) -> Option<()> {
+    /// Begins to remove a node, or first to drain it.
+    pub(crate) fn retire(&mut self, world: &mut World, server: usize) -> Option<()> {
+        let change = world.dice.of([Change::Drain, Change::Remove]);
         (self.survivors().len() > 1 && self.may_change(world) && self.is_minority(None, true))
-            .then(|| self.change = Some(Change::Drain(NodeId(server as u16))))
+            .then(|| self.change = Some(change(NodeId(server as u16))))
     }
 
     /// Looks at the cluster's status, and does what it calls for.

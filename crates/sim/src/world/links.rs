@@ -39,7 +39,9 @@ impl World {
     pub(super) fn act(&mut self, phone: usize, action: Action) {
         let find = |id| self.links_where(|link| (link.phone, link.id) == (phone, id)).pop();
         match action {
-            Action::Dial { link: id, relay: server } => {
+            Action::Dial { link: id, to, .. } => {
+                let server = self.federation.relays.iter().position(|it| it.name == to.name);
+                let server = server.expect("a device dials only relays that exist");
                 // TCP, TLS and the upgrade take two round trips before the server hears of it.
                 let (up, down) = (self.now() + 4 * self.one_way(phone, server), self.now());
                 self.links_made += 1;

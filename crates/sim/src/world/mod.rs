@@ -99,7 +99,8 @@ impl World {
         let relay = |index| Relay {
             name: peer(&shape, index).name,
             region: shape.region(index) as u32,
-            address: String::new(),
+            address: peer(&shape, index).client_address,
+            retired: false,
         };
         let (authority_key, relays) =
             (authority.public_key(), machines.clone().map(relay).collect());

@@ -64,7 +64,8 @@ pub(crate) struct Image {
 /// How the cluster knows a server.
 pub(crate) fn peer(shape: &Shape, server: usize) -> hawser_cluster::Node {
     let (name, region) = (format!("node{server}"), format!("region{}", shape.region(server)));
-    hawser_cluster::Node { id: NodeId(server as u16), name, region, address: String::new() }
+    let (address, client_address) = (format!("{name}:7001"), format!("{name}:443"));
+    hawser_cluster::Node { id: NodeId(server as u16), name, region, address, client_address }
 }
 
 impl Server {
@@ -122,7 +123,9 @@ impl World {
         };
         let settings = Settings {
             layout: shape.layout,
+            regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
             trust: self.authority.trust(),
+            backlog_bytes: shape.backlog_bytes,
             gateways: shape.gateways,
             snapshot_bytes: shape.snapshot_bytes,
             uncommitted_bytes: shape.uncommitted_bytes,

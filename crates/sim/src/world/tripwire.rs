@@ -90,6 +90,7 @@ impl World {
         for (name, hits) in [
             ("log: snapshots", node.snapshots),
             ("relay: requests refused for overload", node.overloads),
+            ("relay: requests refused until history is stored", node.backlog_refusals),
             ("relay: live deliveries", gateways().map(|it| it.live_deliveries).sum()),
             ("relay: deliveries from history", gateways().map(|it| it.history_deliveries).sum()),
             ("relay: a reader falls behind", gateways().map(|it| it.fell_behind).sum()),
