@@ -273,6 +273,10 @@ impl Faults {
                 (total_ms <= self.days * DAY_MS).then(|| world.skipped_ms = total_ms)?;
             }
             Fault::AddNode => operator.add(world)?,
+            // A lone node's clock is all the time there is.
+            Fault::RetireNode if self.wrong_clock && operator.survivors().len() <= 2 => {
+                return None;
+            }
             Fault::RetireNode => operator.retire(world, server)?,
             Fault::DeclareDead => operator.bury()?,
             Fault::PhoneCrash if world.dice.one_in(3) => world.crash_phone(phone),
