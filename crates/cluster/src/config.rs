@@ -28,7 +28,7 @@ pub struct Config {
 pub struct Timing {
     /// The least time between frames to one peer. An idle link sends at once.
     pub tick: Duration,
-    /// The least time between the starts of two synced writes. An idle disk writes at once.
+    /// The least time between the starts of two synced writes.
     pub sync_gap: Duration,
     /// How often peers and followers are told that this node is alive.
     pub heartbeat: Duration,

@@ -87,13 +87,14 @@ table!(Log, "The `[log]` table.":
 table!(Threads, "The `[threads]` table.":
     gateways: u8 = 0,
     workers: u8 = 0,
-    gather_us: u32 = 1000,
+    rest_us: u32 = 1000,
 );
 
 table!(Cluster, "The `[cluster]` table.":
     may_found: bool = true,
-    tick_us: u32 = Timing::default().tick.as_micros() as u32,
-    sync_gap_us: u32 = Timing::default().sync_gap.as_micros() as u32,
+    pulse_ms: u32 = 10,
+    tick_us: u32 = 500,
+    sync_gap_us: u32 = 500,
     heartbeat_ms: u32 = Timing::default().heartbeat.as_millis() as u32,
     election_timeout_ms: u32 = Timing::default().election_timeout.as_millis() as u32,
     trim_delay_s: u32 = Timing::default().trim_delay.as_secs() as u32,
@@ -171,6 +172,7 @@ impl Config {
             regions: self.federation.regions.clone(),
             trust: self.federation.trust(),
             gateways: self.gateways().into(),
+            pulse_ms: cluster.pulse_ms,
             snapshot_bytes: (cluster.snapshot_kib as usize) << 10,
             uncommitted_bytes: (cluster.uncommitted_kib as usize) << 10,
             backlog_bytes: ((archive.backlog_mib as usize) << 20)
@@ -215,7 +217,7 @@ impl File {
         let any = u32::MAX.into();
         let elections = 3 * u64::from(cluster.heartbeat_ms)..=any;
         for (key, value, range) in [
-            ("threads.gather_us", threads.gather_us.into(), 0..=100_000),
+            ("threads.rest_us", threads.rest_us.into(), 0..=100_000),
             ("limits.connections", limits.connections as u64, 1..=10_000_000),
             ("limits.connections_per_device", limits.connections_per_device as u64, 1..=any),
             ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
@@ -225,6 +227,7 @@ impl File {
             ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
             ("limits.idle_s", limits.idle_s.into(), 1..=any),
             ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),
+            ("cluster.pulse_ms", cluster.pulse_ms.into(), 0..=1000),
             ("cluster.heartbeat_ms", cluster.heartbeat_ms.into(), 1..=60_000),
             ("cluster.election_timeout_ms", cluster.election_timeout_ms.into(), elections),
             ("cluster.snapshot_kib", cluster.snapshot_kib.into(), 1..=any),

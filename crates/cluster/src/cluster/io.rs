@@ -113,10 +113,9 @@ impl Cluster {
         if !self.context.events.is_empty() || self.shards.iter().any(Shard::has_backlog) {
             return now;
         }
-        let writable = self.writing_since.is_none() && self.shards.iter().any(Shard::wants_write);
         let peers = self.context.peers.values();
         let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| peer.due(lane, now, timing)));
-        frames.chain([writable.then_some(self.next_write)]).flatten().fold(self.next_beat, Ord::min)
+        frames.chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
     }
 
     /// The next job for the disk. One write carries all that every shard has gathered.
@@ -126,7 +125,7 @@ impl Cluster {
         if self.context.failure.is_some() {
             return None;
         }
-        if self.writing_since.is_none() && now >= self.next_write {
+        if self.write_due().is_some_and(|due| due <= now) {
             let shards = self.shards.iter_mut().zip((0..).map(ShardId));
             let parts: Vec<_> =
                 shards.filter_map(|(it, id)| Some((id, it.take_write()?))).collect();
@@ -137,6 +136,11 @@ impl Cluster {
             }
         }
         self.context.jobs.pop_front()
+    }
+
+    fn write_due(&self) -> Option<Instant> {
+        let due = self.shards.iter().filter_map(|shard| shard.write_due(&self.context)).min();
+        Some(due.filter(|_| self.writing_since.is_none())?.max(self.next_write))
     }
 
     /// The next frame to send. If the link cannot then take another, say so before polling again.

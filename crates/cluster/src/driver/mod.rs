@@ -93,6 +93,15 @@ impl Driver {
         Ok((Self { network, disk, waker }, cluster))
     }
 
+    /// Sends and writes what `cluster` has ready.
+    pub fn flush(&mut self, cluster: &mut Cluster) {
+        let now = Instant::now();
+        while let Some(job) = cluster.poll_job(now) {
+            self.disk.submit(job);
+        }
+        self.network.send(cluster, now);
+    }
+
     /// Sends and writes what `cluster` has ready, waits for input, and gives that to `cluster`.
     ///
     /// Returns after any input, a wake-up or one of the cluster's timers, and by `deadline` at the
@@ -102,12 +111,7 @@ impl Driver {
         cluster: &mut Cluster,
         deadline: Option<Instant>,
     ) -> Result<(), DriverError> {
-        let now = Instant::now();
-        while let Some(job) = cluster.poll_job(now) {
-            self.disk.submit(job);
-        }
-        self.network.send(cluster, now);
-
+        self.flush(cluster);
         let timeout = cluster.poll_timeout();
         self.network.receive(cluster, deadline.map_or(timeout, |at| at.min(timeout)))?;
         // Timers come last: after a stall, what has piled up may show that nobody else is at fault.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
+use rustix::event::{PollFd, PollFlags};
 
 use super::connection::Connection;
 use super::dialer::Dialer;
@@ -103,11 +104,13 @@ impl Network {
 
     /// Waits for input until `deadline`, and gives what comes to `cluster`.
     pub(super) fn receive(&mut self, cluster: &mut Cluster, deadline: Instant) -> io::Result<()> {
-        let mut wait = deadline.saturating_duration_since(Instant::now());
-        if !self.unread.is_empty() {
-            wait = Duration::ZERO;
+        let wait = deadline.saturating_duration_since(Instant::now());
+        if self.unread.is_empty() && !wait.is_zero() {
+            // `Poll` would round the wait up to whole milliseconds. An error just ends it early.
+            let events = PollFd::new(self.poll.registry(), PollFlags::IN);
+            let _ = rustix::event::poll(&mut [events], wait.try_into().ok().as_ref());
         }
-        match self.poll.poll(&mut self.events, Some(wait)) {
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
         }

@@ -4,6 +4,7 @@
 //! [`Membership`] from the log. The parts:
 //!
 //! - `ready`: what Raft has decided becomes writes, messages and events, in a safe order;
+//! - `slack`: how long a write can wait;
 //! - `election`: giving up on a leader, and standing in turn;
 //! - `cold_start`: resuming when no election can be won;
 //! - `leader`, `replication`, `succession`: leading, feeding followers, and changing who votes and
@@ -17,6 +18,7 @@ mod health;
 mod leader;
 mod ready;
 mod replication;
+mod slack;
 mod snapshot;
 mod succession;
 mod tracker;
@@ -32,6 +34,7 @@ use self::health::Freshness;
 use self::leader::Leadership;
 pub use self::leader::{MAX_ENTRY_BYTES, ProposeError};
 use self::ready::Writes;
+use self::slack::Slack;
 use self::snapshot::Snapshots;
 use crate::context::Context;
 use crate::event::Event;
@@ -55,6 +58,7 @@ pub(crate) struct Shard {
     /// Whether there has been input since the last `advance`.
     dirty: bool,
     writes: Writes,
+    slack: Slack,
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
@@ -100,6 +104,7 @@ impl Shard {
             membership,
             dirty: true,
             writes: Writes::new(state),
+            slack: Slack::default(),
             snapshots: Snapshots::new(snapshot, context),
             election: Election::default(),
             ballot: None,

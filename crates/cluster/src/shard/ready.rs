@@ -3,6 +3,8 @@
 //! The rule: a vote or an acknowledgement leaves only once every earlier write is durable. A
 //! leader's appends need only its term to be, so they overlap with its own write.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
@@ -24,6 +26,8 @@ const FOLLOWER_CACHE_BYTES: usize = 256 << 10;
 pub(super) struct Writes {
     /// Waiting for the disk to be free.
     gathering: Option<(ShardWrite, Waiting)>,
+    /// When that should begin, if it is only entries. Anything else is due at once.
+    due: Option<Instant>,
     syncing: Option<Waiting>,
     durable: ShardState,
 }
@@ -40,11 +44,12 @@ struct Waiting {
 
 impl Writes {
     pub(super) fn new(durable: ShardState) -> Self {
-        Self { gathering: None, syncing: None, durable }
+        Self { gathering: None, due: None, syncing: None, durable }
     }
 
     /// The next write, which will also carry the shard's latest state.
     pub(super) fn next(&mut self) -> &mut ShardWrite {
+        self.due = None;
         &mut self.gathering.get_or_insert_default().0
     }
 
@@ -60,9 +65,10 @@ impl Writes {
         self.gathering.as_mut().map(|(_, waiting)| waiting).or(self.syncing.as_mut())
     }
 
-    fn append(&mut self, entries: Vec<Entry>) {
+    fn append(&mut self, entries: Vec<Entry>, due: Instant) {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
-        let gathered = &mut self.next().entries;
+        self.due = if self.gathering.is_some() { self.due.min(Some(due)) } else { Some(due) };
+        let gathered = &mut self.gathering.get_or_insert_default().0.entries;
         gathered.truncate(gathered.partition_point(|entry| entry.index < first));
         gathered.extend(entries);
     }
@@ -104,12 +110,14 @@ impl Shard {
         reconfigured |= entries.first().is_some_and(|entry| entry.index <= self.logged())
             || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
         self.node.mut_store().append(&entries);
-        self.writes.append(entries);
+        self.writes.append(entries, self.sync_by(context));
         if self.state.term != self.node.raft.term {
             self.writes.next();
         }
         self.state.term = self.node.raft.term;
         self.state.commit = self.node.raft.raft_log.committed;
+
+        self.slack.note(self.logged(), self.state.commit, context.now);
 
         let number = ready.number();
         self.node.advance_append_async(ready);
@@ -203,6 +211,9 @@ impl Shard {
         );
         self.election.note_sent(&message, context);
         let free = promises_nothing && message.term <= self.writes.durable.term;
+        if !free && message.msg_type != MessageType::MsgAppendResponse {
+            self.writes.due = None;
+        }
         match self.writes.latest() {
             Some(waiting) if !free => waiting.messages.push(message),
             _ => self.transmit(message, context),
@@ -224,8 +235,10 @@ impl Shard {
         }
     }
 
-    pub(crate) fn wants_write(&self) -> bool {
-        self.writes.gathering.is_some()
+    /// When this shard would have the next write begin, if it has anything for one.
+    pub(crate) fn write_due(&self, context: &Context) -> Option<Instant> {
+        self.writes.gathering.as_ref()?;
+        Some(self.writes.due.unwrap_or(context.now))
     }
 
     /// This shard's part of the write that is about to begin.

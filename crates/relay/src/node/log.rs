@@ -1,27 +1,49 @@
 //! Sharing each shard's log between the sequencer and the archive.
 //!
-//! An entry is its owner's bytes, after one byte that says whose they are.
+//! An entry is its owner's bytes, after one byte that says whose they are. The sequencer's are a
+//! [`Batch`].
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use bytes::Bytes;
 use hawser_archive::Fault;
 use hawser_cluster::{NodeId, ProposeError, ShardId};
 use hawser_sequencer::{ApplyError, Output, Published};
 
 use super::datagram::Datagram;
 use super::job::{Job, Work};
+use super::pulse::Batch;
 use super::reads::{Reader, archived};
 use super::{Node, NodeError};
 use crate::link::{Publication, Seating, Update};
 
 const SEQUENCER: u8 = 1;
 const ARCHIVE: u8 = 2;
+/// A batch is appended early, rather than grow beyond this.
+const BATCH_BYTES: usize = 256 << 10;
 
 impl Node {
-    pub(super) fn apply(&mut self, shard: u16, index: u64, entry: &[u8]) -> Result<(), NodeError> {
-        self.stats.entries += 1;
-        match entry {
-            [SEQUENCER, entry @ ..] => match self.sequencer.apply(self.now, shard, entry) {
+    pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
+        match entry.first() {
+            Some(&SEQUENCER) => self.apply_batch(shard, index, entry.slice(1..))?,
+            Some(&ARCHIVE) => {
+                self.stats.entries += 1;
+                let applied = self.archive.apply(hawser_archive::ShardId(shard), &entry[1..]);
+                applied.map_err(|error| NodeError::unreadable(shard, error))?;
+            }
+            _ => return Err(NodeError::unreadable(shard, "an entry is of an unknown kind")),
+        }
+        self.consider_snapshot(shard, index, entry.len());
+        Ok(())
+    }
+
+    fn apply_batch(&mut self, shard: u16, index: u64, mut batch: Bytes) -> Result<(), NodeError> {
+        while !batch.is_empty() {
+            let entry = Batch::split(&mut batch)
+                .ok_or_else(|| NodeError::unreadable(shard, "a batch is cut short"))?;
+            self.stats.entries += 1;
+            match self.sequencer.apply(self.now, shard, &entry) {
                 Ok(()) => {}
                 Err(ApplyError::Unreadable(error)) => {
                     return Err(NodeError::unreadable(shard, error));
@@ -30,15 +52,9 @@ impl Node {
                     self.stats.skipped_entries += 1;
                     tracing::error!(shard, index, %error);
                 }
-            },
-            [ARCHIVE, entry @ ..] => {
-                let applied = self.archive.apply(hawser_archive::ShardId(shard), entry);
-                applied.map_err(|error| NodeError::unreadable(shard, error))?;
             }
-            _ => return Err(NodeError::unreadable(shard, "an entry is of an unknown kind")),
+            self.drain_sequencer();
         }
-        self.drain_sequencer();
-        self.consider_snapshot(shard, index, entry.len());
         Ok(())
     }
 
@@ -82,12 +98,28 @@ impl Node {
         }
     }
 
-    /// Appends the sequencer's entry. It has gated later ones on this one, so if the log refuses
-    /// it, the reign is over and they are dropped too.
+    /// Keeps the sequencer's entry for the next pulse.
     fn sequence(&mut self, shard: u16, entry: &[u8]) {
+        if self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
+            self.append(shard);
+        }
         let state = &mut self.shards[usize::from(shard)];
-        if state.leading
-            && let Err(error) = self.cluster.propose(ShardId(shard), tagged(SEQUENCER, entry))
+        if state.leading {
+            state.batch.push(SEQUENCER, entry);
+        }
+    }
+
+    /// When the entries that are being kept should be appended, if there are any.
+    pub(super) fn next_append(&self) -> Option<Instant> {
+        self.shards.iter().any(|shard| !shard.batch.is_empty()).then(|| self.pulse.due())
+    }
+
+    /// Appends a shard's batch. The sequencer has gated later entries on it, so if the log refuses
+    /// it, the reign is over and they are dropped too.
+    pub(super) fn append(&mut self, shard: u16) {
+        let state = &mut self.shards[usize::from(shard)];
+        if !state.batch.is_empty()
+            && let Err(error) = self.cluster.propose(ShardId(shard), state.batch.take())
         {
             tracing::info!(shard, %error, "a proposal was not taken");
             state.leading = false;
@@ -103,7 +135,8 @@ impl Node {
             match output {
                 // The archive repeats whatever is lost.
                 Output::Propose { shard, entry } => {
-                    _ = self.cluster.propose(ShardId(shard.0), tagged(ARCHIVE, &entry));
+                    let entry = [&[ARCHIVE], &entry[..]].concat();
+                    _ = self.cluster.propose(ShardId(shard.0), entry.into());
                 }
                 Output::Send { to, datagram } => {
                     _ = self.send(NodeId(to.0 as u16), Datagram::Archive(datagram));
@@ -127,8 +160,4 @@ impl Node {
         }
         Ok(())
     }
-}
-
-fn tagged(owner: u8, entry: &[u8]) -> bytes::Bytes {
-    [&[owner], entry].concat().into()
 }

@@ -5,6 +5,7 @@ mod job;
 mod log;
 mod members;
 mod operator;
+mod pulse;
 mod reads;
 mod routing;
 mod snapshots;
@@ -23,6 +24,7 @@ use hawser_sequencer::{CANVASS_SAMPLE, Layout, Now, Sequencer, Stream};
 use self::datagram::Datagram;
 use self::job::Outcome;
 pub use self::job::{Class, Done, Job};
+use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
 use crate::link::{Command, Update};
 
@@ -39,6 +41,8 @@ pub struct Settings {
     pub trust: Trust,
     /// How many gateways the node has.
     pub gateways: usize,
+    /// Leaders append at multiples of this on the wall clock. Zero is at once.
+    pub pulse_ms: u32,
     /// A shard's log is snapshotted after this many bytes, or after its last snapshot's size.
     pub snapshot_bytes: usize,
     /// A leader refuses requests while more than this stays uncommitted in a shard.
@@ -103,6 +107,8 @@ struct Shard {
     leading: bool,
     /// This node leads, but the log refused an entry. A new reign begins once the rest are applied.
     interrupted: bool,
+    /// Empty unless `leading`.
+    batch: Batch,
     traffic: routing::Traffic,
     snapshots: snapshots::Schedule,
 }
@@ -134,6 +140,7 @@ pub struct Node {
     serving: bool,
     started: Instant,
     now: Now,
+    pulse: Pulse,
     next_tick: Instant,
     updates: VecDeque<Update>,
     jobs: VecDeque<Job>,
@@ -154,6 +161,7 @@ impl Node {
             serving: false,
             started: now.instant,
             now,
+            pulse: Pulse::new(now, settings.pulse_ms),
             next_tick: now.instant,
             updates: VecDeque::new(),
             jobs: VecDeque::new(),
@@ -194,6 +202,7 @@ impl Node {
     pub fn handle_time(&mut self, now: Now) {
         self.cluster.handle_wall_clock(now.instant, Duration::from_millis(now.wall_ms));
         self.now = Now { wall_ms: self.cluster.wall_time(now.instant).as_millis() as u64, ..now };
+        self.pulse.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
 
@@ -236,6 +245,10 @@ impl Node {
         if self.next_tick <= self.now.instant {
             self.tick();
         }
+        if self.next_append().is_some_and(|due| due <= self.now.instant) {
+            self.pulse.spend();
+            (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
+        }
         self.drain_events()?;
         if self.serving != self.cluster.serving() {
             self.serving = !self.serving;
@@ -247,7 +260,8 @@ impl Node {
 
     /// When the node must next be woken, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
-        self.next_tick.min(self.sequencer.deadline()).min(self.started + self.archive.deadline())
+        let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];
+        timers.into_iter().chain(self.next_append()).fold(self.next_tick, Ord::min)
     }
 
     /// The next update for [its gateway](Update::gateway), or for all of them.
@@ -271,13 +285,13 @@ impl Node {
 
     fn handle_event(&mut self, event: Event) -> Result<(), NodeError> {
         match event {
-            Event::Applied { shard, index, data } => self.apply(shard.0, index, &data)?,
+            Event::Applied { shard, index, data } => self.apply(shard.0, index, data)?,
             Event::Restore { shard, snapshot, .. } => self.restore(shard.0, snapshot)?,
             Event::Leading(ShardId(shard)) => self.lead(shard),
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
                 let state = &mut self.shards[usize::from(shard)];
-                (state.leading, state.interrupted) = (false, false);
+                (state.leading, state.interrupted, state.batch) = (false, false, Batch::default());
                 self.sequencer.resign(shard);
             }
             Event::LeaderChanged { shard: ShardId(shard), node } => {

@@ -70,11 +70,11 @@ impl Relay {
 
         let workers = Workers::start(config.workers(), disk, &mut threads)?;
         let node = Node::new(now(), config.node(), cluster, rand::random());
-        threads.spawn("node", |shared| ordering::run(node, driver, workers, shared))?;
-        let gather = Duration::from_micros(config.file.threads.gather_us.into());
+        let rest = Duration::from_micros(config.file.threads.rest_us.into());
+        threads.spawn("node", move |shared| ordering::run(node, driver, workers, rest, shared))?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let gateway = Gateway::new(now(), config.gateway(index), rand::random());
-            let server = devices::Server::new(index, gateway, poll, devices_tls.clone(), gather);
+            let server = devices::Server::new(index, gateway, poll, devices_tls.clone());
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
         threads.spawn("acceptor", move |shared| {

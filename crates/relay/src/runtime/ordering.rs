@@ -13,20 +13,30 @@ use crate::node::Node;
 const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
 
 /// Runs the node until it has left the cluster, or fails.
+///
+/// Being woken costs more than most rounds do. So rounds begin at least `rest` apart, unless the node
+/// itself has something due, and the frames of one pulse tend to share one.
 pub(super) fn run(
     mut node: Node,
     mut driver: Driver,
     workers: Workers,
+    rest: Duration,
     shared: &Shared,
 ) -> Result<(), RelayError> {
     let mut mail = Vec::new();
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let mut leaving_since = None;
+    let mut began = Instant::now();
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, since)) {
+        driver.flush(node.cluster_mut());
+        let rested = node.deadline().min(began + rest);
+        std::thread::sleep(rested.saturating_duration_since(Instant::now()));
         let deadline = if shared.node.may_sleep() { node.deadline() } else { Instant::now() };
         driver.turn(node.cluster_mut(), Some(deadline))?;
 
-        node.handle_time(now());
+        let now = now();
+        began = now.instant;
+        node.handle_time(now);
         shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {

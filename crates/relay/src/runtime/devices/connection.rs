@@ -1,6 +1,6 @@
 //! One device's socket, and the TLS and WebSocket on it.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
 
 use hawser_sequencer::Now;
@@ -159,7 +159,7 @@ impl Connection {
     /// Writes as much as the socket will take.
     pub(super) fn flush(&mut self) -> io::Result<()> {
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut Sender(&self.socket)) {
                 Ok(_) if !self.tls.wants_write() && matches!(self.stage, Stage::Ending) => {
                     self.socket.shutdown(Shutdown::Write)?;
                 }
@@ -178,5 +178,25 @@ impl Connection {
         self.tls.writer().write_all(&websocket::CLOSE)?;
         self.tls.send_close_notify();
         self.flush()
+    }
+}
+
+/// Writes a lone TLS record with `send`, which unlike `writev` goes straight to the socket.
+struct Sender<'a>(&'a TcpStream);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [record] => self.0.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

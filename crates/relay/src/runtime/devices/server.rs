@@ -25,6 +25,8 @@ use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
 const WAKER: Token = Token(usize::MAX);
 /// The least time in each round for each kind of work that can wait.
 const SHARE: Duration = Duration::from_micros(400);
+/// The least time between rounds, once they come faster than this.
+const REST: Duration = Duration::from_micros(500);
 /// The most fragments in one write.
 const FRAGMENTS: usize = 4;
 /// The most bytes in one read, and in one that takes its turn with live traffic.
@@ -63,7 +65,8 @@ pub(in crate::runtime) struct Server {
     gateway: Gateway,
     poll: Poll,
     tls: Arc<ServerConfig>,
-    gather: Duration,
+    /// The last wait was so short that the next round should gather more.
+    hurried: bool,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
     /// For each [`Intake`], the slots with something to read.
@@ -82,7 +85,6 @@ impl Server {
         gateway: Gateway,
         poll: Poll,
         tls: Arc<ServerConfig>,
-        gather: Duration,
     ) -> Self {
         let (slots, unread, partial_bytes, closed, commands, output, figures) = Default::default();
         let (index, input) = (index.into(), vec![0; READ_BYTES]);
@@ -91,7 +93,7 @@ impl Server {
             gateway,
             poll,
             tls,
-            gather,
+            hurried: false,
             slots,
             unread,
             partial_bytes,
@@ -145,7 +147,7 @@ impl Server {
         Ok(())
     }
 
-    /// Waits for work. After a short round it first rests, so that the next gathers more.
+    /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
     fn wait(
         &mut self,
         mailbox: &Mailbox<GatewayMail>,
@@ -154,14 +156,16 @@ impl Server {
     ) -> io::Result<()> {
         let busy = self.unread.iter().any(|queue| !queue.is_empty())
             || Lane::ALL.iter().any(|lane| self.gateway.waiting(*lane) > 0);
-        if !busy {
-            std::thread::sleep(self.gather.saturating_sub(began.elapsed()));
+        if !busy && self.hurried {
+            std::thread::sleep(REST.saturating_sub(began.elapsed()));
         }
         let timeout = match !busy && mailbox.may_sleep() {
             true => self.gateway.deadline().saturating_duration_since(Instant::now()),
             false => Duration::ZERO,
         };
-        match self.poll.poll(events, Some(timeout)) {
+        let outcome = self.poll.poll(events, Some(timeout));
+        self.hurried = !events.is_empty() && began.elapsed() < REST * 3 / 2;
+        match outcome {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
             _ => Ok(()),
         }
