@@ -31,6 +31,9 @@ const ALARM: Token = Token(usize::MAX);
 const ORDERS: Token = Token(usize::MAX - 1);
 /// How long phones may run before the loop looks at its sockets and its plan again.
 const SLICE: Duration = Duration::from_micros(400);
+/// Frames come in bursts. Waking the loop for each would cost it, and the relay that has to do the
+/// waking, more than the frame does. So it rests after reading, which counts in the waits.
+const REST: Duration = Duration::from_micros(250);
 
 /// What other threads ask of a switchboard. A phone is named by its place there.
 pub(crate) enum Order {
@@ -145,8 +148,11 @@ impl Switchboard {
     pub(crate) fn run(mut self) -> io::Result<Vec<Phone>> {
         let mut events = Events::with_capacity(256);
         while !self.stopping {
-            self.timers.arm()?;
             let busy = !self.ready.is_empty() || !self.brimming.is_empty();
+            if !busy && events.iter().any(|event| event.token() < ORDERS) {
+                std::thread::sleep(REST);
+            }
+            self.timers.arm()?;
             match self.poll.poll(&mut events, busy.then_some(Duration::ZERO)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,

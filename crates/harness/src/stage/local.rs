@@ -44,6 +44,20 @@ pub(crate) struct StageOptions {
     keep_disks: bool,
 }
 
+impl StageOptions {
+    /// What is added to each relay's configuration. A relay takes the whole machine to be its own,
+    /// so unless told otherwise it is given the gateways that its share of the cores would have.
+    fn settings(&self, nodes: usize) -> String {
+        let lines = self.relay_toml.join("\n");
+        let cores = self.relay_cores.clone().unwrap_or_default().count();
+        let gateways = cores.div_ceil(2 * nodes).min(4);
+        match lines.contains("[threads]") {
+            true => lines,
+            false => format!("{lines}\n[threads]\ngateways = {gateways}"),
+        }
+    }
+}
+
 /// Dropping it kills the relays.
 pub(crate) struct Stage {
     pub(super) nodes: Vec<Node>,
@@ -90,10 +104,10 @@ impl Stage {
             nodes: plans,
         };
         let founded = federation::found(home, &description)?;
+        let settings = options.settings(description.nodes.len());
         let mut nodes = Vec::new();
         for ((node, region), config) in description.nodes.iter().zip(regions).zip(founded.configs) {
-            let mut file = OpenOptions::new().append(true).open(&config)?;
-            options.relay_toml.iter().try_for_each(|line| writeln!(file, "{line}"))?;
+            writeln!(OpenOptions::new().append(true).open(&config)?, "{settings}")?;
             let node = Node::new(node, region, config, launcher.clone())?;
             node.start().with_context(|| format!("starting {}", node.name))?;
             nodes.push(node);
