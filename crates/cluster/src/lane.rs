@@ -81,6 +81,8 @@ pub(crate) struct Outbox {
     /// Whether the last frame was full and left more behind, which need not wait for the tick.
     overflowed: bool,
     sent: Option<Instant>,
+    /// Until when all that is queued can wait for a frame that goes for some other reason.
+    patience: Option<Instant>,
     /// Tells this run of frame numbers from earlier ones.
     session: u64,
     number: u64,
@@ -114,6 +116,7 @@ impl Outbox {
         if self.queued_bytes >= MAX_QUEUED_BYTES {
             return Err(SendError::Full);
         }
+        self.patience = None;
         let sealed = usize::from(self.cut);
         if self.batches.len() == sealed || self.batches.back().is_some_and(is_full) {
             self.batches.push_back(Writer::default());
@@ -130,6 +133,14 @@ impl Outbox {
         let _ = self.offer(item);
     }
 
+    /// The same, for one that need not leave until `due`.
+    pub(crate) fn push_by(&mut self, item: &Item, due: Instant) {
+        let patience =
+            if self.queued_bytes == 0 { Some(due) } else { self.patience.min(Some(due)) };
+        self.push(item);
+        self.patience = patience;
+    }
+
     pub(crate) fn push_express(&mut self, item: &Item) {
         if self.state != LinkState::Down && self.express.len() < MAX_EXPRESS_BYTES {
             item.encode(&mut self.express);
@@ -144,7 +155,8 @@ impl Outbox {
     /// When the next frame should go, if there is one and the link can take it.
     pub(crate) fn due(&self, now: Instant, tick: Duration) -> Option<Instant> {
         let pending = self.state == LinkState::Ready && (self.wanted || self.queued_bytes > 0);
-        pending.then(|| self.sent.filter(|_| !self.overflowed).map_or(now, |sent| sent + tick))
+        let ticked = self.sent.filter(|_| !self.overflowed).map_or(now, |sent| sent + tick);
+        pending.then(|| self.patience.filter(|_| !self.wanted).map_or(ticked, |it| it.max(ticked)))
     }
 
     /// Whether the frame now due begins a tick, and has room for entries to be gathered into it.

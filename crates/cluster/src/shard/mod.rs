@@ -4,7 +4,7 @@
 //! [`Membership`] from the log. The parts:
 //!
 //! - `ready`: what Raft has decided becomes writes, messages and events, in a safe order;
-//! - `slack`: how long a write can wait;
+//! - `slack`: how long a write or an acknowledgement can wait;
 //! - `election`: giving up on a leader, and standing in turn;
 //! - `cold_start`: resuming when no election can be won;
 //! - `leader`, `replication`, `succession`: leading, feeding followers, and changing who votes and

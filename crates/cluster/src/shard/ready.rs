@@ -110,13 +110,12 @@ impl Shard {
         reconfigured |= entries.first().is_some_and(|entry| entry.index <= self.logged())
             || entries.iter().any(|entry| entry.entry_type != EntryType::EntryNormal);
         self.node.mut_store().append(&entries);
-        self.writes.append(entries, self.sync_by(context));
+        self.writes.append(entries, self.slack_ends(context));
         if self.state.term != self.node.raft.term {
             self.writes.next();
         }
         self.state.term = self.node.raft.term;
         self.state.commit = self.node.raft.raft_log.committed;
-
         self.slack.note(self.logged(), self.state.commit, context.now);
 
         let number = ready.number();
@@ -221,8 +220,9 @@ impl Shard {
     }
 
     fn transmit(&self, mut message: Message, context: &mut Context) {
+        let (kind, accepted) = (message.msg_type, !message.reject);
+        let due = self.slack_ends(context);
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
-        let kind = message.msg_type;
         if kind == MessageType::MsgHeartbeat && self.node.raft.commit_to_current_term() {
             message.index = self.node.raft.raft_log.committed;
         }
@@ -231,6 +231,7 @@ impl Shard {
             MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse => {
                 outbox.push_express(&item);
             }
+            MessageType::MsgAppendResponse if accepted => outbox.push_by(&item, due),
             _ => outbox.push(&item),
         }
     }

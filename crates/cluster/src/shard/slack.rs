@@ -1,14 +1,15 @@
-//! How long a replica may put off a sync without putting off any commit.
+//! How long a replica may put off a sync, or its answer, without putting off any commit.
 //!
 //! When a majority takes in a distant region, the leader and its neighbours have a wide-area round
-//! trip in which to sync. Their entries can then ride on a sync that some other shard needs.
+//! trip in which to sync. Their entries can then ride on a sync that some other shard needs, and
+//! their acknowledgements on a frame that is going anyway.
 
 use std::time::{Duration, Instant};
 
 use super::Shard;
 use crate::context::Context;
 
-/// The longest that a sync is put off, however slow commits are.
+/// The longest that either is put off, however slow commits are.
 const MOST: Duration = Duration::from_millis(20);
 
 /// Times one entry after another, from its arrival here to its commit.
@@ -32,11 +33,11 @@ impl Slack {
 }
 
 impl Shard {
-    /// When entries that arrive now should begin to be written.
+    /// When entries that arrive now should be written, or those just written be acknowledged.
     ///
-    /// Only a quarter of the commit time is spent. So where these replicas are a majority
+    /// Each spends only a quarter of the commit time. So where these replicas are a majority
     /// themselves, and their own delay is what they time, it dies away.
-    pub(super) fn sync_by(&self, context: &Context) -> Instant {
+    pub(super) fn slack_ends(&self, context: &Context) -> Instant {
         let region = |node| context.roster.nodes.get(&node).map(|(node, _)| &node.region);
         let near = self.leader.is_some_and(|leader| region(leader) == region(context.config.id));
         let spare = if near { MOST.min(self.slack.commit_time / 4) } else { Duration::ZERO };
