@@ -58,7 +58,8 @@ impl Gateway {
         }
     }
 
-    fn publish(&mut self, now: Now, publication: &Publication) {
+    /// The same for an [`Update::Publish`], which need not be this gateway's own copy.
+    pub fn publish(&mut self, now: Now, publication: &Publication) {
         let group = publication.group;
         if let Some(seating) = &publication.seating {
             self.end_seats(publication, seating);

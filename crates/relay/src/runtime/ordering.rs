@@ -1,5 +1,6 @@
 //! The thread that runs the node: the log, the sequencer and the archive's bookkeeping.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hawser_cluster::Driver;
@@ -7,6 +8,7 @@ use hawser_cluster::Driver;
 use super::error::RelayError;
 use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
+use crate::link::Update;
 use crate::node::Node;
 
 /// A node that is leaving stays this long, for its devices to hear of it, and at most that long.
@@ -56,19 +58,7 @@ pub(super) fn run(
         }
         node.advance()?;
 
-        while let Some(update) = node.poll_update() {
-            match update.gateway() {
-                // An answer to an earlier run of this node may name a gateway that it now lacks.
-                Some(index) => {
-                    if let Some(batch) = batches.get_mut(usize::from(index)) {
-                        batch.push(GatewayMail::Update(update));
-                    }
-                }
-                None => {
-                    batches.iter_mut().for_each(|it| it.push(GatewayMail::Update(update.clone())))
-                }
-            }
-        }
+        sort_updates(&mut node, &mut batches);
         for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
             if !batch.is_empty() {
                 gateway.mailbox.post(batch.drain(..));
@@ -79,6 +69,33 @@ pub(super) fn run(
         }
     }
     Ok(())
+}
+
+/// Adds the node's updates to each gateway's batch. Gateways share one copy of a run of records,
+/// since at scale each has followers for few of them.
+fn sort_updates(node: &mut Node, batches: &mut [Vec<GatewayMail>]) {
+    let mut run = Vec::new();
+    loop {
+        let update = node.poll_update();
+        if let Some(Update::Publish(publication)) = update {
+            run.push(publication);
+            continue;
+        }
+        if !run.is_empty() {
+            let run = Arc::new(std::mem::take(&mut run));
+            batches.iter_mut().for_each(|it| it.push(GatewayMail::Records(run.clone())));
+        }
+        let Some(update) = update else { return };
+        match update.gateway() {
+            // An answer to an earlier run of this node may name a gateway that it now lacks.
+            Some(index) => {
+                if let Some(batch) = batches.get_mut(usize::from(index)) {
+                    batch.push(GatewayMail::Update(update));
+                }
+            }
+            None => batches.iter_mut().for_each(|it| it.push(GatewayMail::Update(update.clone()))),
+        }
+    }
 }
 
 fn has_left(node: &Node, since: Instant) -> bool {

@@ -2,14 +2,14 @@
 
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use hawser_protocol::wire::Message;
 use hawser_sequencer::Now;
 
 use super::mailbox::Mailbox;
-use crate::link::{Command, Update};
+use crate::link::{Command, Publication, Update};
 use crate::{gateway, node};
 
 /// With commands of this weight waiting for the node, gateways refuse requests.
@@ -38,6 +38,8 @@ pub(super) enum NodeMail {
 
 pub(super) enum GatewayMail {
     Update(Update),
+    /// A run of [`Update::Publish`].
+    Records(Arc<Vec<Publication>>),
     Connection(TcpStream),
 }
 

@@ -125,6 +125,9 @@ impl Server {
             for mail in mail.drain(..) {
                 match mail {
                     GatewayMail::Update(update) => self.gateway.handle_update(now, update),
+                    GatewayMail::Records(run) => {
+                        run.iter().for_each(|it| self.gateway.publish(now, it))
+                    }
                     GatewayMail::Connection(socket) => self.open(now, socket),
                 }
             }
