@@ -12,6 +12,8 @@ use super::session::{Session, queued};
 use super::text::{count, line, short, table};
 use crate::exit::usage;
 
+/// After this, a revoked device's removal is left to whoever sends next.
+const SEEING_OUT: Duration = Duration::from_secs(10);
 /// A device is listed a moment before its key packages arrive.
 const GLANCE: Duration = Duration::from_secs(1);
 const TRIES: usize = 5;
@@ -69,6 +71,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         Command::Revoke { device } => {
             let device = other(&me, &device, session).await?;
             session.finish(session.client.revoke(device)).await?;
+            see_out(device, session).await?;
             let text = format!(
                 "Revoked {}. It cannot connect, and is being removed from its groups.",
                 short(device)
@@ -76,6 +79,18 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             session.say(json!({ "revoked": device.to_string() }), text)
         }
     }
+}
+
+/// Stays for a moment, as this may be the only member online to commit a revoked device's removal.
+async fn see_out(device: DeviceId, session: &Session) -> Result<()> {
+    let seated = move |it: &Device| {
+        it.groups().any(|group| group.status() == Status::Member && group.member(device).is_some())
+    };
+    let began = Instant::now();
+    while session.client.inspect(seated).await? && began.elapsed() < SEEING_OUT {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
 }
 
 fn identify(device: &Device) -> Peer {
