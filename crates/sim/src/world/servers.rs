@@ -122,6 +122,7 @@ impl World {
             timing: shape.timing,
         };
         let settings = Settings {
+            pulse_ms: 10,
             layout: shape.layout,
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
             trust: self.authority.trust(),
