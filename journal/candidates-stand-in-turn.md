@@ -14,7 +14,7 @@ connection counts as a lost leader at once; silence takes 600 ms.
 
 The order of preference depends only on the list of nodes, and leadership only moves up it, so nodes with different views
 cannot pass a shard to and fro. The price is that a failed node's shards scatter by a hash and not by load. A node must be
-healthy for 2 s to get its shards back, and twice as long after each relapse.
+healthy for 2 s to get its shards back, and twice as long after each relapse, up to 16 s; 20 s of health wipes the slate.
 
 ## Measured
 
@@ -44,3 +44,10 @@ With 19 of 40 nodes lost it was 1.32 s (one seed).
   relays on a machine with four to six times more work than cores lost touch with each other 35,000 times in five minutes. Now
   timeouts stretch, by up to 2 s, while a node keeps waking late or most peers keep echoing late. The same simulation then
   gives 0. Failover is slower by as much, for the few seconds that the stretch lasts.
+- Tries that could not win lengthened the wait before one that could. After ten seconds without a majority, real relays took 3.9 s
+  to serve again. Hopeless tries now have a timer of their own.
+- With only two regions cut from each other, every node still has a majority, and those that could not hear a leader kept their
+  devices through the grace that is meant for elections. A replica that lacks a leader while too few others do now stops
+  its node serving, within 1.6 s in simulation.
+- Relapses were at first forgiven only after 128 s of health, and doubled the wait up to 64 s. After ten minutes of random faults
+  on nine VMs, leadership took about 40 s to go home.

@@ -43,8 +43,21 @@ I expected doubling alone to cope with long downloads. It took seven dials, and 
 request behind each download, fetching the tree again. Now a device that waits only for what it missed
 gives a ping 4 s, and no request is repeated while a ping is unanswered or a frame is half received.
 
+## What real faults then showed
+
+The figures above are for one fault at a time. `failover.toml` strikes eight times, and its last fault, the loss of a
+region, stalled sends for 13.5 s. `minority.toml` left devices with no relay for over 170 s. Both runs were on an
+overloaded machine, so the changes below are not the only difference from the later runs.
+
+| Cause | Change | After |
+|---|---|---|
+| True alarms doubled the patience too, so each fault dulled the device to the next. | The first prompt answer resets it. | Region's loss: 2.2 s |
+| A listener noticed a silent node only at its 20 s ping. | It pings 2 s after a message, then at doubling gaps up to 20 s. | Delivery wait p99 in `failover.toml`: 13.9 s, then 2.0 s |
+| The search backed off after six dials, though 19 of 40 nodes may be silent. | It stays brisk for a third of the relays. | `minority.toml`: 3.4 s |
+| A cluster with no majority refuses quickly, which ran the back-off up to its limit. | The gap is at most an eighth of the time spent searching, or a third if nobody is waiting. | After a 10 s outage: 9.6 s more, then 3.3 s |
+
 ## What remains
 
-Doubling trades against the promise. A device that has just had two false alarms waits 2 s for a pong,
-and would miss the 3 s if its region fell silent within the next 20. A device that only listens notices
-a silent node at its next idle ping, up to 20 s later.
+A listener that has had no message for half a minute still takes up to 20 s to notice a silent node. Pinging sooner would
+cost every idle phone its battery. The early pings cost the relay up to four more frames after each lull; that has not been
+measured apart.

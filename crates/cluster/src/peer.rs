@@ -27,7 +27,9 @@ pub(crate) struct Peer {
 
 impl Peer {
     /// A node that keeps failing waits up to two to this power times as long to lead again.
-    const MAX_DOUBLINGS: u32 = 5;
+    const MAX_DOUBLINGS: u32 = 3;
+    /// Its relapses are forgotten once it has been fit for this many times the settling time.
+    const FORGIVEN_AFTER: u32 = 10;
 
     pub(crate) fn new(session: u64) -> Self {
         Self { outboxes: Lane::ALL.map(|_| Outbox::new(session)), ..Self::default() }
@@ -86,7 +88,7 @@ impl Peer {
         let fit = live && self.beacon().is_some_and(|beacon| beacon.fit);
         match (fit, self.fit_since) {
             (true, None) => self.fit_since = Some(now),
-            (true, Some(since)) if now > since + timing.settle * (2 << Self::MAX_DOUBLINGS) => {
+            (true, Some(since)) if now > since + timing.settle * Self::FORGIVEN_AFTER => {
                 self.relapses = 0;
             }
             (false, Some(_)) => (self.fit_since, self.relapses) = (None, self.relapses + 1),

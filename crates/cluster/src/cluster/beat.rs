@@ -103,7 +103,10 @@ impl Cluster {
         };
         let since = context.now.checked_sub(grace);
         self.current = self.shards[0].has_live_quorum(context)
-            && self.shards.iter().all(|shard| shard.is_current(since));
+            && self
+                .shards
+                .iter()
+                .all(|shard| shard.is_current(since) && !shard.is_left_out(context));
 
         let active = context.roster.standing(context.config.id) == Some(Standing::Active);
         let serving = self.current && active && !context.leaving && context.failure.is_none();

@@ -178,8 +178,8 @@ impl Cluster {
 
     /// Whether this node votes in every shard, is caught up, and is in touch with a majority.
     ///
-    /// It turns false about a second after the node is cut off, in either direction, but stays
-    /// true through an ordinary election.
+    /// It turns false about a second after the node is cut off from a majority or from a leader, in
+    /// either direction, but stays true through an ordinary election.
     pub fn serving(&self) -> bool {
         self.context.serving
     }

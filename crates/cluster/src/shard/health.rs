@@ -45,6 +45,14 @@ impl Shard {
         sole && self.membership.voters.contains(&id) && self.freshness.as_of > since
     }
 
+    /// Whether this replica has no leader while too few others lack one to elect another. That is
+    /// no election: the shard is going on without it.
+    pub(crate) fn is_left_out(&self, context: &Context) -> bool {
+        self.leader.is_none()
+            && self.election.leaderless_for(context) > context.config.timing.election_timeout
+            && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
+    }
+
     pub(crate) fn has_live_quorum(&self, context: &Context) -> bool {
         self.membership.has_quorum(|id| context.is_live(id.node()))
     }

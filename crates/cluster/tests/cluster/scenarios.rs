@@ -96,6 +96,37 @@ fn a_cut_off_node_stops_serving_and_the_others_do_not() {
 }
 
 #[test]
+fn two_regions_cut_from_each_other_leave_the_serving_to_the_third() {
+    let mut world = World::serving(25, 9, 9);
+    for (one, other) in
+        [0, 3, 6].into_iter().flat_map(|a| [1, 4, 7].map(|b| (NodeId(a), NodeId(b))))
+    {
+        world.hardware.cut(one, other);
+        world.hardware.cut(other, one);
+    }
+    world.run(ms(1600));
+    for _ in 0..80 {
+        assert!(ids(0..9).into_iter().all(|id| world.cluster(id).serving() == (id.0 % 3 == 2)));
+        world.run(ms(100));
+    }
+    world.hardware.heal();
+    world.run_until("all serve again", secs(1), World::all_serve);
+    assert!(world.longest_stall() < ms(500));
+}
+
+#[test]
+fn a_node_that_fails_only_now_and_then_soon_leads_again() {
+    let mut world = World::serving(26, 3, 1);
+    for _ in 0..6 {
+        world.kill(NodeId(0));
+        world.run(secs(2));
+        world.start(NodeId(0));
+        world.run_until("it leads again", secs(5), |world| world.leader(0) == Some(NodeId(0)));
+        world.run(secs(30));
+    }
+}
+
+#[test]
 fn a_node_that_wakes_from_a_pause_does_not_serve_stale_state() {
     let mut world = World::serving(4, 3, 1);
     world.hardware.freeze(NodeId(1), secs(5));
