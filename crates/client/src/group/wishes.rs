@@ -262,10 +262,6 @@ impl Pending {
             {
                 refused(Reason::Forbidden, "only admins may remove other people")
             }
-            Aim::Leave if roster.public().member_count() == 1 => refused(
-                Reason::Invalid,
-                "the last member cannot leave, as nobody could commit that",
-            ),
             Aim::Policy(wished) if wished == policy => Some(Outcome::Moot),
             Aim::Policy(_) if !policy.is_admin(me) => {
                 refused(Reason::Forbidden, "only admins may change the policy")

@@ -189,7 +189,6 @@ fn the_next_sender_commits_a_leave_that_found_nobody_online() {
     world.send(0, group, "anyone?");
     world.verify(group);
     assert!(world.phones[1].heard(group).is_empty());
-    assert_eq!(reason(&world.grant(0, group, Wish::Leave)), Some(Reason::Invalid));
 }
 
 #[test]
@@ -293,4 +292,11 @@ fn a_claimer_whose_clock_has_fallen_behind_still_adds() {
     world.skip_days(0);
     let outcome = world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
     assert!(matches!(outcome, Outcome::Done { .. }), "{outcome:?}");
+}
+
+#[test]
+fn the_last_member_can_leave() {
+    let (mut world, group) = World::with_group(1);
+    assert!(matches!(world.grant(0, group, Wish::Leave), Outcome::Done { .. }));
+    assert_eq!(world.view(0, group).status(), Status::Removed);
 }

@@ -85,6 +85,10 @@ impl Desk {
     /// What to start, when nothing is under way: removals first, then other changes, then repair,
     /// and last whatever a device on the bench wants.
     pub(crate) fn next(&mut self, tree: &Tree, now: Instant) -> Move {
+        if self.tip.departure.devices.len() == tree.public.member_count() {
+            // Everyone has left, so the group is over.
+            return Move::Wait(None);
+        }
         if let Some(rejoiner) = self.recovery.take_due() {
             return Move::Invite(rejoiner, Task::Reseat);
         }

@@ -122,11 +122,6 @@ fn is_just(
                 _ if diary.revoked => true,
                 (Reason::Forbidden, Wish::SetPolicy(_)) => true,
                 (Reason::Forbidden, Wish::Add(_) | Wish::Remove(_)) => is_restricted(epochs),
-                // The last member cannot leave.
-                (Reason::Invalid, Wish::Leave) => epochs.all.values().any(|epoch| {
-                    epoch.witnesses.contains(&diary.device)
-                        && epoch.change.is_none_or(|change| change.members == 1)
-                }),
                 (_, Wish::Add(devices)) => devices.iter().copied().any(revoked),
                 _ => false,
             }
