@@ -170,10 +170,14 @@ impl Shard {
             self.dispatch(message, context);
         }
 
-        let Some(outbox) = context.outbox(node, Lane::Log) else { return };
+        let mut notice = None;
         if appends == 0 && told < commit {
             let position = Position { term: self.log().term_at(commit), index: commit };
-            outbox.push(&Item::Shard(self.shard, ShardItem::Commit(position)));
+            notice = self.forward(node, ShardItem::Commit(position), context);
+        }
+        let Some(outbox) = context.outbox(node, Lane::Log) else { return };
+        if let Some(notice) = notice {
+            outbox.push(&Item::Shard(self.shard, notice));
         }
         if self.lacks_entries(id) {
             outbox.want();
