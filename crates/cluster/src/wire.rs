@@ -26,8 +26,6 @@ pub(crate) enum Item {
     /// Asks shard 0's leader to make a change, if the list is still at this version.
     Request(u64, Change),
     Shard(ShardId, ShardItem),
-    /// Passes through a forwarder, less this many entries that it already has.
-    Via(Route, u64, Box<Item>),
 }
 
 pub(crate) enum ShardItem {
@@ -141,13 +139,6 @@ impl Item {
                 out.varint(*version);
                 change.encode(out);
             }
-            Self::Via(route, elided, item) => {
-                out.byte(255);
-                out.node(route.from);
-                out.node(route.to);
-                out.varint(*elided);
-                item.encode(out);
-            }
             Self::Shard(shard, item) => {
                 out.byte(item.tag());
                 out.varint(shard.0.into());
@@ -169,10 +160,6 @@ impl Item {
             1 => Self::Datagram(input.bytes()?),
             2 => Self::Roster(Roster::decode(input)?),
             3 => Self::Request(input.varint()?, Change::decode(input)?),
-            255 => {
-                let route = Route { from: input.node()?, to: input.node()? };
-                Self::Via(route, input.varint()?, Box::new(Self::decode(input, route)?))
-            }
             tag => Self::Shard(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }

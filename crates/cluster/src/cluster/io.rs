@@ -61,11 +61,6 @@ impl Cluster {
                 Item::Request(version, change) => {
                     self.shards[0].change_roster(version, &change, context);
                 }
-                Item::Via(route, elided, item) => {
-                    let Item::Shard(shard, item) = *item else { return Err(Malformed("via")) };
-                    let shard = self.shards.get_mut(usize::from(shard.0));
-                    shard.ok_or(Malformed("shard"))?.carry(route, elided, item, context);
-                }
                 Item::Shard(shard, item) => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     shard.ok_or(Malformed("shard"))?.handle(from, item, context);
@@ -173,15 +168,6 @@ impl Cluster {
     }
 
     fn frame(&mut self, to: NodeId, lane: Lane, now: Instant) -> Option<Bytes> {
-        if crate::shard::trials::is_forwarding() {
-            // A forwarder's frame should carry its whole region's share.
-            for node in self.links.iter().map(|node| node.id) {
-                let outbox = self.context.outbox(node, Lane::Log);
-                if outbox.is_some_and(|it| it.state() == LinkState::Ready && it.take_want()) {
-                    self.shards.iter_mut().for_each(|shard| shard.fill(node, &mut self.context));
-                }
-            }
-        }
         let outbox = self.context.outbox(to, lane).filter(|it| it.state() == LinkState::Ready)?;
         if outbox.take_want() {
             self.shards.iter_mut().for_each(|shard| shard.fill(to, &mut self.context));

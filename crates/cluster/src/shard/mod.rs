@@ -22,7 +22,6 @@ mod slack;
 mod snapshot;
 mod succession;
 mod tracker;
-pub(crate) mod trials;
 
 use std::sync::Arc;
 
@@ -60,7 +59,6 @@ pub(crate) struct Shard {
     dirty: bool,
     writes: Writes,
     slack: Slack,
-    trials: trials::Trials,
     snapshots: Snapshots,
     election: Election,
     ballot: Option<Ballot>,
@@ -107,7 +105,6 @@ impl Shard {
             dirty: true,
             writes: Writes::new(state),
             slack: Slack::default(),
-            trials: trials::Trials::default(),
             snapshots: Snapshots::new(snapshot, context),
             election: Election::default(),
             ballot: None,

@@ -97,7 +97,6 @@ impl Shard {
         snapshot: Option<(SnapshotMeta, Bytes)>,
         context: &mut Context,
     ) {
-        self.commit_by_five(context);
         let mut ready = self.node.ready();
         let (entries, committed) = (ready.take_entries(), ready.take_committed_entries());
         let messages = [ready.take_messages(), ready.take_persisted_messages()];
@@ -220,13 +219,7 @@ impl Shard {
         }
     }
 
-    fn transmit(&mut self, message: Message, context: &mut Context) {
-        let to = ReplicaId(message.to).node();
-        let Some(ShardItem::Raft(mut message)) =
-            self.forward(to, ShardItem::Raft(message), context)
-        else {
-            return;
-        };
+    fn transmit(&self, mut message: Message, context: &mut Context) {
         let (kind, accepted) = (message.msg_type, !message.reject);
         let due = self.slack_ends(context);
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };

@@ -170,14 +170,10 @@ impl Shard {
             self.dispatch(message, context);
         }
 
-        let mut notice = None;
+        let Some(outbox) = context.outbox(node, Lane::Log) else { return };
         if appends == 0 && told < commit {
             let position = Position { term: self.log().term_at(commit), index: commit };
-            notice = self.forward(node, ShardItem::Commit(position), context);
-        }
-        let Some(outbox) = context.outbox(node, Lane::Log) else { return };
-        if let Some(notice) = notice {
-            outbox.push(&Item::Shard(self.shard, notice));
+            outbox.push(&Item::Shard(self.shard, ShardItem::Commit(position)));
         }
         if self.lacks_entries(id) {
             outbox.want();

@@ -38,9 +38,6 @@ impl Shard {
     /// Each spends only a quarter of the commit time. So where these replicas are a majority
     /// themselves, and their own delay is what they time, it dies away.
     pub(super) fn slack_ends(&self, context: &Context) -> Instant {
-        if self.five(context).is_some_and(|five| !five.contains(&context.config.id)) {
-            return context.now + Duration::from_millis(100);
-        }
         let region = |node| context.roster.nodes.get(&node).map(|(node, _)| &node.region);
         let near = self.leader.is_some_and(|leader| region(leader) == region(context.config.id));
         let spare = if near { MOST.min(self.slack.commit_time / 4) } else { Duration::ZERO };
