@@ -79,7 +79,12 @@ fn soak(from: u64, seeds: u64, plant: Option<Plant>, threads: usize) -> bool {
 }
 
 fn replay(seed: u64, plant: Option<Plant>, log: tracing::Level) -> bool {
-    tracing_subscriber::fmt().without_time().with_ansi(false).with_max_level(log).init();
+    tracing_subscriber::fmt()
+        .without_time()
+        .with_ansi(false)
+        .log_internal_errors(false)
+        .with_max_level(log)
+        .init();
     let outcome = run(seed, plant);
     let verdict = outcome.violation.as_ref().map_or("passed".into(), |it| format!("FAILED {it}"));
     println!("seed {seed}, trace {:016x}: {verdict}", outcome.trace);

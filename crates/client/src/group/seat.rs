@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hawser_mls::{Limits, TreeSource, Welcome};
+use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Entry, Gap, Head, Record, Seat};
 use hawser_protocol::{DeviceId, Window};
 
@@ -101,7 +102,10 @@ impl Group {
         }
         self.outbox.renumber(0, cx);
         let Some((keys, name)) = open_welcome(&entry.welcome, &roster, shelf, cx) else {
-            return self.watch(roster, entry.record, GapCause::Unreadable, cx);
+            // A relay may keep a Welcome for longer than the device keeps the key to it.
+            let overdue = entry.time_ms.saturating_add(RETENTION_MS) < cx.device.log_ms();
+            let cause = if overdue { GapCause::Expired } else { GapCause::Unreadable };
+            return self.watch(roster, entry.record, cause, cx);
         };
         let member = Member::new(keys, roster, cx);
         member.announce(entry.record, entry.time_ms, Via::Welcome, cx);

@@ -4,7 +4,7 @@ use hawser_client::{Failure, GapCause, GroupEvent, Outcome, Status, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Subject, notice::Kind};
 
-use crate::world::{Crash, World};
+use crate::world::{Crash, DAY_MS, World};
 
 fn gaps(world: &World, phone: usize, group: GroupId) -> Vec<GapCause> {
     let cause = |event: &GroupEvent| {
@@ -195,4 +195,23 @@ fn a_device_learns_that_its_group_is_over_though_that_has_expired() {
     world.go_online(1);
     world.settle();
     assert_eq!(world.view(1, group).status(), Status::Removed);
+}
+
+#[test]
+fn a_welcome_that_outlives_its_key_is_blamed_on_nobody() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.go_offline(newcomer);
+    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    // To the newcomer it is a hundred days later, but the relay has not swept.
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let Some(Kind::Ready(ready)) = notice.kind.as_mut().filter(|_| phone == newcomer) {
+            ready.time_ms += 100 * DAY_MS;
+        }
+        vec![notice]
+    });
+    world.go_online(newcomer);
+    world.run(5000);
+    assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
 }

@@ -16,6 +16,8 @@ use crate::link::SessionId;
 pub(super) type Place = (GroupId, u64);
 
 const READS_AT_ONCE: usize = 64;
+/// However small the cache, or a reader with little credit would have each page read many times.
+const LEAST_PAGES: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const PAGE_LIFETIME: Duration = Duration::from_secs(20);
@@ -113,7 +115,8 @@ impl Pages {
 
     fn evict(&mut self, now: Instant) {
         while let Some(&(born, place)) = self.ages.front()
-            && (self.bytes > self.capacity || born + PAGE_LIFETIME <= now)
+            && (self.bytes > self.capacity && self.ages.len() > LEAST_PAGES
+                || born + PAGE_LIFETIME <= now)
         {
             self.ages.pop_front();
             self.bytes -= self.cached.remove(&place).map_or(0, |records| weight(&records));
@@ -123,4 +126,17 @@ impl Pages {
 
 fn weight(records: &[Bytes]) -> usize {
     records.iter().map(|record| record.len() + size_of::<Bytes>()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_pages_stay_however_small_the_cache() {
+        let (mut pages, group) = (Pages::new(0), GroupId::default());
+        (0..10).for_each(|at| pages.insert(Instant::now(), (group, at), vec!["record".into()]));
+        let kept = (0..10).filter(|at| !pages.get((group, *at)).is_empty());
+        assert!(kept.eq(6..10));
+    }
 }

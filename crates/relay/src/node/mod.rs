@@ -140,6 +140,8 @@ pub struct Node {
     serving: bool,
     started: Instant,
     now: Now,
+    /// The latest time in the logs, and when this node first saw it there.
+    logged: Now,
     pulse: Pulse,
     next_tick: Instant,
     updates: VecDeque<Update>,
@@ -161,6 +163,7 @@ impl Node {
             serving: false,
             started: now.instant,
             now,
+            logged: Now { wall_ms: 0, ..now },
             pulse: Pulse::new(now, settings.pulse_ms),
             next_tick: now.instant,
             updates: VecDeque::new(),
@@ -201,7 +204,14 @@ impl Node {
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
     pub fn handle_time(&mut self, now: Now) {
         self.cluster.handle_wall_clock(now.instant, Duration::from_millis(now.wall_ms));
-        self.now = Now { wall_ms: self.cluster.wall_time(now.instant).as_millis() as u64, ..now };
+        // Of two clocks the cluster believes the slower, but the logs can show that to be wrong.
+        let logged_ms = self.sequencer.logged_ms();
+        if logged_ms != self.logged.wall_ms {
+            self.logged = Now { wall_ms: logged_ms, ..now };
+        }
+        let least = Duration::from_millis(logged_ms) + (now.instant - self.logged.instant);
+        let agreed = self.cluster.wall_time(now.instant).max(least);
+        self.now = Now { wall_ms: agreed.as_millis() as u64, ..now };
         self.pulse.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }

@@ -212,6 +212,12 @@ impl Sequencer {
         self.state.spans(device)
     }
 
+    /// The latest time on any entry that this node has applied.
+    pub fn logged_ms(&self) -> u64 {
+        let times = (0..self.state.layout.shards()).map(|shard| self.state.shard(shard).time_ms);
+        times.max().unwrap_or(0)
+    }
+
     /// The number of a group's next record, if this node knows of the group.
     pub fn head(&self, group: GroupId) -> Option<u64> {
         self.state.group(group).map(|group| group.next_record)

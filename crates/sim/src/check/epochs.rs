@@ -138,7 +138,9 @@ impl<'a> Epochs<'a> {
 
             let mut seated = created;
             for (number, epoch) in &self.all {
-                let Some(change) = epoch.change else {
+                // With an epoch unseen, only the device itself can say that it kept its seat.
+                let follows = self.all.contains_key(&number.wrapping_sub(1));
+                let Some(change) = epoch.change.filter(|_| follows) else {
                     seated = epoch.witnesses.contains(&diary.device);
                     continue;
                 };
