@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use hawser_cluster::{Change, ColdStart, NodeId, NodeStatus, Standing};
+use hawser_relay::node::Node;
 
 use crate::world::{End, World, peer};
 
@@ -98,7 +99,11 @@ impl Operator {
             self.bury();
         }
         let deaths = self.burying.iter().map(|server| Change::DeclareDead(NodeId(*server as u16)));
-        let change = self.change.clone().filter(|it| !self.burying.contains(&subject(it)));
+        // A joiner that is lost before it is listed must be listed to be shown as dead.
+        let cluster = world.servers[asked].node().filter(|it| it.is_serving()).map(Node::cluster);
+        let unlisted = |id| cluster.is_some_and(|it| it.standing(NodeId(id as u16)).is_none());
+        let stands = |it: &Change| !self.burying.contains(&subject(it)) || unlisted(subject(it));
+        let change = self.change.clone().filter(stands);
         for change in deaths.chain(change) {
             world.with_node(asked, |node| _ = node.cluster_mut().change_nodes(change));
         }

@@ -172,3 +172,35 @@ fn read_back(world: &mut World, server: usize, group: GroupId) -> Verdict {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_client::{Event, GroupEvent};
+    use hawser_protocol::wire::Policy;
+
+    use super::*;
+    use crate::dice::DAY_MS;
+    use crate::world::End;
+
+    #[test]
+    fn a_slow_clock_is_outvoted_even_when_only_two_nodes_are_left() {
+        let mut dice = Dice::new(1);
+        let shape = Shape { nodes: 3, skew_ms: 0, ..Shape::draw(&mut dice, None) };
+        let mut world = World::new(shape, dice);
+        world.run_until(world.now() + ms(3000)).unwrap();
+        world.servers[0].clock_ms = -4000 * DAY_MS as i64;
+        world.stop(2, End::PowerCut);
+        world.run_until(world.now() + ms(20_000)).unwrap();
+
+        let asked_ms = world.true_ms();
+        world
+            .with_device(0, |it, now_ms| it.device.create_group("", Policy::default(), now_ms))
+            .unwrap();
+        world.run_until(world.now() + ms(5000)).unwrap();
+        let logged_ms = world.phones[0].diary.events.iter().find_map(|(_, event)| match event {
+            Event::Group(_, GroupEvent::Entered(entered)) => Some(entered.time_ms),
+            _ => None,
+        });
+        assert!(logged_ms > Some(asked_ms - 1000), "{logged_ms:?} is long before {asked_ms}");
+    }
+}

@@ -164,7 +164,8 @@ impl Sequencer {
                 self.notify(to, Revoked { device })
             }
             DeviceRequest::Claim(Claim { id, device }) => {
-                let Some(number) = self.state.active(device)?.claimed(to.device, id) else {
+                let claimed = self.state.active(device)?.claimed(to.device, id, self.now.wall_ms);
+                let Some(number) = claimed else {
                     self.give_key_package(to, about, device, None);
                     return Ok(());
                 };

@@ -29,6 +29,7 @@ struct Claim {
     claimer: DeviceId,
     id: u64,
     package: u64,
+    stocked_ms: u64,
 }
 
 impl Device {
@@ -42,7 +43,7 @@ impl Device {
     }
 
     pub(crate) fn shelf(&self, time_ms: u64) -> Shelf {
-        let kept = time_ms.saturating_sub(self.stocked_ms) < RETENTION_MS;
+        let kept = is_kept(self.stocked_ms, time_ms);
         let one_time = if kept { (self.one_time.end - self.one_time.start) as u32 } else { 0 };
         Shelf { batch: self.batch, one_time, last_resort: !self.last_resort.is_empty() }
     }
@@ -67,21 +68,26 @@ impl Device {
         self.one_time.clone()
     }
 
-    /// The package that this claim has been given.
-    pub(crate) fn claimed(&self, claimer: DeviceId, id: u64) -> Option<u64> {
+    /// The package that this claim has been given, unless that is now too old to hand out.
+    pub(crate) fn claimed(&self, claimer: DeviceId, id: u64, time_ms: u64) -> Option<u64> {
         let claim = self.claims.iter().find(|claim| (claim.claimer, claim.id) == (claimer, id));
-        claim.map(|claim| claim.package)
+        claim.filter(|claim| is_kept(claim.stocked_ms, time_ms)).map(|claim| claim.package)
     }
 
     pub(crate) fn can_give(&self, claimer: DeviceId, id: u64, time_ms: u64) -> bool {
-        self.claimed(claimer, id).is_none() && self.shelf(time_ms).one_time > 0
+        self.claimed(claimer, id, time_ms).is_none() && self.shelf(time_ms).one_time > 0
     }
 
     pub(crate) fn claim(&mut self, claimer: DeviceId, id: u64, time_ms: u64) {
         if self.can_give(claimer, id, time_ms) {
             self.claims.truncate(CLAIMS - 1);
-            self.claims.push_front(Claim { claimer, id, package: self.one_time.start });
+            let (package, stocked_ms) = (self.one_time.start, self.stocked_ms);
+            self.claims.push_front(Claim { claimer, id, package, stocked_ms });
             self.one_time.start += 1;
         }
     }
+}
+
+fn is_kept(stocked_ms: u64, time_ms: u64) -> bool {
+    time_ms.saturating_sub(stocked_ms) < RETENTION_MS
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{
     Certificate, Claim, Hello, Lookup, Message, Reason, Stock, notice::Kind,
 };
@@ -76,5 +77,9 @@ fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     assert_eq!(claim(&mut dock, 1), Ok(a.clone()));
     dock.node.fail_over();
     dock.send(1, stock);
-    assert_eq!([1, 2, 3].map(|id| claim(&mut dock, id)), [Ok(a), Ok(b), Ok(last)]);
+    assert_eq!([1, 2, 3].map(|id| claim(&mut dock, id)), [Ok(a), Ok(b), Ok(last.clone())]);
+
+    // Unless the repeat comes when its package is too old to hand out.
+    dock.node.now.wall_ms += RETENTION_MS;
+    assert_eq!(claim(&mut dock, 1), Ok(last));
 }

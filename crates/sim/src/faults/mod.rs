@@ -3,12 +3,17 @@
 //! Each run has its own few kinds of fault and its own pace, so that rare mixtures come up. A
 //! fault may lie in wait for a delicate [`Moment`], and then strikes the node that is having it.
 
+mod kinds;
+mod targets;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use hawser_cluster::NodeId;
 use hawser_cluster::sim::Weather;
-use hawser_cluster::{NodeId, ShardId};
 
+use self::kinds::{FAULTS, Fault};
+use self::targets::{crowd, cuts, victim};
 use crate::agenda::Agenda;
 use crate::dice::{DAY_MS, ms};
 use crate::operator::Operator;
@@ -18,47 +23,6 @@ use crate::world::{End, Image, MOMENTS, Moment, World};
 const SPELL: Duration = ms(10_000);
 /// How long a fault waits for its moment.
 const PATIENCE: Duration = ms(4000);
-
-#[derive(Debug, Clone, Copy, PartialEq)]
-enum Fault {
-    Kill,
-    PowerCut,
-    Blackout,
-    Handover,
-    Pause,
-    Wipe,
-    Rollback,
-    /// A node helps one side of a cut to commit, and comes back on the other side without that.
-    Defection,
-    LoseMinority,
-    BitRot,
-    Partition,
-    OneWayCut,
-    Flapping,
-    BadWeather,
-    SlowDisk,
-    BrokenDisk,
-    FullDisk,
-    SlowJobs,
-    WrongClock,
-    DaysPass,
-    AddNode,
-    RetireNode,
-    DeclareDead,
-    PhoneCrash,
-    PhoneLinkReset,
-    PhoneLinkSilent,
-    PhoneLinkSlow,
-}
-
-#[rustfmt::skip]
-const FAULTS: [Fault; 27] = {
-    use Fault::*;
-    [Kill, PowerCut, Blackout, Handover, Pause, Wipe, Rollback, Defection, LoseMinority, BitRot,
-     Partition, OneWayCut, Flapping, BadWeather, SlowDisk, BrokenDisk, FullDisk, SlowJobs, WrongClock,
-     DaysPass, AddNode, RetireNode, DeclareDead, PhoneCrash, PhoneLinkReset, PhoneLinkSilent,
-     PhoneLinkSlow]
-};
 
 /// What a fault leaves for later.
 enum Sequel {
@@ -359,44 +323,4 @@ impl Faults {
             world.hardware.cut(NodeId(from as u16), NodeId(to as u16));
         }
     }
-}
-
-/// Leaders are hit more often than their share.
-fn victim(world: &mut World, operator: &Operator) -> usize {
-    let survivors = operator.survivors();
-    let any = survivors[world.dice.between(0, survivors.len() - 1)];
-    let shard = ShardId(world.dice.between(1, world.shape.layout.shards().into()) as u16 - 1);
-    let leader = world.servers[any].node().and_then(|node| node.cluster().leader(shard));
-    let leader = leader.map(|node| usize::from(node.0)).filter(|it| survivors.contains(it));
-    leader.filter(|_| world.dice.one_in(2)).unwrap_or(any)
-}
-
-/// A server and some others, up to just over half of all, its own region first half the time.
-fn crowd(world: &mut World, operator: &Operator, server: usize) -> Vec<usize> {
-    let mut crowd = operator.survivors();
-    world.dice.shuffle(&mut crowd);
-    let (most, home) = (crowd.len() / 2 + 1, world.shape.region(server));
-    let (some, regional) = (world.dice.between(1, most), world.dice.one_in(2));
-    crowd.sort_by_key(|it| (*it != server, regional && world.shape.region(*it) != home));
-    crowd.truncate(world.dice.of([some, some, (most - 1).max(1)]));
-    crowd
-}
-
-/// The links between a side and the rest: both ways, one way, or only some of them.
-fn cuts(world: &mut World, fault: Fault, side: &[usize]) -> Vec<(usize, usize)> {
-    let (outward, inward) = match fault {
-        Fault::Partition => (true, true),
-        Fault::OneWayCut => world.dice.of([(true, false), (false, true)]),
-        _ => world.dice.of([(true, true), (true, false), (false, true)]),
-    };
-    let (partial, mut cuts) = (world.dice.one_in(4), Vec::new());
-    for &inside in side {
-        for outside in (0..world.servers.len()).filter(|server| !side.contains(server)) {
-            if !(partial && world.dice.one_in(2)) {
-                cuts.extend(outward.then_some((inside, outside)));
-                cuts.extend(inward.then_some((outside, inside)));
-            }
-        }
-    }
-    cuts
 }

@@ -1,0 +1,42 @@
+//! Every kind of fault.
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum Fault {
+    Kill,
+    PowerCut,
+    Blackout,
+    Handover,
+    Pause,
+    Wipe,
+    Rollback,
+    /// A node helps one side of a cut to commit, and comes back on the other side without that.
+    Defection,
+    LoseMinority,
+    BitRot,
+    Partition,
+    OneWayCut,
+    Flapping,
+    BadWeather,
+    SlowDisk,
+    BrokenDisk,
+    FullDisk,
+    SlowJobs,
+    WrongClock,
+    DaysPass,
+    AddNode,
+    RetireNode,
+    DeclareDead,
+    PhoneCrash,
+    PhoneLinkReset,
+    PhoneLinkSilent,
+    PhoneLinkSlow,
+}
+
+#[rustfmt::skip]
+pub(super) const FAULTS: [Fault; 27] = {
+    use Fault::*;
+    [Kill, PowerCut, Blackout, Handover, Pause, Wipe, Rollback, Defection, LoseMinority, BitRot,
+     Partition, OneWayCut, Flapping, BadWeather, SlowDisk, BrokenDisk, FullDisk, SlowJobs, WrongClock,
+     DaysPass, AddNode, RetireNode, DeclareDead, PhoneCrash, PhoneLinkReset, PhoneLinkSilent,
+     PhoneLinkSlow]
+};
