@@ -10,10 +10,13 @@ fn run_all(seeds: Range<u64>, plant: Option<Plant>) -> Totals {
     sweep(seeds, plant, threads, |_, _| {})
 }
 
-fn assert_caught(plant: Plant, seeds: Range<u64>) {
-    let Totals { failures, .. } = run_all(seeds, Some(plant));
-    let forked = failures.values().any(|it| it.promise == Promise::OneLog);
-    assert!(forked, "the checks missed {plant:?}: {failures:#?}");
+/// Any change to a core changes what each seed does, so this searches for one that forks.
+fn assert_caught(plant: Plant) {
+    let forked = (0..1000).step_by(25).any(|from| {
+        let Totals { failures, .. } = run_all(from..from + 25, Some(plant));
+        failures.values().any(|it| it.promise == Promise::OneLog)
+    });
+    assert!(forked, "the checks missed {plant:?}");
 }
 
 #[test]
@@ -56,10 +59,10 @@ fn a_seed_replays_exactly_in_another_process() {
 
 #[test]
 fn an_acknowledgement_before_the_sync_is_caught() {
-    assert_caught(Plant::AckBeforeSync, 0..60);
+    assert_caught(Plant::AckBeforeSync);
 }
 
 #[test]
 fn a_vote_under_an_old_id_is_caught() {
-    assert_caught(Plant::VoteUnderOldId, 0..150);
+    assert_caught(Plant::VoteUnderOldId);
 }

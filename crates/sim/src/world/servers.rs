@@ -122,7 +122,7 @@ impl World {
             timing: shape.timing,
         };
         let settings = Settings {
-            pulse_ms: 10,
+            pulse_ms: shape.pulse_ms,
             layout: shape.layout,
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
             trust: self.authority.trust(),
