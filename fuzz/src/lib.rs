@@ -2,6 +2,7 @@
 
 #![allow(dead_code, unused_imports, reason = "the tests use the rest")]
 
+pub mod cast;
 #[path = "../../crates/mls/tests/proof/dice.rs"]
 mod dice;
 #[path = "../../crates/mls/tests/proof/hostile/inlets.rs"]

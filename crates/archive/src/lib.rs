@@ -31,6 +31,8 @@ mod erasure;
 mod fetch;
 mod format;
 mod fragment;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod gather;
 mod holder;
 mod ids;

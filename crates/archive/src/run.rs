@@ -24,7 +24,7 @@ pub(crate) fn read(run: &Bytes) -> impl Iterator<Item = Record> {
     std::iter::from_fn(move || {
         let (step, elapsed, length): (u64, u64, usize) = format::take(&mut rest)?;
         let data = rest.split_off(..length)?;
-        (number, time_ms) = (number + step, time_ms.wrapping_add(elapsed));
+        (number, time_ms) = (number.checked_add(step)?, time_ms.wrapping_add(elapsed));
         Some(Record { number, time_ms, data: run.slice_ref(data) })
     })
 }

@@ -44,6 +44,8 @@ mod config;
 mod context;
 mod driver;
 mod event;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod ids;
 mod lane;
 mod log;

@@ -18,6 +18,8 @@ pub mod config;
 mod credentials;
 pub mod federation;
 mod file;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 pub mod gateway;
 pub mod link;
 pub mod node;

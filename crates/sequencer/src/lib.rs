@@ -14,6 +14,8 @@
 mod desk;
 mod entry;
 mod format;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod history;
 mod job;
 mod layout;

@@ -8,7 +8,7 @@ use crate::lane::Lane;
 use crate::wire::VERSION;
 
 #[derive(Clone, Copy)]
-pub(super) struct Hello {
+pub(crate) struct Hello {
     pub(super) from: NodeId,
     pub(super) to: NodeId,
     pub(super) lane: Lane,
@@ -17,7 +17,7 @@ pub(super) struct Hello {
 
 /// Why a peer that holds a certificate from our authority is turned away.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Refusal {
+pub(crate) enum Refusal {
     #[error("it speaks version {0} of the peer protocol, and this node version {VERSION}")]
     Version(u8),
     #[error("it has {theirs} shards, and this node {ours}")]
@@ -43,7 +43,7 @@ impl Hello {
         out.finish()
     }
 
-    pub(super) fn decode(frame: Bytes) -> Result<Self, Refusal> {
+    pub(crate) fn decode(frame: Bytes) -> Result<Self, Refusal> {
         let mut input = Reader(frame);
         match input.byte()? {
             VERSION => {}

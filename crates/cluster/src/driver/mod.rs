@@ -7,7 +7,7 @@ mod connection;
 mod dialer;
 mod disk;
 mod engine;
-mod hello;
+pub(crate) mod hello;
 mod network;
 mod snapshots;
 mod tls;

@@ -9,7 +9,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use crate::link::{Caller, SessionId};
 
 #[derive(Debug, Clone, PartialEq)]
-pub(super) enum Datagram {
+pub(crate) enum Datagram {
     /// To a shard's leader, from a device on the sending node.
     Request(Caller, Request),
     /// For a device on the receiving node.
@@ -22,11 +22,11 @@ pub(super) enum Datagram {
 
 #[derive(Debug, thiserror::Error)]
 #[error("a datagram is malformed, or is of a kind that this version does not know")]
-pub(super) struct Unreadable;
+pub(crate) struct Unreadable;
 
 impl Datagram {
     /// The bytes, and the lane to send them on. Every Post fits the first, so Posts keep order.
-    pub(super) fn encode(&self) -> (Lane, Bytes) {
+    pub(crate) fn encode(&self) -> (Lane, Bytes) {
         let mut out = Vec::new();
         match self {
             Self::Request(caller, request) => put_addressed(1, caller, request, &mut out),
@@ -45,7 +45,7 @@ impl Datagram {
         (if out.len() > MESSAGE_BYTES + 1024 { Lane::Bulk } else { Lane::Log }, out.into())
     }
 
-    pub(super) fn decode(mut bytes: Bytes) -> Result<Self, Unreadable> {
+    pub(crate) fn decode(mut bytes: Bytes) -> Result<Self, Unreadable> {
         Ok(match bytes.try_get_u8().map_err(|_| Unreadable)? {
             1 => Self::Request(get_caller(&mut bytes)?, get_message(&bytes)?),
             2 => Self::Notice(get_caller(&mut bytes)?, get_message(&bytes)?),

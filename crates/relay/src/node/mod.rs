@@ -1,6 +1,6 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
-mod datagram;
+pub(crate) mod datagram;
 mod job;
 mod log;
 mod members;

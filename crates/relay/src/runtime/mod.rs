@@ -7,7 +7,7 @@
 //! ```
 
 mod admin;
-mod devices;
+pub(crate) mod devices;
 mod error;
 mod listener;
 mod mailbox;

@@ -2,8 +2,8 @@
 
 mod connection;
 mod server;
-mod upgrade;
-mod websocket;
+pub(crate) mod upgrade;
+pub(crate) mod websocket;
 
 use std::io;
 use std::net::TcpStream;

@@ -7,7 +7,7 @@ const HEAD_BYTES: usize = 8 << 10;
 
 /// What to do about the bytes that have come so far.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Incomplete,
     /// Send this. The WebSocket begins after so many of the bytes.
     Upgrade(String, usize),
@@ -15,7 +15,7 @@ pub(super) enum Verdict {
     Respond(String),
 }
 
-pub(super) fn judge(head: &[u8]) -> Verdict {
+pub(crate) fn judge(head: &[u8]) -> Verdict {
     let mut headers = [httparse::EMPTY_HEADER; 64];
     let mut request = httparse::Request::new(&mut headers);
     let len = match request.parse(head) {

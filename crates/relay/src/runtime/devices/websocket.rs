@@ -18,7 +18,7 @@ const CONTROL_BYTES: u64 = 125;
 pub(super) const CLOSE: [u8; 4] = [0x88, 2, 0x03, 0xe8];
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Received {
+pub(crate) enum Received {
     Message(Vec<u8>),
     Ping(Vec<u8>),
     Close,
@@ -26,7 +26,7 @@ pub(super) enum Received {
 
 /// Puts a device's messages together, from bytes however they are cut.
 #[derive(Debug, Default)]
-pub(super) struct Reader {
+pub(crate) struct Reader {
     header: [u8; HEADER_BYTES],
     header_len: usize,
     payload: Option<Payload>,
@@ -46,12 +46,12 @@ struct Payload {
 
 impl Reader {
     /// Memory held for a message that is not whole yet.
-    pub(super) fn held_bytes(&self) -> usize {
+    pub(crate) fn held_bytes(&self) -> usize {
         self.message.as_ref().map_or(0, Vec::len)
     }
 
     /// Consumes `input` up to the end of the next message, which may have `limit` bytes.
-    pub(super) fn read(
+    pub(crate) fn read(
         &mut self,
         input: &mut &[u8],
         limit: usize,

@@ -1,0 +1,138 @@
+//! The stored formats and the gate, for a fuzzer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hawser_protocol::wire::{
+    CommitBody, CreationBody, MessageBody, Policy, Record, Removal, Revocation, Warrants,
+    record::Body,
+};
+use hawser_protocol::{DeviceId, Window};
+
+use crate::entry::Transition;
+use crate::format;
+use crate::history::{Checkpoint, EpochStart, Welcomes};
+use crate::layout::Layout;
+use crate::state::{Group, State};
+
+/// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.
+pub fn decode(data: &[u8]) {
+    drop((format::decode::<EpochStart>(data), format::decode::<Welcomes>(data)));
+    drop(format::decode::<Checkpoint>(data));
+    let state = || State::new(Layout { regions: 1, shards_per_region: 1 });
+    drop(state().restore(0, data));
+    if let Ok(entry) = format::decode(data) {
+        drop(state().apply(0, entry, &mut VecDeque::new()));
+    }
+}
+
+/// Lets the bytes choose records, and holds the gate to the words of `docs/protocol.md`.
+pub fn gate(data: &[u8]) {
+    let founders: Vec<DeviceId> = (0..4).map(device).collect();
+    let seats = founders.iter().map(|device| (*device, (0, 0))).collect();
+    let mut model = Model { seats, ..Model::default() };
+    let (policy, checkpoint) = (Some(Policy::default()), Some(Default::default()));
+    let transition = Transition { policy, checkpoint, founders, ..Transition::default() };
+    let body = Some(Body::Creation(CreationBody::default()));
+    let mut group = Group::found(&Record { body, ..Record::default() }, &transition)
+        .expect("this is a sound first record");
+    let (mut number, mut time_ms) = (1, 0);
+
+    for &[kind, a, b, c] in data.as_chunks().0 {
+        time_ms += [0, 1, Window::SPAN_MS / 2, Window::SPAN_MS][usize::from(kind >> 6)];
+        let epoch = model.commits.len() as u64;
+        let (body, closes_window, fit) = match kind % 8 {
+            0..4 => {
+                let sent = model.seats.get(&device(a)).map_or(0, |(_, sent)| *sent);
+                let (sender, sequence) = (device(a), sent + u64::from(b % 4));
+                let epoch = (epoch + 1).saturating_sub((c % 12).into());
+                let message = MessageBody { sender, sequence, epoch, ..Default::default() };
+                let fit = model.message(&message, time_ms);
+                (Body::Message(message), None, fit)
+            }
+            4 | 5 => {
+                let seated = |device: &DeviceId| model.seats.contains_key(device);
+                let removed: Vec<_> = devices(b).filter(seated).collect();
+                let added = devices(c).filter(|device| !seated(device)).collect();
+                let closes = !removed.is_empty() || kind & 8 != 0;
+                let (committer, epoch) = (device(a), epoch + u64::from(a >> 6));
+                let commit = CommitBody { committer, epoch, added, removed, ..Default::default() };
+                let fit = model.commit(&commit, closes, time_ms);
+                (Body::Commit(commit), Some(closes), fit)
+            }
+            6 => {
+                let (epoch, targets) = (epoch.saturating_sub(a.into()), devices(b).collect());
+                let revoke = |device| Revocation { device, ..Default::default() };
+                let warrants = Warrants {
+                    removals: vec![Removal { epoch, targets, ..Default::default() }],
+                    revocations: devices(c).map(revoke).collect(),
+                };
+                model.depart(&warrants);
+                (Body::Departure(warrants), None, true)
+            }
+            _ => {
+                group = format::decode(&format::encode(&group)).expect("it was just encoded");
+                continue;
+            }
+        };
+        let transition = closes_window.map(|it| Transition { closes_window: it, ..<_>::default() });
+        let record = Record { number, time_ms, body: Some(body), ..Record::default() };
+        assert_eq!(group.apply(&record, transition.as_ref()).is_ok(), fit, "{record:?}");
+        number += u64::from(fit);
+        assert_eq!((group.next_record, group.epoch()), (number, model.commits.len() as u64));
+    }
+}
+
+/// The gate as the protocol describes it, with the whole history at hand.
+#[derive(Default)]
+struct Model {
+    /// Each seat's first epoch, and how many messages it has sent.
+    seats: BTreeMap<DeviceId, (u64, u64)>,
+    /// For the commit that ended each epoch: its time, and whether it removed or set a policy.
+    commits: Vec<(u64, bool)>,
+    departing: BTreeSet<DeviceId>,
+}
+
+impl Model {
+    fn message(&mut self, message: &MessageBody, time_ms: u64) -> bool {
+        let Some((first, sent)) = self.seats.get_mut(&message.sender) else { return false };
+        let Some(since) = self.commits.get(message.epoch as usize..) else { return false };
+        let fit = message.epoch >= *first
+            && message.sequence == *sent + 1
+            && self.departing.is_empty()
+            && since.len() <= Window::EPOCHS
+            && since.iter().all(|(at_ms, closed)| !closed && time_ms - at_ms <= Window::SPAN_MS);
+        *sent += u64::from(fit);
+        fit
+    }
+
+    fn commit(&mut self, commit: &CommitBody, closes: bool, time_ms: u64) -> bool {
+        let fit = commit.epoch == self.commits.len() as u64 + 1
+            && self.seats.contains_key(&commit.committer);
+        if fit {
+            self.commits.push((time_ms, closes));
+            self.seats.retain(|device, _| !commit.removed.contains(device));
+            self.departing.retain(|device| !commit.removed.contains(device));
+            self.seats.extend(commit.added.iter().map(|device| (*device, (commit.epoch, 0))));
+        }
+        fit
+    }
+
+    fn depart(&mut self, warrants: &Warrants) {
+        for (device, (first, _)) in &self.seats {
+            let names = |it: &Removal| it.targets.contains(device) && *first <= it.epoch;
+            if warrants.removals.iter().any(names)
+                || warrants.revocations.iter().any(|it| it.device == *device)
+            {
+                self.departing.insert(*device);
+            }
+        }
+    }
+}
+
+fn device(number: u8) -> DeviceId {
+    DeviceId::from_bytes([number % 8; 16])
+}
+
+fn devices(set: u8) -> impl Iterator<Item = DeviceId> {
+    (0..8).filter(move |number| set >> number & 1 == 1).map(device)
+}

@@ -1,0 +1,39 @@
+//! One device of a federation of one node, the same every time.
+
+use hawser_client::{Config, Device};
+use hawser_mls::{Group, SigningKey};
+use hawser_protocol::wire::{Federation, Policy, Relay};
+use hawser_protocol::{Authority, GroupId, Identity, Terms, Trust};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+
+pub const NODE: &str = "node";
+pub const NOW_MS: u64 = 1_800_000_000_000;
+
+thread_local!(static CAST: (Identity, Federation, Group) = cast());
+
+fn cast() -> (Identity, Federation, Group) {
+    let rng = &mut ChaCha20Rng::seed_from_u64(0);
+    let authority = Authority::new(SigningKey::generate(rng));
+    let relays = vec![Relay { name: NODE.into(), ..Relay::default() }];
+    let federation = Federation { authority_key: authority.public_key(), relays, ..<_>::default() };
+    let terms = Terms { person: "ana".into(), enrol_by_ms: u64::MAX, valid_until_ms: u64::MAX };
+    let invitation = authority.invite(federation.clone(), terms, rng).unwrap();
+    let identity = Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap();
+    let (id, policy) = (GroupId::default().to_bytes(), Policy::default().to_extensions());
+    let keys = Group::create(&id, policy, &identity.mls(), &Trust::from(&federation), rng).unwrap();
+    (identity, federation, keys)
+}
+
+pub fn device() -> (Identity, Federation) {
+    CAST.with(|(identity, federation, _)| (identity.clone(), federation.clone()))
+}
+
+/// It has a message to send to its one group, which is the one that a notice names by default.
+pub fn member(config: Config) -> Device {
+    let (identity, federation, keys) = CAST.with(Clone::clone);
+    let mut device = Device::new(identity, federation.into(), config, [0; 32]);
+    let group = device.adopt(keys, NOW_MS).unwrap();
+    device.send(group, "ahoy".into(), NOW_MS).unwrap();
+    device
+}
