@@ -296,9 +296,13 @@ pub enum Lie {
         /// Whose.
         sender: DeviceId,
     },
-    /// The device makes no such commit.
+    /// The device makes no such commit, and believes no such departure.
     #[error("the relay asked for a removal that no member wished")]
     UnwarrantedRemoval,
+    /// By the device's own clock. It rejoins all the same, on a tree that the relay supplies, so
+    /// the user should look at who is in the group, and compare codes.
+    #[error("the relay says that recent messages have expired; check who is in the group")]
+    EarlyGap,
     /// The device is not added.
     #[error("the relay offered a key package that is not a valid one of {device}")]
     WrongKeyPackage {

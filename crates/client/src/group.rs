@@ -47,6 +47,8 @@ use wishes::Wishes;
 
 /// Hides the exact length of short messages, at 16 bytes each on average.
 const PADDING: Padding = Padding::Block(32);
+/// Soon, yet spread widely enough that a large group which has been reseated hardly notices.
+const LAST_RESORT_ROTATION_MS: u64 = 4 * 60 * 60 * 1000;
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -97,8 +99,11 @@ struct Member {
     keys: hawser_mls::Group,
     roster: Roster,
     window: Window,
-    /// The first epoch that it has keys for.
+    /// The first epoch that it has keys for, and when that began by the log's time.
     since: u64,
+    since_ms: u64,
+    /// Its leaf is still that of a last-resort key package, whose secret is kept for months.
+    last_resort: bool,
     /// The group is this device's own, and not in the log yet.
     creating: bool,
     /// When its leaf key was last replaced, and when it is next to be.
@@ -309,7 +314,8 @@ impl Member {
 
     /// Notes that the leaf key was replaced at this time.
     fn rotated(&mut self, time_ms: u64, cx: &mut Scope) {
-        let every_ms = cx.device.config.rotate_every_ms;
+        let soonest_ms = if self.last_resort { LAST_RESORT_ROTATION_MS } else { u64::MAX };
+        let every_ms = cx.device.config.rotate_every_ms.map(|ms| ms.min(soonest_ms));
         self.rotated_ms = time_ms;
         self.rotate_ms = every_ms.map(|ms| time_ms.saturating_add(cx.device.chance.around(ms)));
     }

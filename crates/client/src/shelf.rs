@@ -114,15 +114,17 @@ impl Shelf {
         self.packages.iter().rev().map(|(number, package)| (*number, &package.secrets))
     }
 
-    /// A group has been joined with this package.
-    pub(crate) fn spend(&mut self, number: u64, cx: &mut Context) {
-        if self.packages.get(&number).is_some_and(|package| package.last_resort) {
+    /// A group has been joined with this package. Returns whether it was a last resort.
+    pub(crate) fn spend(&mut self, number: u64, cx: &mut Context) -> bool {
+        let last_resort = self.packages.get(&number).is_some_and(|package| package.last_resort);
+        if last_resort {
             self.stocked.one_time = 0;
         } else {
             self.stocked.one_time = self.stocked.one_time.saturating_sub(1);
             self.packages.remove(&number);
             cx.outlet.touch(Key::Package(number));
         }
+        last_resort
     }
 
     /// All but the newest are no longer handed out, so they are kept only as a one-time package is.

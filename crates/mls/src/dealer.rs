@@ -10,7 +10,7 @@ use rand_core::CryptoRng;
 
 use crate::error::{Error, Violation};
 use crate::group::Group;
-pub use crate::group::Loot;
+pub use crate::group::{Loot, Poison};
 use crate::member::{CredentialCheck, Identity, Member};
 use crate::public::{Context, Judge, PublicGroup};
 use crate::secrets::{KeySchedule, LeafTemplate, PathKeys};

@@ -77,6 +77,7 @@ reasons! {
         LeafSource => "a leaf's source does not match where it appears (§7.3)",
         Lifetime => "the time is outside a key package's lifetime (§7.3)",
         LifetimeTooLong => "a key package's lifetime is longer than allowed (§7.2)",
+        LeafTooLarge => "a leaf is larger than the application allows",
         UnlistedExtension => "a leaf has an extension that its capabilities omit (§7.3)",
         MissingCapability => "a leaf does not support what the group requires (§7.3, §13.4)",
         InitKeyReused => "a key package's init key is also its leaf's key (§10.1)",

@@ -35,6 +35,11 @@ pub trait CredentialCheck {
     fn max_lifetime_seconds(&self) -> u64 {
         u64::MAX
     }
+
+    /// The most bytes that a leaf may have besides its credential. It must never be lowered either.
+    fn max_leaf_overhead(&self) -> usize {
+        usize::MAX
+    }
 }
 
 /// Believes every credential, and names a client by its hash. It authenticates nobody.

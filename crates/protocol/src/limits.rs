@@ -5,7 +5,7 @@ const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 /// How long a record is kept, from its time in the log.
 pub const RETENTION_MS: u64 = 30 * DAY_MS;
 
-/// The largest frame, either way. A tree of [`GROUP_MEMBERS`] fits in one.
+/// The largest frame, either way. A tree of [`TREE_BYTES`] fits in one.
 pub const FRAME_BYTES: usize = 15 << 20;
 
 /// The largest ciphertext of one message.
@@ -19,6 +19,28 @@ pub const GROUP_INFO_BYTES: usize = 64 << 10;
 
 /// The most devices in one group.
 pub const GROUP_MEMBERS: usize = 16_384;
+
+/// The most bytes in a leaf besides its certificate. Hawser's own have about 200.
+pub const LEAF_OVERHEAD_BYTES: usize = 384;
+
+/// The largest that a tree may be able to grow without gaining a member. [`GROUP_MEMBERS`] devices
+/// fit, unless many were sponsored, which lengthens their certificates.
+pub const TREE_BYTES: usize = 14 << 20;
+
+/// A person with this many devices, revoked ones included, can sponsor no more.
+pub const PERSON_DEVICES: usize = 64;
+
+/// A person whose devices hold this many seats, or did within retention, can create no more groups.
+pub const PERSON_SEATS: usize = 4096;
+
+/// The largest Ask. It has room to remove [`GROUP_MEMBERS`] devices.
+pub const ASK_BYTES: usize = 512 << 10;
+
+/// The most fields in one request, each item of a list counting as one.
+pub const REQUEST_FIELDS: usize = 2 * GROUP_MEMBERS;
+
+/// How many of its keys a sender may pass over between two messages of one epoch.
+pub const GENERATION_GAP: u32 = 1000;
 
 /// The most admins in a policy.
 pub const ADMINS: usize = 256;

@@ -33,6 +33,7 @@ impl From<hawser_mls::Error> for Denial {
             Error::Malformed(_) => Reason::Malformed,
             Error::Invalid(Violation::CredentialRefused) => Reason::BadCredential,
             Error::Invalid(Violation::Lifetime) => Reason::Expired,
+            Error::Invalid(Violation::LeafTooLarge) => Reason::TooLarge,
             _ => Reason::Invalid,
         }
         .because(error)

@@ -11,7 +11,7 @@ use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit};
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::trust::Trust;
-use crate::wire::{Certificate, DeviceId, GroupId, Message, Policy, Reason, Turn, Warrants};
+use crate::wire::{Certificate, DeviceId, GroupId, Message, Policy, Reason, Warrants};
 
 /// What a commit does, in the product's terms. Each list is sorted.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -84,19 +84,26 @@ pub fn judge_proposal(
     }
 }
 
-/// Checks that a Turn's warrants cover every member that it says to remove. Its holder must, even
+/// Checks that warrants cover every member that the relay says is going. A Turn's holder must, even
 /// if it could remove them in its own name: otherwise the relay could.
-pub fn judge_turn(trust: &Trust, group: &PublicGroup, turn: &Turn) -> Result<(), Denial> {
+///
+/// Returns those that rest on a Removal, each with the epoch of the latest.
+pub fn judge_warrants(
+    trust: &Trust,
+    group: &PublicGroup,
+    warrants: &Warrants,
+    going: &[DeviceId],
+) -> Result<Vec<(DeviceId, u64)>, Denial> {
     let owner = |id: &DeviceId| {
         Some((*id, Certificate::of(group.member_by_id((*id).into())?).grant.person))
     };
-    let (policy, going) = (Policy::of(group.extensions())?, turn.remove.iter().filter_map(owner));
-    check_warrants(trust, group, &policy, turn.warrants.clone(), going.collect()).map(drop)
+    let (policy, going) = (Policy::of(group.extensions())?, going.iter().filter_map(owner));
+    check_warrants(trust, group, &policy, warrants.clone(), going.collect())
 }
 
 /// Checks a group that is new to the caller, and returns its id and policy.
 pub fn judge_group(group: &PublicGroup) -> Result<(GroupId, Policy), Denial> {
-    if group.member_count() > GROUP_MEMBERS {
+    if 1 << group.depth() > GROUP_MEMBERS {
         return Err(Reason::TooLarge.because(format!("a group holds {GROUP_MEMBERS} devices")));
     }
     let id = GroupId::try_from(group.group_id()).map_err(|e| Reason::Invalid.because(e))?;
@@ -151,7 +158,10 @@ fn judge_change(
         warranted,
         policy: commit.extension_change().map(|_| next_policy),
         closes_window: !commit.removed().is_empty() || commit.extension_change().is_some(),
-        valid_until_ms: entering.map(valid_until_ms).min().unwrap_or(u64::MAX),
+        valid_until_ms: entering
+            .map(|member| valid_until_ms(member.node()))
+            .min()
+            .unwrap_or(u64::MAX),
     })
 }
 
@@ -240,12 +250,17 @@ fn proposer(proposer: &Proposer) -> Result<Certificate, Denial> {
     proposer.member().map(Certificate::of).ok_or_else(outsider)
 }
 
-fn valid_until_ms(member: &Member) -> u64 {
-    let lifetime = match member.node().fields().source {
+/// The last time at which a leaf may enter a group.
+pub fn valid_until_ms(leaf: &LeafNode) -> u64 {
+    let lifetime = match leaf.fields().source {
         LeafSource::KeyPackage(lifetime) => lifetime.not_after.0,
         _ => u64::MAX,
     };
-    Certificate::of(member).grant.valid_until_ms.min(lifetime.saturating_mul(1000))
+    Certificate::decode(leaf.credential())
+        .unwrap_or_default()
+        .grant
+        .valid_until_ms
+        .min(lifetime.saturating_mul(1000))
 }
 
 fn sorted<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<DeviceId> {

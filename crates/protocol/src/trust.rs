@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hawser_mls::{CredentialCheck, MemberId, SignaturePublicKey, UnixTime};
 
 use crate::certificate::BadCredential;
-use crate::limits::{KEY_PACKAGE_LIFETIME_S, SPONSORS};
+use crate::limits::{KEY_PACKAGE_LIFETIME_S, LEAF_OVERHEAD_BYTES, SPONSORS};
 use crate::statement::Statement;
 use crate::wire::{Certificate, Federation, Revocation};
 
@@ -92,5 +92,9 @@ impl CredentialCheck for Trust {
 
     fn max_lifetime_seconds(&self) -> u64 {
         KEY_PACKAGE_LIFETIME_S
+    }
+
+    fn max_leaf_overhead(&self) -> usize {
+        LEAF_OVERHEAD_BYTES
     }
 }

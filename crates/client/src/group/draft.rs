@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use hawser_mls::{BuiltCommit, CommitRequest, Error, Extensions, GroupInfo, Proposal, hash};
-use hawser_protocol::rules::{judge_proposal, judge_turn, unix_time};
+use hawser_protocol::rules::{judge_proposal, unix_time};
 use hawser_protocol::wire::{Commit, CommitBody, Message, Need, Propose, Turn};
 use hawser_protocol::{Denial, DeviceId};
 
@@ -70,10 +70,6 @@ impl Member {
         }
         let basis = basis(agenda, Some(turn));
         if offers.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
-            if !turn.remove.is_empty() {
-                judge_turn(&cx.device.trust, self.roster.public(), turn)
-                    .map_err(|_| Pass::Unwarranted)?;
-            }
             let cited = if agenda.alone { &[][..] } else { &turn.proposals };
             let built = match self.build(name, agenda, turn, cited, cx) {
                 // The engine leaves out what breaks MLS. Only now is the policy worth checking too.

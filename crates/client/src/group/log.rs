@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
+use hawser_protocol::rules::judge_warrants;
 use hawser_protocol::wire::{
     Certificate, CommitBody, MessageBody, Record, Warrants, Who, record::Body,
 };
-use hawser_protocol::{DeviceId, planted, sequence_in};
+use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
 use super::senders::Senders;
@@ -34,7 +35,7 @@ impl Group {
                 Ok(verdict) => self.take_commit(record, commit, &verdict, shelf, cx),
                 Err(denial) => return self.feed.balk(record.number, Lie::BadCommit(denial), cx),
             },
-            Some(Body::Departure(warrants)) => self.take_departure(warrants, cx),
+            Some(Body::Departure(warrants)) => self.take_departure(record, warrants, cx),
             Some(Body::Creation(_)) => self.take_creation(record, cx),
             None => {}
         }
@@ -125,9 +126,10 @@ impl Group {
                         member.roster = verdict.next.clone();
                         member.window.advance(record.time_ms, verdict.closes_window);
                         if change.updated.contains(&me) {
+                            member.last_resort = false;
                             member.rotated(cx.device.now_ms, cx);
                         }
-                        self.senders.note(change, cx);
+                        self.senders.note(change, epoch, cx);
                         self.outbox.rewind_before(member.window.oldest(record.time_ms));
                         member.announce(
                             record.number,
@@ -152,14 +154,30 @@ impl Group {
     }
 
     /// When every member is to be removed, nobody is left to commit that, and the group is over.
-    fn take_departure(&mut self, warrants: &Warrants, cx: &mut Scope) {
+    fn take_departure(&mut self, record: &Record, warrants: &Warrants, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
-        let asked = warrants.removals.iter().flat_map(|removal| &removal.targets);
+        let asked = warrants.removals.iter().flat_map(|removal| {
+            let meant = |device: &&DeviceId| !self.senders.has_outlived(**device, removal.epoch);
+            removal.targets.iter().filter(meant)
+        });
         let revoked = warrants.revocations.iter().map(|revocation| &revocation.device);
-        self.departing.extend(asked.chain(revoked).filter(|device| roster.contains(**device)));
+        let going: Vec<_> =
+            asked.chain(revoked).copied().filter(|device| roster.contains(*device)).collect();
+        if !self.is_warranted(&going, warrants, cx) {
+            return cx.alarm(record.number, Lie::UnwarrantedRemoval);
+        }
+        self.departing.extend(going);
         if self.departing.len() == roster.public().member_count() {
             self.unseat(roster.epoch() + 1, None, cx);
         }
+    }
+
+    /// Whether members really asked for these devices to be removed from their present seats.
+    pub(super) fn is_warranted(&self, going: &[DeviceId], warrants: &Warrants, cx: &Scope) -> bool {
+        let Some(roster) = self.roster().filter(|_| !going.is_empty()) else { return true };
+        judge_warrants(&cx.device.trust, roster.public(), warrants, going).is_ok_and(|asked| {
+            !asked.iter().any(|(device, epoch)| self.senders.has_outlived(*device, *epoch))
+        })
     }
 }
 
@@ -173,7 +191,8 @@ impl Member {
         cx: &mut Scope,
     ) -> Option<Content> {
         let MessageBody { sender, sequence, epoch, .. } = *message;
-        if epoch < self.since {
+        // Only a message that raced this device's entry can be from before it.
+        if epoch < self.since && record.time_ms.saturating_sub(self.since_ms) <= Window::SPAN_MS {
             senders.pass_over(sender, sequence, cx);
             return None;
         }

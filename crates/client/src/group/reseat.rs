@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use hawser_mls::{CommitRequest, Extensions, KeyPackage, Proposal, hash};
-use hawser_protocol::rules::unix_time;
+use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{Certificate, CommitBody, Message, Record, Turn};
 
 use super::content::NAME_EXTENSION;
@@ -18,6 +18,9 @@ use crate::event::{GapCause, Via};
 use crate::roster::Verdict;
 use crate::shelf::Shelf;
 
+/// One package that expired on the way to the relay would have the whole commit refused.
+const MARGIN_MS: u64 = 10 * 60 * 1000;
+
 impl Member {
     /// Answers a Turn that holds the other members' key packages.
     pub(super) fn reseat(
@@ -27,8 +30,9 @@ impl Member {
         offers: &mut Offers,
         cx: &mut Scope,
     ) -> Result<(), Pass> {
+        let until_ms = cx.device.log_ms().saturating_add(MARGIN_MS);
         let mut pairs: Vec<[Proposal; 2]> =
-            turn.reseat.iter().filter_map(|package| self.replacement(package)).collect();
+            turn.reseat.iter().filter_map(|package| self.replacement(package, until_ms)).collect();
         let built = loop {
             if pairs.is_empty() {
                 return Err(Pass::Idle);
@@ -56,12 +60,14 @@ impl Member {
         Ok(())
     }
 
-    /// The proposals that give a member the leaf in this package, if it is that member's.
-    fn replacement(&self, package: &Bytes) -> Option<[Proposal; 2]> {
+    /// The proposals that give a member the leaf in this package, if it is that member's and will
+    /// last until this time.
+    fn replacement(&self, package: &Bytes, until_ms: u64) -> Option<[Proposal; 2]> {
         let package = KeyPackage::from_bytes(package).ok()?;
         let credential = package.leaf_node.credential();
-        let member = self.roster.member(Certificate::decode(credential).ok()?.device())?;
-        (member.credential() == credential)
+        let certificate = Certificate::decode(credential).ok()?;
+        let member = self.roster.member(certificate.device())?;
+        (member.credential() == credential && valid_until_ms(&package.leaf_node) >= until_ms)
             .then(|| [Proposal::Remove(member.leaf()), Proposal::Add(package.clone())])
     }
 }
@@ -81,10 +87,10 @@ impl Group {
         if matches!(self.standing, Standing::Watching { unreadable: None, .. }) {
             return self.watch_commit(record, verdict, cx);
         }
-        let Some((keys, name)) = open_welcome(&body.welcome, &roster, shelf, cx) else {
+        let Some((member, name)) = open_welcome(&body.welcome, &roster, record.time_ms, shelf, cx)
+        else {
             return self.watch(roster, record.number, GapCause::Unreadable, cx);
         };
-        let member = Member::new(keys, roster, cx);
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
         if self.name.is_empty() {
             self.name = name;

@@ -29,9 +29,21 @@ struct Header {
 #[derive(Serialize, Deserialize)]
 enum SavedStanding {
     Invited,
-    Member { window: Window, since: u64, creating: bool, rotated_ms: u64 },
-    Watching { blind: bool, unreadable: Option<u64> },
-    Lost { epoch: u64 },
+    Member {
+        window: Window,
+        since: u64,
+        since_ms: u64,
+        last_resort: bool,
+        creating: bool,
+        rotated_ms: u64,
+    },
+    Watching {
+        blind: bool,
+        unreadable: Option<u64>,
+    },
+    Lost {
+        epoch: u64,
+    },
     Removed,
 }
 
@@ -88,11 +100,27 @@ impl Group {
         let roster = |public| Roster::new(public).map_err(|_| LoadError::Damaged);
         group.standing = match standing {
             SavedStanding::Invited => Standing::Invited,
-            SavedStanding::Member { window, since, creating, rotated_ms } => {
+            SavedStanding::Member {
+                window,
+                since,
+                since_ms,
+                last_resort,
+                creating,
+                rotated_ms,
+            } => {
                 let keys = hawser_mls::Group::load(cx.device.identity.key().clone(), keys)?;
                 let (roster, rotate_ms) = (roster(keys.public().clone())?, None);
-                let mut member =
-                    Member { keys, roster, window, since, creating, rotated_ms, rotate_ms };
+                let mut member = Member {
+                    keys,
+                    roster,
+                    window,
+                    since,
+                    since_ms,
+                    last_resort,
+                    creating,
+                    rotated_ms,
+                    rotate_ms,
+                };
                 member.rotated(rotated_ms, cx);
                 Standing::Member(Box::new(member))
             }
@@ -111,8 +139,17 @@ impl Group {
         let standing = match self.standing {
             Standing::Invited => SavedStanding::Invited,
             Standing::Member(ref member) => {
-                let Member { ref window, since, creating, rotated_ms, .. } = **member;
-                SavedStanding::Member { window: window.clone(), since, creating, rotated_ms }
+                let Member {
+                    ref window, since, since_ms, last_resort, creating, rotated_ms, ..
+                } = **member;
+                SavedStanding::Member {
+                    window: window.clone(),
+                    since,
+                    since_ms,
+                    last_resort,
+                    creating,
+                    rotated_ms,
+                }
             }
             Standing::Watching { blind, unreadable, .. } => {
                 SavedStanding::Watching { blind, unreadable }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hawser_mls::{Limits, TreeSource, Welcome};
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::limits::{GENERATION_GAP, RETENTION_MS};
 use hawser_protocol::wire::{Entry, Gap, Head, Record, Seat};
 use hawser_protocol::{DeviceId, Window};
 
@@ -25,7 +25,8 @@ impl Group {
         creating: bool,
         cx: &mut Scope,
     ) -> Self {
-        let member = Member { creating, ..Member::new(keys, roster, cx) };
+        let member =
+            Member { creating, ..Member::new(keys, roster, cx.device.log_ms(), false, cx) };
         if !creating {
             member.announce(0, cx.device.log_ms(), Via::Founding, cx);
         }
@@ -62,6 +63,10 @@ impl Group {
     /// The records before this one have expired unread.
     pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
+            // Rejoining takes the relay's word for the tree, so a liar would welcome the excuse.
+            if cx.device.now_ms.saturating_sub(self.read_ms) < RETENTION_MS / 2 {
+                cx.alarm(self.feed.cursor, Lie::EarlyGap);
+            }
             self.stand_lost(epoch, self.feed.cursor, first_kept, cx);
         }
     }
@@ -101,16 +106,14 @@ impl Group {
             return self.stand(Standing::Watching { roster, blind: true, unreadable: None }, cx);
         }
         self.outbox.renumber(0, cx);
-        let Some((keys, name)) = open_welcome(&entry.welcome, &roster, shelf, cx) else {
-            // A relay may keep a Welcome for longer than the device keeps the key to it.
-            let overdue = entry.time_ms.saturating_add(RETENTION_MS) < cx.device.log_ms();
-            let cause = if overdue { GapCause::Expired } else { GapCause::Unreadable };
-            return self.watch(roster, entry.record, cause, cx);
+        let Some((member, name)) = open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
+        else {
+            return self.watch(roster, entry.record, GapCause::Unreadable, cx);
         };
-        let member = Member::new(keys, roster, cx);
         member.announce(entry.record, entry.time_ms, Via::Welcome, cx);
         self.name = name;
         self.stand(Standing::Member(Box::new(member)), cx);
+        self.senders.seat(cx.device.id, entry.epoch, cx);
     }
 
     /// The keys are of no more use from this record on, so the device will rejoin.
@@ -126,7 +129,7 @@ impl Group {
         let join = |own| hawser_mls::Group::join_by_commit(&verdict.commit, own, key.clone()).ok();
         let standing = match self.offers.held().commits.iter().find_map(join) {
             Some(keys) => {
-                let member = Member::new(keys, roster, cx);
+                let member = Member::new(keys, roster, record.time_ms, false, cx);
                 let via = Via::Rejoining(Arc::clone(&verdict.change));
                 member.announce(record.number, record.time_ms, via, cx);
                 Standing::Member(Box::new(member))
@@ -185,11 +188,27 @@ impl Group {
 }
 
 impl Member {
-    pub(super) fn new(mut keys: hawser_mls::Group, roster: Roster, cx: &mut Scope) -> Self {
-        keys.set_limits(Limits { reordering: REORDERING, ..keys.limits() });
+    fn new(
+        mut keys: hawser_mls::Group,
+        roster: Roster,
+        since_ms: u64,
+        last_resort: bool,
+        cx: &mut Scope,
+    ) -> Self {
+        keys.set_limits(Limits { generation_gap: GENERATION_GAP, reordering: REORDERING, ..keys.limits() });
         let (since, (creating, rotated_ms, rotate_ms)) = (roster.epoch(), Default::default());
         let window = Window::new(since);
-        let mut member = Self { keys, roster, window, since, creating, rotated_ms, rotate_ms };
+        let mut member = Self {
+            keys,
+            roster,
+            window,
+            since,
+            since_ms,
+            last_resort,
+            creating,
+            rotated_ms,
+            rotate_ms,
+        };
         member.rotated(cx.device.now_ms, cx);
         member
     }
@@ -207,13 +226,14 @@ impl Member {
     }
 }
 
-/// The keys and the name that a Welcome holds for one of the device's packages.
+/// The membership and the name that a Welcome holds for one of the device's packages.
 pub(super) fn open_welcome(
     welcome: &[u8],
     roster: &Roster,
+    time_ms: u64,
     shelf: &mut Shelf,
     cx: &mut Scope,
-) -> Option<(hawser_mls::Group, String)> {
+) -> Option<(Member, String)> {
     let welcome = Welcome::from_bytes(welcome).ok()?;
     let (key, tree) = (cx.device.identity.key(), TreeSource::Shared(roster.public()));
     let (number, (keys, info)) = shelf.secrets().find_map(|(number, package)| {
@@ -221,6 +241,7 @@ pub(super) fn open_welcome(
             hawser_mls::Group::join(&welcome, package, key.clone(), tree, &[], &cx.device.trust);
         Some((number, joined.ok()?))
     })?;
-    shelf.spend(number, cx.device);
-    Some((keys, info.extensions.get(NAME_EXTENSION).and_then(name_in).unwrap_or_default()))
+    let last_resort = shelf.spend(number, cx.device);
+    let member = Member::new(keys, roster.clone(), time_ms, last_resort, cx);
+    Some((member, info.extensions.get(NAME_EXTENSION).and_then(name_in).unwrap_or_default()))
 }

@@ -1,53 +1,69 @@
-//! Each sender's last sequence number, by which a relay that replays or drops messages is caught.
+//! What a member has seen of each seat, by which a relay that replays or drops things is caught.
 
 use std::collections::HashMap;
 
 use foldhash::fast::RandomState;
 use hawser_protocol::DeviceId;
+use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
 use crate::event::{Change, Lie};
 use crate::store::Part;
 
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Sender {
+    /// Its last sequence number.
+    last: u64,
+    /// The epoch that began its seat, or 0 if that was not seen.
+    seated: u64,
+}
+
 /// A device that sat in the group before this one is listed only once it has been heard.
 #[derive(Debug, Default)]
-pub(super) struct Senders(pub(super) HashMap<DeviceId, u64, RandomState>);
+pub(super) struct Senders(pub(super) HashMap<DeviceId, Sender, RandomState>);
 
 impl Senders {
     /// Whether this number has been heard, or passed.
     pub(super) fn replay(&self, sender: DeviceId, sequence: u64) -> Option<Lie> {
-        let last = self.0.get(&sender).copied().unwrap_or_default();
+        let last = self.0.get(&sender).map_or(0, |known| known.last);
         (sequence <= last).then_some(Lie::Replayed { sender, sequence })
     }
 
     /// Notes an authentic message that is no replay.
     pub(super) fn hear(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) -> Option<Lie> {
-        let missing = self.0.insert(sender, sequence).map_or(0, |last| sequence - last - 1);
+        let known = self.0.entry(sender).or_insert(Sender { last: sequence - 1, seated: 0 });
+        let missing = sequence - std::mem::replace(&mut known.last, sequence) - 1;
         cx.touch(Part::Sender(sender));
         (missing > 0).then_some(Lie::SkippedMessages { sender, missing })
     }
 
     /// Notes a message that could not be read, and so rests on the relay's word alone.
     pub(super) fn pass_over(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) {
-        if let Some(last) =
-            self.0.get_mut(&sender).filter(|last| last.checked_add(1) == Some(sequence))
-        {
-            *last = sequence;
+        let is_next = |known: &&mut Sender| known.last.checked_add(1) == Some(sequence);
+        if let Some(known) = self.0.get_mut(&sender).filter(is_next) {
+            known.last = sequence;
             cx.touch(Part::Sender(sender));
         }
     }
 
+    /// Whether a Removal that was signed in this epoch is known to be for an earlier seat.
+    pub(super) fn has_outlived(&self, device: DeviceId, epoch: u64) -> bool {
+        self.0.get(&device).is_some_and(|known| known.seated > epoch)
+    }
+
     /// A seat's numbers begin and end with it.
-    pub(super) fn note(&mut self, change: &Change, cx: &mut Scope) {
+    pub(super) fn note(&mut self, change: &Change, epoch: u64, cx: &mut Scope) {
         for device in &change.removed {
             if self.0.remove(device).is_some() {
                 cx.touch(Part::Sender(*device));
             }
         }
-        for device in &change.added {
-            self.0.insert(*device, 0);
-            cx.touch(Part::Sender(*device));
-        }
+        change.added.iter().for_each(|device| self.seat(*device, epoch, cx));
+    }
+
+    pub(super) fn seat(&mut self, device: DeviceId, epoch: u64, cx: &mut Scope) {
+        self.0.insert(device, Sender { last: 0, seated: epoch });
+        cx.touch(Part::Sender(device));
     }
 
     pub(super) fn clear(&mut self, cx: &mut Scope) {

@@ -82,6 +82,7 @@ impl Group {
         let agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         if let Some(turn) = turn {
             let answer = match turn.reseat.is_empty() {
+                _ if !self.is_warranted(&turn.remove, &turn.warrants, cx) => Err(Pass::Unwarranted),
                 true => member.commit(&self.name, &agenda, &turn, &mut self.offers, cx),
                 false => member.reseat(&self.name, &turn, &mut self.offers, cx),
             };

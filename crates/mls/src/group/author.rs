@@ -55,6 +55,8 @@ pub(super) struct Plan<'a> {
     pub(super) psk_secret: Secret,
     pub(super) authenticated_data: &'a [u8],
     pub(super) welcome_extensions: Extensions,
+    #[cfg(feature = "dealer")]
+    pub(super) poison: Option<super::Poison>,
 }
 
 impl Author<'_> {
@@ -71,6 +73,9 @@ impl Author<'_> {
         let own_path = plan.with_path.then(|| OwnPath::derive(&leaf_secret, &draft.tree, leaf));
         let path = own_path.as_ref().map(|own| self.path(own, leaf, &mut draft, judge, rng));
         let path = path.transpose()?;
+        #[cfg(feature = "dealer")]
+        let path =
+            path.map(|path| plan.poison.into_iter().fold(path, |path, it| it.spoil_path(path)));
         let path_encryptions = path.as_ref().map_or(0, UpdatePath::encryptions);
 
         let content = FramedContent {
@@ -86,6 +91,8 @@ impl Author<'_> {
         let joiner_secret = joiner_secret(self.init_secret, &commit_secret, &context.encoded);
         let schedule = KeySchedule::join(&joiner_secret, &plan.psk_secret, &context);
         let tag = schedule.confirmation_tag;
+        #[cfg(feature = "dealer")]
+        let tag = plan.poison.into_iter().fold(tag, |tag, it| it.spoil_tag(tag));
         let commit = signed.into_message(Some(&tag), self.membership_key);
 
         let next = PublicGroup::assemble(context, draft.tree, tag);

@@ -29,6 +29,9 @@ pub struct CommitRequest<'a> {
     pub credential: Option<&'a [u8]>,
     /// The external pre-shared keys that the proposals name.
     pub psks: &'a [ExternalPsk],
+    /// Makes the commit unusable, on purpose.
+    #[cfg(feature = "dealer")]
+    pub poison: Option<super::Poison>,
 }
 
 /// A proposal that may go in: first the member's own, and then the cited.
@@ -81,6 +84,8 @@ impl Group {
             authenticated_data: request.authenticated_data,
             welcome_extensions: request.welcome_extensions,
             proposals: chosen,
+            #[cfg(feature = "dealer")]
+            poison: request.poison,
             draft,
         };
         Ok(BuiltCommit { used, skipped, refused, ..author.commit(plan, judge, rng)? })

@@ -136,6 +136,8 @@ impl Group {
             membership_key: None,
         };
         let plan = Plan {
+            #[cfg(feature = "dealer")]
+            poison: None,
             proposals,
             draft,
             with_path: true,

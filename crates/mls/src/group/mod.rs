@@ -8,6 +8,8 @@ mod join;
 mod loot;
 mod messages;
 mod pending;
+#[cfg(feature = "dealer")]
+mod poison;
 mod propose;
 mod save;
 mod stage;
@@ -21,6 +23,8 @@ pub use join::TreeSource;
 pub use loot::Loot;
 pub use messages::{Decrypted, Padding, SignatureCache};
 pub use pending::{Held, PendingCommit, UpdateSecret};
+#[cfg(feature = "dealer")]
+pub use poison::Poison;
 pub use save::Write;
 pub use stage::{Staged, StagedCommit};
 pub use state::Group;

@@ -28,7 +28,7 @@ impl Judge<'_> {
         group_id: &[u8],
         leaf: LeafIndex,
     ) -> Result<Member, Error> {
-        let key = check_signed_form(&node, group_id, leaf)?;
+        let key = self.check_signed_form(&node, group_id, leaf)?;
         Ok(Member::new(leaf, self.identify(node.credential(), &key)?, node)?)
     }
 
@@ -44,7 +44,7 @@ impl Judge<'_> {
             if let LeafSource::KeyPackage(lifetime) = node.fields().source {
                 self.check_span(lifetime)?;
             }
-            let key = check_form(&node)?;
+            let key = self.check_size_and_form(&node)?;
             claims.push(node.claim(&key, &context.group_id, leaf).ok_or(Violation::LeafSignature)?);
             if claims.len() == SIGNATURE_BATCH {
                 settle(&mut claims)?;
@@ -62,7 +62,7 @@ impl Judge<'_> {
         node: LeafNode,
         group_id: &[u8],
     ) -> Result<Member, Error> {
-        let key = check_signed_form(&node, group_id, old.leaf())?;
+        let key = self.check_signed_form(&node, group_id, old.leaf())?;
         let unchanged = key == old.signature_key() && node.credential() == old.credential();
         let id = if unchanged { old.id() } else { self.identify(node.credential(), &key)? };
         let new = Member::new(old.leaf(), id, node)?;
@@ -97,11 +97,30 @@ impl Judge<'_> {
             return Err(Violation::InitKeyReused.into());
         }
         // A key package's leaf is signed without a group or a place.
-        let key = check_signed_form(node, &[], LeafIndex(0))?;
+        let key = self.check_signed_form(node, &[], LeafIndex(0))?;
         if !package.is_signed_by(&key) {
             return Err(Violation::KeyPackageSignature.into());
         }
         Ok(self.identify(node.credential(), &key)?)
+    }
+
+    /// Checks all that depends on the leaf alone, and returns the key that signed it.
+    fn check_signed_form(
+        self,
+        node: &LeafNode,
+        group_id: &[u8],
+        leaf: LeafIndex,
+    ) -> Result<SignaturePublicKey, Error> {
+        let key = self.check_size_and_form(node)?;
+        let signed = node.claim(&key, group_id, leaf).is_some_and(|claim| claim.holds());
+        if signed { Ok(key) } else { Err(Violation::LeafSignature.into()) }
+    }
+
+    fn check_size_and_form(self, node: &LeafNode) -> Result<SignaturePublicKey, Error> {
+        if node.as_bytes().len() - node.credential().len() > self.check.max_leaf_overhead() {
+            return Err(Violation::LeafTooLarge.into());
+        }
+        check_form(node)
     }
 
     fn check_span(self, lifetime: Lifetime) -> Result<(), Violation> {
@@ -125,18 +144,7 @@ impl KeyPackage {
     }
 }
 
-/// Checks what a leaf says about itself, and returns the key that signed it.
-fn check_signed_form(
-    node: &LeafNode,
-    group_id: &[u8],
-    leaf: LeafIndex,
-) -> Result<SignaturePublicKey, Error> {
-    let key = check_form(node)?;
-    let signed = node.claim(&key, group_id, leaf).is_some_and(|claim| claim.holds());
-    if signed { Ok(key) } else { Err(Violation::LeafSignature.into()) }
-}
-
-/// The same, but for the signature.
+/// Checks what a leaf says about itself, but for its signature.
 fn check_form(node: &LeafNode) -> Result<SignaturePublicKey, Error> {
     let fields = node.fields();
     HpkePublicKey::parse(fields.encryption_key).ok_or(Violation::PublicKey)?;

@@ -14,11 +14,11 @@ pub struct Limits {
     pub connections_per_device: usize,
     /// Groups that one connection follows.
     pub subscriptions: usize,
-    /// Requests a second from one connection, on average over [`Limits::burst_s`].
+    /// Requests a second from one device to one gateway, on average over [`Limits::burst_s`].
     pub requests_per_s: u32,
     /// Kibibytes of requests a second, likewise.
     pub request_kib_per_s: u32,
-    /// How many seconds of its allowance a connection may use at once.
+    /// How many seconds of its allowance a device may use at once.
     pub burst_s: u32,
     /// Seconds from connecting until the Hello must have been accepted.
     pub handshake_s: u32,
@@ -44,7 +44,7 @@ impl Default for Limits {
     }
 }
 
-/// Meters a session's requests, as the time until which it has spent its allowance.
+/// Meters requests, as the time until which their allowance is spent.
 #[derive(Debug)]
 pub(super) struct Meter {
     spent_until: Instant,
@@ -53,6 +53,11 @@ pub(super) struct Meter {
 impl Meter {
     pub(super) fn new(now: Instant) -> Self {
         Self { spent_until: now }
+    }
+
+    /// Whether it is as good as new.
+    pub(super) fn is_rested(&self, now: Instant) -> bool {
+        self.spent_until <= now
     }
 
     /// Charges for a request of this size, or says how long to wait.

@@ -1,6 +1,7 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
 mod feed;
+mod frame;
 mod lanes;
 mod limits;
 mod outbox;
@@ -26,6 +27,7 @@ use self::feed::Feed;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
 pub use self::limits::Limits;
+use self::limits::Meter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
 use self::session::{Phase, Sessions};
 pub use self::stats::Stats;
@@ -83,6 +85,8 @@ pub struct Gateway {
     devices: HashMap<DeviceId, Vec<SessionId>>,
     /// How many sessions those are.
     proven: usize,
+    /// Each device's requests that reach the node. Reconnecting does not renew its allowance.
+    meters: HashMap<DeviceId, Meter>,
     feed: Feed,
     lanes: Lanes,
     commands: VecDeque<Command>,
@@ -103,6 +107,7 @@ impl Gateway {
             sessions: Sessions::default(),
             devices: HashMap::default(),
             proven: 0,
+            meters: HashMap::default(),
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
             commands: VecDeque::new(),
@@ -211,6 +216,7 @@ impl Gateway {
         self.next_tick = now.instant + TICK;
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
+        self.meters.retain(|_, meter| !meter.is_rested(now.instant));
         let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);
         share.filter_map(|slot| self.inspect(now, slot)).collect()
     }

@@ -2,20 +2,19 @@
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use hawser_protocol::wire::{
-    Challenge, Follow, Hello, Message, Pong, Reason, Request, Subject, request::Kind,
+    Challenge, Follow, Hello, Pong, Reason, Request, Subject, request::Kind,
 };
 use hawser_protocol::{About, Denial, VERSION};
 use hawser_sequencer::Now;
 
 use super::Gateway;
+use super::frame::next_request;
+use super::limits::Meter;
 use super::session::Phase;
 use crate::link::{Command, SessionId};
 use crate::overload::{is_removal, overloaded};
-
-/// The key that precedes each request in a DeviceFrame.
-const REQUEST_KEY: u8 = 0x0a;
 
 impl Gateway {
     /// Takes one DeviceFrame, of at most [`frame_limit`](Self::frame_limit) bytes.
@@ -67,7 +66,11 @@ impl Gateway {
             (Some(kind), Phase::Open, Some(caller)) => {
                 let admitted = match self.congested && !is_removal(&request) {
                     true => Err(Duration::from_secs(1)),
-                    false => session.work.charge(now.instant, bytes, limits),
+                    false => {
+                        let meter =
+                            self.meters.entry(caller.device).or_insert(Meter::new(now.instant));
+                        meter.charge(now.instant, bytes, limits)
+                    }
                 };
                 match (admitted, kind) {
                     (Ok(()), Kind::Follow(follow)) => self.follow(now, id, vec![*follow], false),
@@ -152,12 +155,4 @@ fn flooding() -> Denial {
 
 pub(super) fn challenge(node: &str, nonce: Bytes) -> Challenge {
     Challenge { version: VERSION, node: node.to_owned(), nonce }
-}
-
-/// Copies, so that no small field that the node keeps can hold on to a large frame.
-fn next_request(frame: &mut &[u8]) -> Result<Request, Denial> {
-    if frame.get_u8() != REQUEST_KEY {
-        return Err(Reason::Malformed.because("this is not a DeviceFrame"));
-    }
-    Request::decode_length_delimited(frame).map_err(|error| Reason::Malformed.because(error))
 }

@@ -64,9 +64,7 @@ pub(super) struct Session {
     pub(super) device: Option<(DeviceId, u64)>,
     /// When the phase began or, once open, when the device last said or took anything.
     pub(super) since: Instant,
-    /// Requests that reach the node. Past its limit, they are refused.
-    pub(super) work: Meter,
-    /// All other requests, the refused included. Past its limit, the session is ended.
+    /// Requests that do not reach the node, the refused included. Past its limit, the session is ended.
     pub(super) noise: Meter,
     pub(super) outbox: Outbox,
     /// The transport is writing to it, or waiting until it can.
@@ -89,7 +87,6 @@ impl Session {
             phase: Phase::Challenged(nonce),
             device: None,
             since: now,
-            work: Meter::new(now),
             noise: Meter::new(now),
             outbox: Outbox::default(),
             held: false,

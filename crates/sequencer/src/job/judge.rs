@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use hawser_mls::{Extension, GroupInfo, Member, PublicGroup, ValidatedCommit, Welcome};
-use hawser_protocol::limits::GROUP_INFO_BYTES;
+use hawser_protocol::limits::{
+    GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, LEAF_OVERHEAD_BYTES, TREE_BYTES,
+};
 use hawser_protocol::rules::{Change, Judged, judge_commit, judge_group};
 use hawser_protocol::wire::{Commit, Create, Policy, Reason};
 use hawser_protocol::{About, Denial, DeviceId, Trust};
@@ -12,6 +14,9 @@ use crate::desk::Grant;
 use crate::format;
 use crate::history::Welcomes;
 use crate::origin::Origin;
+
+/// A member's share of a tree's parents: one node, and a place in the unmerged leaves of each level.
+const PARENT_BYTES: usize = 160;
 
 /// A commit that may be the next.
 pub(crate) struct Offer {
@@ -57,6 +62,9 @@ pub(super) fn commit(
     }
     *proposals = commit.cited().iter().map(|place| proposals[*place].clone()).collect();
     let public = commit.next().clone();
+    if !change.added.is_empty() {
+        check_room(&public)?;
+    }
     public.verify_group_info(&rejoinable(group_info)?)?;
     // Members that are reseated find their Welcome in the record itself.
     let welcomes = welcomes(&commit, welcome)?.filter(|_| change.reseated.is_empty());
@@ -75,8 +83,12 @@ pub(super) fn creation(
     create: Create,
 ) -> Result<Founded, Denial> {
     let info = rejoinable(&create.group_info)?;
+    if create.tree.len() > TREE_BYTES {
+        return Err(too_large());
+    }
     let public = PublicGroup::new(&info, Some(&create.tree), trust)?;
     let (id, policy) = judge_group(&public)?;
+    check_room(&public)?;
     if id != create.group || public.verify_group_info(&info)?.id() != creator.into() {
         return Err(
             Reason::Invalid.because("the group info is another group's, or another device's")
@@ -88,6 +100,18 @@ pub(super) fn creation(
     }
     let (certificates, exported) = (certificates(public.members()), public.to_checkpoint().into());
     Ok(Founded { public, group_info: create.group_info, policy, certificates, exported })
+}
+
+/// Checks that the tree will fit a frame and a log entry, whatever its members do to their leaves.
+fn check_room(group: &PublicGroup) -> Result<(), Denial> {
+    let most = |member: &Member| member.credential().len() + LEAF_OVERHEAD_BYTES + PARENT_BYTES;
+    let small = group.member_count() * (KEY_PACKAGE_BYTES + PARENT_BYTES) <= TREE_BYTES;
+    let fits = small || group.members().map(most).sum::<usize>() <= TREE_BYTES;
+    if fits { Ok(()) } else { Err(too_large()) }
+}
+
+fn too_large() -> Denial {
+    Reason::TooLarge.because(format!("a tree may have {TREE_BYTES} bytes"))
 }
 
 fn rejoinable(group_info: &[u8]) -> Result<GroupInfo, Denial> {

@@ -7,8 +7,8 @@ mod replay;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Create, Notice};
-use hawser_protocol::{About, Denial, GroupId, Trust};
+use hawser_protocol::wire::{Create, Message, Notice};
+use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
 
 pub(crate) use self::directory::DeviceRequest;
 pub(crate) use self::judge::{Founded, Offer, Verdict};
@@ -20,10 +20,14 @@ use crate::trees::Tree;
 pub struct Job {
     trust: Trust,
     work: Box<Work>,
+    debt: Debt,
 }
 
+/// The person who asked for a job, if one did, and the size of its input.
+pub(crate) type Debt = Option<(String, usize)>;
+
 /// What a [`Job`] found, for [`Sequencer::handle_done`](crate::Sequencer::handle_done).
-pub struct Done(pub(crate) Outcome);
+pub struct Done(pub(crate) Outcome, pub(crate) Debt);
 
 pub(crate) enum Work {
     Check { origin: Origin, about: About, request: DeviceRequest, time_ms: u64 },
@@ -56,9 +60,24 @@ pub(crate) enum Outcome {
     },
 }
 
+impl Work {
+    /// The device that asked for this, and the size of what it sent.
+    pub(crate) fn cause(&self) -> Option<(DeviceId, usize)> {
+        match self {
+            Self::Check { origin, request: DeviceRequest::Stock(stock, _), .. } => {
+                Some((origin.device, stock.encoded_len()))
+            }
+            Self::Check { origin, .. } | Self::Entry { to: origin, .. } => Some((origin.device, 0)),
+            Self::Found(origin, _, create) => Some((origin.device, create.encoded_len())),
+            Self::Judge(offer, _) => Some((offer.origin.device, offer.commit.encoded_len())),
+            Self::Replay { .. } | Self::Export(..) => None,
+        }
+    }
+}
+
 impl Job {
-    pub(crate) fn new(trust: Trust, work: Work) -> Self {
-        Self { trust, work: Box::new(work) }
+    pub(crate) fn new(trust: Trust, work: Work, debt: Debt) -> Self {
+        Self { trust, work: Box::new(work), debt }
     }
 
     /// Whether a group's next epoch may be waiting for this, so that it should go first.
@@ -70,7 +89,7 @@ impl Job {
     pub fn run(self) -> Done {
         let refusal =
             |to, about: About, denial| Outcome::Notice(to, Box::new(about.refuse(denial)));
-        Done(match *self.work {
+        let outcome = match *self.work {
             Work::Check { origin, about, request, time_ms } => {
                 match request.check(&self.trust, origin.device, time_ms) {
                     Ok(()) => Outcome::Checked { origin, about, request },
@@ -100,6 +119,7 @@ impl Job {
                 let checkpoint = tree.start.checkpoint(tree.public.to_checkpoint().into());
                 Outcome::Exported { group, epoch: tree.epoch(), checkpoint }
             }
-        })
+        };
+        Done(outcome, self.debt)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::limits::COMMIT_BYTES;
+use hawser_protocol::limits::{COMMIT_BYTES, PERSON_SEATS};
 use hawser_protocol::wire::{
     Commit, CommitBody, Create, CreationBody, Message, Reason, Record, record::Body,
 };
@@ -128,6 +128,11 @@ impl Sequencer {
         create: Create,
     ) -> Result<(), Denial> {
         if self.is_new(create.group, origin.device)? {
+            let person = self.state.person(origin.device).unwrap_or_default();
+            let seats = self.state.devices_of(&person).map(|id| self.state.groups_of(id).len());
+            if seats.sum::<usize>() >= PERSON_SEATS {
+                return Err(Reason::TooLarge.because("this person is in too many groups"));
+            }
             self.start(Work::Found(origin, about, create));
         }
         Ok(())

@@ -4,7 +4,7 @@
 //! answers from the state.
 
 use bytes::Bytes;
-use hawser_protocol::limits::{KEY_PACKAGE_BYTES, STOCK_PACKAGES};
+use hawser_protocol::limits::{KEY_PACKAGE_BYTES, PERSON_DEVICES, STOCK_PACKAGES};
 use hawser_protocol::wire::{Claim, Claimed, Ready, Reason, Revocation, Revoked, Stock};
 use hawser_protocol::{About, Denial, DeviceId};
 
@@ -118,7 +118,12 @@ impl Sequencer {
 
     fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
         if let Some(backer) = request.backer() {
-            self.state.active(backer)?;
+            let person = self.state.active(backer)?.parsed().grant.person;
+            let enrolling = matches!(request, DeviceRequest::Enrol(_));
+            if enrolling && self.state.devices_of(&person).count() >= PERSON_DEVICES {
+                let detail = format!("after {PERSON_DEVICES} devices, ask for an invitation");
+                return Err(Reason::TooLarge.because(detail));
+            }
         }
         let (device, action) = match request.clone() {
             DeviceRequest::Enrol(certificate) => (origin.device, Action::Enrol(certificate)),
@@ -161,7 +166,8 @@ impl Sequencer {
                 self.notify(to, self.state.active(to.device)?.shelf(self.now.wall_ms));
             }
             DeviceRequest::Revoke(Revocation { device, .. }, _) => {
-                self.notify(to, Revoked { device })
+                self.revoking.retain(|(old, of)| (old.device, *of) != (to.device, device));
+                self.revoking.push((to, device));
             }
             DeviceRequest::Claim(Claim { id, device }) => {
                 let claimed = self.state.active(device)?.claimed(to.device, id, self.now.wall_ms);
@@ -178,6 +184,15 @@ impl Sequencer {
             }
         }
         Ok(())
+    }
+
+    /// Answers each Revocation whose device's groups have all halted. They are in other shards,
+    /// whose leaders hear of it only when this one does.
+    pub(super) fn answer_revokers(&mut self) {
+        while let Some(place) = self.revoking.iter().position(|it| self.state.is_shut_out(it.1)) {
+            let (to, device) = self.revoking.remove(place);
+            self.notify(to, Revoked { device });
+        }
     }
 
     /// Answers a claim with its one-time package, or else with the last resort.

@@ -6,6 +6,7 @@ mod entries;
 mod inspection;
 mod loading;
 mod posts;
+mod rations;
 mod reign;
 mod schedule;
 mod upkeep;
@@ -16,11 +17,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hawser_protocol::wire::{Notice, Reason, Request, request::Kind};
+use hawser_protocol::wire::{Notice, Reason, Refusal, Request, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
 
 pub use self::inspection::{DeviceReport, GroupReport, TreeReport};
 use self::loading::Load;
+use self::rations::Rations;
 use self::reign::Reign;
 use crate::desk::Desk;
 use crate::entry::{Action, LogEntry};
@@ -66,6 +68,9 @@ pub struct Sequencer {
     reigns_begun: u64,
     alarms: BTreeSet<(Instant, GroupId)>,
     upkeep_at: Instant,
+    rations: Rations,
+    /// Who waits to hear that which device is revoked, until all its groups have halted.
+    revoking: Vec<(Origin, DeviceId)>,
     now: Now,
     out: VecDeque<Output>,
 }
@@ -82,6 +87,8 @@ impl Sequencer {
             reigns_begun: 0,
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
+            rations: Rations::default(),
+            revoking: Vec::new(),
             now,
             out: VecDeque::new(),
         }
@@ -96,9 +103,20 @@ impl Sequencer {
     pub fn handle_request(&mut self, now: Now, origin: Origin, request: Request) {
         self.now = now;
         let about = request.about();
-        if let Err(denial) = self.dispatch(origin, about, request) {
+        if self.is_over_ration(origin.device, &request) {
+            let denial = Reason::Overloaded.because("earlier requests are still being checked");
+            let retry_after_ms = rations::RETRY.as_millis() as u32;
+            self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
+        } else if let Err(denial) = self.dispatch(origin, about, request) {
             self.refuse(origin, about, denial);
         }
+    }
+
+    /// A Revocation is never rationed, or a thief could use up the share of the phone's owner.
+    fn is_over_ration(&self, device: DeviceId, request: &Request) -> bool {
+        use Kind::{Commit, Create, Enter, Stock};
+        matches!(request.kind, Some(Commit(_) | Create(_) | Enter(_) | Stock(_)))
+            && self.state.person(device).is_some_and(|person| self.rations.is_spent(&person))
     }
 
     fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {
@@ -138,6 +156,7 @@ impl Sequencer {
             Applied::Revoked(device) => self.expel(device),
             Applied::Swept => self.note_swept(shard),
         }
+        self.answer_revokers();
         Ok(())
     }
 
@@ -175,6 +194,7 @@ impl Sequencer {
     /// Takes the result of an [`Output::Job`].
     pub fn handle_done(&mut self, now: Now, done: Done) {
         self.now = now;
+        done.1.iter().for_each(|(person, bytes)| self.rations.repay(person, *bytes));
         match done.0 {
             Outcome::Notice(to, notice) => self.notify(to, *notice),
             Outcome::Checked { origin, about, request } => self.checked(origin, about, request),
@@ -262,7 +282,10 @@ impl Sequencer {
     }
 
     fn start(&mut self, work: Work) {
-        self.out.push_back(Output::Job(Job::new(self.trust.clone(), work)));
+        let debt =
+            work.cause().and_then(|(device, bytes)| Some((self.state.person(device)?, bytes)));
+        debt.iter().for_each(|(person, bytes)| self.rations.lend(person, *bytes));
+        self.out.push_back(Output::Job(Job::new(self.trust.clone(), work, debt)));
     }
 
     fn notify(&mut self, to: Origin, notice: impl Into<Notice>) {

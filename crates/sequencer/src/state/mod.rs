@@ -94,6 +94,22 @@ impl State {
         self.shard(self.layout.device_shard(id)).devices.get(&id).map(Arc::as_ref)
     }
 
+    pub(crate) fn person(&self, id: DeviceId) -> Option<String> {
+        self.device(id).map(|device| device.parsed().grant.person)
+    }
+
+    /// Every device that this person has ever enrolled.
+    pub(crate) fn devices_of(&self, person: &str) -> impl Iterator<Item = DeviceId> {
+        let from = self.people.range((person.to_owned(), DeviceId::default())..);
+        from.take_while(move |(other, _)| other == person).map(|(_, id)| *id)
+    }
+
+    /// Whether no group of this device takes a message that it could read.
+    pub(crate) fn is_shut_out(&self, device: DeviceId) -> bool {
+        let mut groups = self.groups_of(device).iter().filter_map(|id| self.group(*id));
+        groups.all(|group| group.seat(device).is_err() || group.is_departing(device))
+    }
+
     pub(crate) fn revocation(&self, id: DeviceId) -> Option<&Revocation> {
         self.shard(self.layout.device_shard(id)).revoked.get(&id)
     }

@@ -244,20 +244,29 @@ impl Server {
 
         self.partial_bytes[usize::from(counted.0)] -= counted.1;
         let greeted = self.gateway.is_open(connection.id);
-        let (held, total) =
-            (connection.held_bytes(), &mut self.partial_bytes[usize::from(greeted)]);
-        if held > 4096 && *total + held > PARTIAL_BYTES[usize::from(greeted)] {
-            let denial = Reason::Overloaded.because("too many large frames are arriving at once");
-            self.gateway.refuse(now, connection.id, denial);
-            connection.deafen();
+        let held = connection.held_bytes();
+        *counted = (greeted, held);
+        let total = &mut self.partial_bytes[usize::from(greeted)];
+        *total += held;
+        if held > 4096 && *total > PARTIAL_BYTES[usize::from(greeted)] {
+            self.drop_largest_frame(now, greeted);
         }
-        *counted = (greeted, connection.held_bytes());
-        *total += counted.1;
 
         if more {
             self.queue_read(slot, Intake::Bulk);
         }
         self.flush(now, slot);
+    }
+
+    /// Refusing the latest frame instead would let a few unfinished ones keep out all others.
+    fn drop_largest_frame(&mut self, now: Now, greeted: bool) {
+        let alike = self.slots.iter_mut().flatten().filter(|slot| slot.counted.0 == greeted);
+        if let Some(slot) = alike.max_by_key(|slot| slot.counted.1) {
+            let denial = Reason::Overloaded.because("too many large frames are arriving at once");
+            self.gateway.refuse(now, slot.connection.id, denial);
+            slot.connection.deafen();
+            self.partial_bytes[usize::from(greeted)] -= std::mem::take(&mut slot.counted.1);
+        }
     }
 
     fn write_lane(&mut self, now: Now, lane: Lane, share: Duration) {
