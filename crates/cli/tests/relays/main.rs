@@ -7,6 +7,7 @@ mod crashes;
 mod faults;
 mod fleet;
 mod foreign;
+mod hostile;
 mod line;
 mod load;
 mod member;

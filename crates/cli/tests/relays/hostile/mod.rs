@@ -1,0 +1,8 @@
+//! The attacks of `SECURITY.md`, played against running relays and the product's own client.
+
+mod backups;
+mod greed;
+mod lies;
+mod outcasts;
+mod poison;
+mod quay;
