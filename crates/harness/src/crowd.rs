@@ -23,7 +23,7 @@ use crate::cue::{self, Answer, Casting, Cue, Findings, Word};
 use crate::lag::Lag;
 use crate::past::{self, Round};
 use crate::phone::{
-    Clock, Counters, Directory, Errand, Handle, Input, Order, Phone, Pool, Surroundings,
+    Clock, Counters, Directory, Errand, Handle, Input, Order, Phone, Poison, Pool, Surroundings,
     Switchboard,
 };
 use crate::script::Zero;
@@ -50,6 +50,8 @@ pub(crate) fn serve() -> anyhow::Result<()> {
             Cue::Count => Answer::Counted(crowd.count()),
             Cue::Stop { ended } => crowd.stop(ended.into())?,
             Cue::Finish => {
+                let around = &crowd.around;
+                around.measured.get().into_iter().for_each(|span| around.poison.report(span.end));
                 say(&Word::Answer(Answer::Finished(crowd.investigate())));
                 // Freeing millions of keys one by one would only keep everyone waiting.
                 std::process::exit(0);
@@ -114,7 +116,11 @@ impl Crowd {
             plan.faults().iter().filter_map(|fault| Some(fault.mid_commit?.group)).collect();
         let capture = casting.out.join(format!("wire/{}", part.index));
         let switchboards = casting.cores.div_ceil(2);
+        let sizes = plan.groups().iter().map(|group| group.founders.len());
+        let largest = sizes.zip(0..).max().map_or(0, |(_, index)| index);
+        let due = casting.poison.filter(|_| part.index == 0);
         let around = Arc::new(Surroundings {
+            poison: Poison::new(names.group_id(GroupId(largest)), due),
             directory: Directory::new(&keys.federation)?,
             counters: Counters::new(&plan),
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),

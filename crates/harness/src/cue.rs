@@ -31,6 +31,8 @@ pub(crate) struct Casting {
     pub(crate) clock_behind: Duration,
     /// Whether devices' links are to be given the workload's round trips.
     pub(crate) add_distance: bool,
+    /// How long after time 0 a commit is to be poisoned, if one is.
+    pub(crate) poison: Option<Duration>,
     /// How many of the devices that the plan has offline may be connected at once, if not all.
     pub(crate) shift: Option<usize>,
 }

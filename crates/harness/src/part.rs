@@ -65,6 +65,7 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let start = Instant::from(Moment(SystemTime::UNIX_EPOCH + Duration::from_secs(options.start)));
     let zero = Zero(start + Time::ZERO.since(plan.start()));
     let casting = Casting {
+        poison: None,
         script: options.script.clone(),
         part: (options.part.index, options.part.count),
         federation: options.federation.clone(),

@@ -32,6 +32,9 @@ pub(crate) struct Options {
     /// Confine the phones to these cores, as in 8-31
     #[arg(long, value_name = "LIST")]
     client_cores: Option<Cores>,
+    /// Poison a commit to the largest group after this many seconds, and time the recovery
+    #[arg(long, value_name = "SECONDS")]
+    poison: Option<u64>,
 }
 
 pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
@@ -54,6 +57,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         cores: cores.count(),
         clock_behind: span,
         add_distance: true,
+        poison: options.poison.map(Duration::from_secs),
         shift: None,
     };
     let mut conductor = Conductor::start(&plan, &casting, &cores)?;

@@ -163,7 +163,12 @@ impl Phone {
             self.visiting = false;
             self.set_online(false);
         }
-        while let Some(action) = self.device.poll_action() {
+        while let Some(mut action) = self.device.poll_action() {
+            if let (Action::Send { frame, .. }, Some(span)) =
+                (&mut action, self.around.measured.get())
+            {
+                self.around.poison.taint(frame, span.start);
+            }
             if let (Action::Send { frame, .. }, true) = (&action, self.independent) {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");
                 capture.write_all(frame).expect("the capture can be written");

@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use hawser_checker::{Commit, Content, Digest, Entry, Event, Roster};
 use hawser_client::{
-    Device, Entered, Failure, GroupEvent, MessageId, Outcome, Received, Status, Via, Wish, WishId,
+    Device, Entered, Failure, GapCause, GroupEvent, MessageId, Outcome, Received, Status, Via,
+    Wish, WishId,
 };
 use hawser_workload::{Change, DeviceId, GroupId, RequestId};
 
@@ -24,6 +25,8 @@ pub(super) struct Seat {
     epoch: u64,
     roster: Roster,
     leaf: Digest,
+    /// Since when it has been cut off by a commit that it could not read.
+    poisoned: Option<Instant>,
     /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
     /// gives a seat at the instant of the request, which is before the device can know.
     held: VecDeque<(Errand, u64)>,
@@ -39,6 +42,7 @@ impl Seat {
             epoch: 0,
             roster: Roster::default(),
             leaf: Digest::default(),
+            poisoned: None,
             held: VecDeque::new(),
             sends: VecDeque::new(),
             wishes: VecDeque::new(),
@@ -189,6 +193,9 @@ impl Seat {
                 self.note_failure(notes, format!("at record {record}, {lie}"))
             }
             GroupEvent::NotCreated(denial) => panic!("{} was not created: {denial}", self.group),
+            GroupEvent::Gap { cause: GapCause::Unreadable, .. } => {
+                self.poisoned.get_or_insert_with(Instant::now);
+            }
             // A gap is noted when it ends.
             GroupEvent::Gap { .. }
             | GroupEvent::CommitRefused { commit: None, .. }
@@ -262,7 +269,8 @@ impl Seat {
             let key = keys.map(|keys| keys.own_member().encryption_key());
             self.leaf = Digest::of(key.unwrap_or(&entered.agreement));
         }
-        if let Via::Rejoining(_) = via {
+        let poisoned = self.poisoned.take().inspect(|since| around.poison.note_recovery(*since));
+        if poisoned.is_some() || matches!(via, Via::Rejoining(_)) {
             self.note(notes, Event::Gap { from: self.epoch, to: epoch });
         }
         if let Some(change) = change.filter(|change| change.committer == device.id()) {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use hawser_workload::{GroupId, Plan, Region};
 
 use super::link::Directory;
+use super::poison::Poison;
 use super::pool::Pool;
 use crate::cast::Names;
 use crate::lag::Lag;
@@ -31,6 +32,7 @@ pub(crate) struct Surroundings {
     pub(crate) slow: Pool,
     /// Takes all that the independent phones send, from inside TLS, for the search of P8.
     pub(crate) capture: Mutex<File>,
+    pub(crate) poison: Poison,
     /// Told whenever a phone sends a commit.
     pub(crate) on_commit: Box<dyn Fn(GroupId) + Send + Sync>,
 }
