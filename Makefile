@@ -1,4 +1,4 @@
-.PHONY: demo setup wasm-check test lint soak bench fuzz
+.PHONY: demo setup wasm-check test lint soak bench fuzz audit
 
 # Where `make setup` puts Rust, if it has to.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -44,17 +44,26 @@ wasm-check:
 	scripts/wasm-check
 
 FUZZ_SECONDS ?= 300
-FUZZERS := fuzz-decoders fuzz-resigned fuzz-histories
+FUZZERS := $(patsubst fuzz/fuzz_targets/%.rs,fuzz-%,$(wildcard fuzz/fuzz_targets/*.rs))
 CARGO_FUZZ := target/tools/bin/cargo-fuzz
 .PHONY: $(FUZZERS)
 
-## fuzz: each fuzzer of the MLS engine for FUZZ_SECONDS (`make -j3 fuzz` runs them side by side)
+## fuzz: each fuzzer for FUZZ_SECONDS (`make -j9 fuzz` runs them side by side)
 fuzz: $(FUZZERS)
 
-# The engine has no unsafe code, so there is no sanitizer and stable Rust will do.
+# Our crates have no unsafe code, so there is no sanitizer and stable Rust will do.
 $(FUZZERS): fuzz-%: $(CARGO_FUZZ)
 	$(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $* -- \
 		-max_total_time=$(FUZZ_SECONDS) -timeout=10 -rss_limit_mb=512 -print_final_stats=1
 
 $(CARGO_FUZZ):
 	cargo install cargo-fuzz --version 0.13.2 --locked --root target/tools
+
+CARGO_DENY := target/tools/bin/cargo-deny
+
+## audit: the dependencies' licences, sources and advisories (it fetches the RustSec database)
+audit: $(CARGO_DENY)
+	$(CARGO_DENY) check licenses sources advisories
+
+$(CARGO_DENY):
+	cargo install cargo-deny --version 0.22.3 --locked --root target/tools

@@ -195,7 +195,11 @@ impl Member {
         last_resort: bool,
         cx: &mut Scope,
     ) -> Self {
-        keys.set_limits(Limits { generation_gap: GENERATION_GAP, reordering: REORDERING, ..keys.limits() });
+        keys.set_limits(Limits {
+            generation_gap: GENERATION_GAP,
+            reordering: REORDERING,
+            ..keys.limits()
+        });
         let (since, (creating, rotated_ms, rotate_ms)) = (roster.epoch(), Default::default());
         let window = Window::new(since);
         let mut member = Self {
