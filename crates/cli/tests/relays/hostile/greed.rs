@@ -15,7 +15,7 @@ use hawser_protocol::wire::{
     notice::Kind,
 };
 
-use super::quay::{Quay, now_ms, refusal};
+use super::quay::{Quay, now_ms};
 use crate::fleet::Fleet;
 use crate::line::Line;
 use crate::phone::{GROUP, Phone, identity, texts};
@@ -150,19 +150,14 @@ fn with_flooder() -> (Quay, Vec<Request>) {
 fn one_person_gets_one_worker_for_costly_invalid_commits() {
     let (mut quay, commits) = with_flooder();
     let mut line = quay.line(2);
-    let first = refusal(&mut line, commits[0].clone());
-    assert!(
-        first.reason() == Reason::Invalid && first.detail.contains("appears twice"),
-        "{first:?}"
-    );
-    let mut line = quay.line(2);
-    line.send(commits[1..].into());
+    line.send(commits);
     let notices = std::iter::from_fn(|| line.wait());
     let refusals =
         notices.filter_map(|it| if let Kind::Refusal(it) = it { Some(it) } else { None });
-    let put_off =
-        refusals.take(7).filter(|it| it.reason() == Reason::Overloaded && it.retry_after_ms > 0);
-    assert!(put_off.count() > 0);
+    let (judged, put_off): (Vec<_>, _) =
+        refusals.take(8).partition(|it| it.reason() == Reason::Invalid);
+    assert!(!judged.is_empty() && judged.iter().all(|it| it.detail.contains("appears twice")));
+    assert!(!put_off.is_empty() && put_off.iter().all(|it| it.retry_after_ms > 0), "{put_off:?}");
     quay.grant(0, Wish::Rotate);
     quay.say(0, "still here", 1..2);
 }
