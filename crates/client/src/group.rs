@@ -57,6 +57,8 @@ pub(crate) struct Group {
     feed: Feed,
     /// The time of the last record that was read.
     read_ms: u64,
+    /// A time, by the device's own clock, from before which it has read every record.
+    current_ms: u64,
     /// Seats that the relay has offered: the record that begins each, and its epoch.
     seats: BTreeMap<u64, u64>,
     /// Whether the Create or Enter that is needed has been sent on this connection.
@@ -168,6 +170,7 @@ impl Group {
         if !self.is_caught_up() {
             return;
         }
+        self.current_ms = self.feed.followed_ms;
         if let Standing::Member(member) = &mut self.standing {
             let keyed_epoch = member.roster.epoch() + u64::from(!self.offers.is_empty());
             self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);

@@ -12,6 +12,8 @@ pub(super) struct Feed {
     pub(super) cursor: u64,
     /// Whether the relay has been given the cursor.
     following: bool,
+    /// When that was, by the device's own clock.
+    pub(super) followed_ms: u64,
     /// How far the log reached at that moment.
     head: Option<u64>,
     /// Where the backlog began, and how far it was last reported to be done.
@@ -42,7 +44,7 @@ impl Feed {
 
     /// The cursor, for a request that is about to be sent.
     pub(super) fn follow(&mut self, cx: &Scope) -> Follow {
-        self.following = true;
+        (self.following, self.followed_ms) = (true, cx.device.now_ms);
         Follow { group: cx.group, next: self.cursor }
     }
 

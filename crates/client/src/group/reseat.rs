@@ -11,10 +11,10 @@ use hawser_protocol::wire::{Certificate, CommitBody, Message, Record, Turn};
 use super::content::NAME_EXTENSION;
 use super::draft::{Draft, Pass};
 use super::offers::Offers;
-use super::seat::open_welcome;
+use super::seat::{open_welcome, unopened};
 use super::{Group, Member, Standing};
 use crate::context::Scope;
-use crate::event::{GapCause, Via};
+use crate::event::Via;
 use crate::roster::Verdict;
 use crate::shelf::Shelf;
 
@@ -89,7 +89,7 @@ impl Group {
         }
         let Some((member, name)) = open_welcome(&body.welcome, &roster, record.time_ms, shelf, cx)
         else {
-            return self.watch(roster, record.number, GapCause::Unreadable, cx);
+            return self.watch(roster, record.number, unopened(record.time_ms, cx), cx);
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
         if self.name.is_empty() {

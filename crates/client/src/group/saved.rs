@@ -20,6 +20,7 @@ struct Header {
     name: String,
     cursor: u64,
     read_ms: u64,
+    current_ms: u64,
     counters: Counters,
     last_wish: WishId,
     departing: BTreeSet<DeviceId>,
@@ -80,10 +81,16 @@ impl Group {
     /// The group with these parts, which must be in order.
     pub(crate) fn load(parts: &[(Part, &[u8])], cx: &mut Scope) -> Result<Self, LoadError> {
         let [(Part::Header, header), parts @ ..] = parts else { return Err(LoadError::Damaged) };
-        let Header { name, cursor, read_ms, counters, last_wish, departing, standing } =
+        let Header { name, cursor, read_ms, current_ms, counters, last_wish, departing, standing } =
             decode(header)?;
-        let mut group =
-            Self { name, feed: Feed::at(cursor), read_ms, departing, ..Self::default() };
+        let mut group = Self {
+            name,
+            feed: Feed::at(cursor),
+            read_ms,
+            current_ms,
+            departing,
+            ..Self::default()
+        };
         (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
@@ -161,6 +168,7 @@ impl Group {
             name: self.name.clone(),
             cursor: self.feed.cursor,
             read_ms: self.read_ms,
+            current_ms: self.current_ms,
             counters: self.outbox.counters,
             last_wish: self.wishes.last_id,
             departing: self.departing.clone(),

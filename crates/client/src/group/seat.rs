@@ -64,7 +64,7 @@ impl Group {
     pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             // Rejoining takes the relay's word for the tree, so a liar would welcome the excuse.
-            if cx.device.now_ms.saturating_sub(self.read_ms) < RETENTION_MS / 2 {
+            if cx.device.now_ms.saturating_sub(self.current_ms) < RETENTION_MS / 2 {
                 cx.alarm(self.feed.cursor, Lie::EarlyGap);
             }
             self.stand_lost(epoch, self.feed.cursor, first_kept, cx);
@@ -108,7 +108,7 @@ impl Group {
         self.outbox.renumber(0, cx);
         let Some((member, name)) = open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
         else {
-            return self.watch(roster, entry.record, GapCause::Unreadable, cx);
+            return self.watch(roster, entry.record, unopened(entry.time_ms, cx), cx);
         };
         member.announce(entry.record, entry.time_ms, Via::Welcome, cx);
         self.name = name;
@@ -248,4 +248,11 @@ pub(super) fn open_welcome(
     let last_resort = shelf.spend(number, cx.device);
     let member = Member::new(keys, roster.clone(), time_ms, last_resort, cx);
     Some((member, info.extensions.get(NAME_EXTENSION).and_then(name_in).unwrap_or_default()))
+}
+
+/// Why a Welcome of this time would not open. The relay may keep one a little past retention, but
+/// its key package's secret need not last that long, and then the committer is not to blame.
+pub(super) fn unopened(time_ms: u64, cx: &Scope) -> GapCause {
+    let expired = cx.device.log_ms().saturating_sub(time_ms) > RETENTION_MS;
+    if expired { GapCause::Expired } else { GapCause::Unreadable }
 }
