@@ -8,7 +8,8 @@ pub struct Config {
     /// A leader seals a shard's tail when it holds this many bytes. Each node needs memory for
     /// about this much for every shard.
     pub seal_bytes: usize,
-    /// A leader seals a shard's tail when its oldest record has waited this long.
+    /// A leader seals a shard's tail when its oldest record has waited this long. The log keeps
+    /// it safe until then, and a small segment wastes most of its fragments' disk blocks.
     pub seal_age: Duration,
     /// Memory for the segments stored most recently, over all shards.
     pub recent_bytes: usize,
@@ -32,7 +33,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             seal_bytes: 16 << 20,
-            seal_age: Duration::from_secs(300),
+            seal_age: Duration::from_secs(3600),
             recent_bytes: 256 << 20,
             cache_bytes: 128 << 20,
             keeper_bytes: 2 << 30,

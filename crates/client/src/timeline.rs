@@ -128,7 +128,10 @@ pub enum Cause {
     /// It was added.
     Added,
     /// It got new keys, after a gap.
-    Rejoined,
+    Rejoined {
+        /// The record by which it did. It has missed just those from the gap's first until this.
+        record: u64,
+    },
     /// By a commit. One that only replaces keys has no additions, removals or policy.
     Commit {
         /// Who made it, which may have been on others' behalf.

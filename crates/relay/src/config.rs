@@ -104,7 +104,7 @@ table!(Cluster, "The `[cluster]` table.":
 
 table!(Archive, "The `[archive]` table.":
     seal_kib: u32 = 16 << 10,
-    seal_age_s: u32 = 300,
+    seal_age_s: u32 = 3600,
     backlog_mib: u32 = 64,
     recent_mib: u32 = 256,
     cache_mib: u32 = 128,

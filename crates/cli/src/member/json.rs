@@ -75,7 +75,7 @@ fn cause(cause: &Cause) -> Value {
     match cause {
         Cause::Founded => json!({ "kind": "founded" }),
         Cause::Added => json!({ "kind": "added" }),
-        Cause::Rejoined => json!({ "kind": "rejoined" }),
+        Cause::Rejoined { record } => json!({ "kind": "rejoined", "record": record }),
         Cause::Commit { committer, added, removed, policy } => json!({
             "kind": "commit",
             "committer": peer(committer),

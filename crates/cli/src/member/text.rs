@@ -125,7 +125,9 @@ fn change(cause: &Cause) -> Option<String> {
     let (added, removed, rules) = match cause {
         Cause::Founded => return Some("You made the group".into()),
         Cause::Added => return Some("You were added".into()),
-        Cause::Rejoined => return Some("You have new keys, and can read on from here".into()),
+        Cause::Rejoined { .. } => {
+            return Some("You have new keys, and can read on from here".into());
+        }
         Cause::Commit { added, removed, policy, .. } => (added, removed, policy),
     };
     let list = |peers: &[Peer], verb| {

@@ -3,7 +3,8 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output};
 use std::time::{Duration, Instant};
 
@@ -17,9 +18,17 @@ pub(crate) const HAWSER: &str = env!("CARGO_BIN_EXE_hawser");
 /// Far longer than anything should take, even on a busy machine.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Settings under which history is soon nowhere but in the archive's fragments.
+pub(crate) const FORGETFUL: &str = "[limits]\npage_cache_mib = 0\nrequest_kib_per_s = 999999
+[cluster]\nsnapshot_kib = 1\ntrim_delay_s = 0
+[archive]\nrecent_mib = 0\ncache_mib = 1\nkeeper_mib = 0\nseal_age_s = 1\n";
+
 pub(crate) struct Fleet {
     pub(crate) federation: Federation,
     pub(crate) dir: TempDir,
+    /// What every relay and member is started with.
+    pub(crate) environment: Vec<(&'static str, PathBuf)>,
+    tables: String,
     /// A loopback address of its own, so that no port is contended.
     host: String,
     processes: Vec<Option<Child>>,
@@ -28,27 +37,66 @@ pub(crate) struct Fleet {
 impl Fleet {
     /// Relays that are ready, one to a region, with `tables` added to each one's config.
     pub(crate) fn start(count: usize, tables: &str) -> Self {
-        let mut fleet = Self::init(count, tables);
-        (0..count).for_each(|node| fleet.launch(node));
-        (0..count).for_each(|node| fleet.await_ready(node));
-        fleet
+        Self::init(count, tables).launched()
     }
 
     pub(crate) fn init(count: usize, tables: &str) -> Self {
+        Self::init_in(count, count, tables)
+    }
+
+    /// Relays that take the regions in turn.
+    pub(crate) fn init_in(count: usize, regions: usize, tables: &str) -> Self {
         let [a, b, c] = [0; 3].map(|_| rand::random_range(1..255));
         let (dir, host) = (TempDir::new().unwrap(), format!("127.{a}.{b}.{c}"));
-        let nodes = (0..count).map(|it| format!("--node=n{it},r{it},{host}:{}", 7400 + 10 * it));
+        let nodes = (0..count).map(|it| format!("--node={}", spec(it, regions, &host)));
         let init =
             Command::new(HAWSER).args(["init", "--name=test"]).arg(dir.path()).args(nodes).output();
         assert!(init.as_ref().unwrap().status.success(), "{init:?}");
         let federation = Federation::load(&dir.path().join("federation.toml")).unwrap();
-        let fleet = Self { federation, dir, host, processes: (0..count).map(|_| None).collect() };
-        for node in 0..count {
-            let mut config =
-                File::options().append(true).open(fleet.path(node, "relay.toml")).unwrap();
-            writeln!(config, "[threads]\ngateways = 2\nworkers = 1\n{tables}").unwrap();
-        }
+        let (environment, processes) = Default::default();
+        let mut fleet =
+            Self { federation, dir, environment, tables: tables.into(), host, processes };
+        (0..count).for_each(|node| fleet.configure(node));
         fleet
+    }
+
+    fn configure(&mut self, node: usize) {
+        let mut config = File::options().append(true).open(self.path(node, "relay.toml")).unwrap();
+        writeln!(config, "[threads]\ngateways = 2\nworkers = 1\n{}", self.tables).unwrap();
+        self.processes.push(None);
+    }
+
+    pub(crate) fn launched(mut self) -> Self {
+        (0..self.processes.len()).for_each(|node| self.launch(node));
+        (0..self.processes.len()).for_each(|node| self.await_ready(node));
+        self
+    }
+
+    /// Certifies the next relay and starts it, but does not add it.
+    pub(crate) fn spare(&mut self) {
+        let node = self.processes.len();
+        self.admin(&["certify", &spec(node, self.federation.regions.len(), &self.host)]);
+        self.federation = Federation::load(&self.dir.path().join("federation.toml")).unwrap();
+        self.configure(node);
+        self.launch(node);
+        eventually("the new relay", || self.get(node, "/healthz"));
+    }
+
+    /// Has the processes that start from now on follow [`Self::skip_to`], by the harness's shim.
+    pub(crate) fn with_movable_clock(mut self) -> Self {
+        let [library, clock] = ["shim.so", "clock"].map(|name| self.dir.path().join(name));
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../harness/shim/shim.c");
+        let flags = ["-shared", "-fPIC", "-U_FORTIFY_SOURCE", source, "-ldl", "-o"];
+        assert!(Command::new("cc").args(flags).arg(&library).status().unwrap().success());
+        fs::write(&clock, [0; 8]).unwrap();
+        self.environment = vec![("LD_PRELOAD", library), ("HAWSER_SHIM_CLOCK", clock)];
+        self
+    }
+
+    /// Puts every clock this many days ahead of the true time.
+    pub(crate) fn skip_to(&self, days: f64) {
+        let clock = File::options().write(true).open(self.dir.path().join("clock")).unwrap();
+        clock.write_all_at(&((days * 86_400e9) as i64).to_ne_bytes(), 0).unwrap();
     }
 
     pub(crate) fn path(&self, node: usize, name: &str) -> PathBuf {
@@ -65,6 +113,23 @@ impl Fleet {
             .unwrap()
     }
 
+    /// What a `hawser admin` that must succeed prints.
+    #[track_caller]
+    pub(crate) fn admin(&self, args: &[&str]) -> String {
+        let mut command = Command::new("timeout");
+        command.args([&(3 * PATIENCE).as_secs().to_string(), HAWSER, "admin"]).args(args);
+        let output = command.current_dir(&self.dir).output().unwrap();
+        assert!(output.status.success(), "{args:?}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn admin_refuses(&self, args: &[&str], saying: &str) {
+        let output = self.hawser(&[&["admin"], args].concat());
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(saying), "{args:?}: {output:?}");
+    }
+
     pub(crate) fn invite(&self, args: &[&str]) -> Invitation {
         let output = self.hawser(&[&["invite"], args].concat());
         String::from_utf8_lossy(&output.stdout).parse().unwrap_or_else(|_| panic!("{output:?}"))
@@ -79,6 +144,7 @@ impl Fleet {
         let log =
             File::options().create(true).append(true).open(self.path(node, "log.txt")).unwrap();
         let mut command = Command::new("sh");
+        command.envs(self.environment.clone());
         command.args(["-c", &format!("{prelude} && exec \"$0\" relay --config \"$1\""), HAWSER]);
         self.processes[node] =
             Some(command.arg(self.path(node, "relay.toml")).stderr(log).spawn().unwrap());
@@ -138,6 +204,11 @@ impl Fleet {
         line.trim_end_matches("kB").trim().parse().unwrap()
     }
 
+    /// The space that a folder of a node's data takes, in whole blocks.
+    pub(crate) fn disk_bytes(&self, node: usize, folder: &str) -> u64 {
+        disk_bytes(&self.path(node, "data").join(folder))
+    }
+
     pub(crate) fn metric(&self, node: usize, name: &str) -> u64 {
         let (_, text) = self.get(node, "/metrics").unwrap();
         let prefix = format!("hawser_{name} ");
@@ -157,6 +228,16 @@ impl Drop for Fleet {
         }
         assert!(!died || std::thread::panicking(), "a relay exited by itself");
     }
+}
+
+fn spec(node: usize, regions: usize, host: &str) -> String {
+    format!("n{node},r{},{host}:{}", node % regions, 7400 + 10 * node)
+}
+
+fn disk_bytes(path: &Path) -> u64 {
+    let inside = fs::read_dir(path).into_iter().flatten().flatten();
+    let own = path.metadata().map_or(0, |it| it.blocks() * 512);
+    own + inside.map(|entry| disk_bytes(&entry.path())).sum::<u64>()
 }
 
 #[track_caller]

@@ -1,16 +1,21 @@
 //! Clusters of real `hawser relay` processes, used through the command line and spoken to by the
 //! letter of `docs/protocol.md`.
 
+mod admin;
 mod bad_input;
 mod commands;
 mod crashes;
 mod faults;
 mod fleet;
 mod foreign;
+mod history;
 mod hostile;
 mod line;
 mod load;
 mod member;
+mod monitoring;
+mod nodes;
 mod operating;
 mod phone;
+mod retention;
 mod talking;

@@ -12,13 +12,18 @@ use crate::fleet::{Fleet, HAWSER, PATIENCE, eventually};
 pub(crate) struct Member {
     pub(crate) home: PathBuf,
     key_file: PathBuf,
+    environment: Vec<(&'static str, PathBuf)>,
 }
 
 impl Member {
     /// A directory with no device in it yet.
     pub(crate) fn at(fleet: &Fleet, name: &str) -> Self {
         let dir = fleet.dir.path();
-        Self { home: dir.join("homes").join(name), key_file: dir.join("key") }
+        Self {
+            home: dir.join("homes").join(name),
+            key_file: dir.join("key"),
+            environment: fleet.environment.clone(),
+        }
     }
 
     pub(crate) fn enrol(fleet: &Fleet, person: &str, region: usize) -> Self {
@@ -31,6 +36,7 @@ impl Member {
         let mut command = Command::new(HAWSER);
         command.arg("--json").args(args).env_clear().stdin(Stdio::null());
         command.env("HAWSER_HOME", &self.home).env("HAWSER_KEY_FILE", &self.key_file);
+        command.envs(self.environment.clone());
         command.env("HAWSER_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
         command
     }

@@ -79,9 +79,20 @@ impl Scribe {
                 let payload = self.unsent.remove(&(group, *id));
                 Kind::Failed { reason: failure.to_string(), payload }
             }
-            &GroupEvent::Entered(Entered { epoch, agreement, ref via, time_ms: at, .. }) => {
+            &GroupEvent::Entered(Entered {
+                record,
+                epoch,
+                agreement,
+                ref via,
+                time_ms: at,
+                ..
+            }) => {
                 (time_ms, ends) = (at, (*via == Via::Founding).then_some(Errand::Creation));
-                Kind::Epoch { epoch, agreement, cause: self.cause(via, device.group(group)) }
+                Kind::Epoch {
+                    epoch,
+                    agreement,
+                    cause: self.cause(via, record, device.group(group)),
+                }
             }
             GroupEvent::NotCreated(denial) => {
                 ends = Some(Errand::Creation);
@@ -115,12 +126,12 @@ impl Scribe {
         Some(Entry { group, time_ms, ends, kind })
     }
 
-    fn cause(&mut self, via: &Via, group: Option<GroupView>) -> Cause {
+    fn cause(&mut self, via: &Via, record: u64, group: Option<GroupView>) -> Cause {
         let cause = match via {
             Via::Commit(change) => return self.commit(change),
             Via::Founding => Cause::Founded,
             Via::Welcome => Cause::Added,
-            Via::Rejoining(_) => Cause::Rejoined,
+            Via::Rejoining(_) => Cause::Rejoined { record },
         };
         self.meet(group);
         cause

@@ -1,0 +1,123 @@
+//! What history costs in disk, and what bounds the log.
+
+use std::fs;
+use std::ops::Range;
+use std::time::Instant;
+
+use hawser_protocol::wire::{Ping, Reason, notice::Kind};
+use rand::seq::SliceRandom;
+
+use crate::fleet::{FORGETFUL, Fleet, eventually};
+use crate::phone::{GROUP, Phone, texts};
+
+/// Waits until these nodes have all of the group in the archive, and next to none in the log.
+pub(crate) fn await_archived(fleet: &Fleet, nodes: Range<usize>) {
+    for node in nodes {
+        eventually("history to leave the log", || {
+            let shard = fleet.shard(node, GROUP);
+            let kept = (shard["applied"].as_u64()? + 1) - shard["first_index"].as_u64()?;
+            let settled = fleet.metric(node, "archive_unsettled_shards") == 0;
+            (kept < 20 && settled && fleet.metric(node, "archive_unstored_bytes") == 0)
+                .then_some(())
+        });
+    }
+}
+
+/// Stores a history, reads it from a random bare majority, and returns the disk that a byte took.
+fn store_and_lose_a_minority(nodes: usize, messages: usize) -> f64 {
+    let tables = FORGETFUL.replace("snapshot_kib = 1", "snapshot_kib = 1024");
+    let mut fleet = Fleet::init_in(nodes, 3, &tables).launched();
+    let [mut ana, mut ben] = Phone::crew(&fleet, [0, 1]);
+    ben.line.socket.close(None).unwrap();
+    let said = texts("line", messages, 1000);
+    said.chunks(500).for_each(|some| ana.say(some));
+    for node in 0..nodes {
+        let done = |name| fleet.metric(node, name) == 0;
+        let names =
+            ["archive_unstored_bytes", "archive_lacking_fragments", "archive_unsettled_shards"];
+        eventually("the archive", || names.into_iter().all(done).then_some(()));
+    }
+    let ciphertext = messages * ana.seal(&said[0]).ciphertext.len();
+    let disk: u64 = (0..nodes).map(|node| fleet.disk_bytes(node, "archive")).sum();
+
+    let mut order: Vec<_> = (0..nodes).collect();
+    order.shuffle(&mut rand::rng());
+    let (lost, left) = order.split_at((nodes - 1) / 2);
+    lost.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
+    let began = Instant::now();
+    ben.reconnect(&fleet, left[0]);
+    assert!(ben.hear(messages) == said, "after losing {lost:?}");
+    assert!(fleet.metric(left[0], "archive_waited_reads_total") > 0);
+    let (cost, took) = (disk as f64 / ciphertext as f64, began.elapsed());
+    println!(
+        "{ciphertext} bytes at {cost:.2} a byte, read from {} nodes in {took:.1?}",
+        left.len()
+    );
+    ben.say(&["and it still takes writes"]);
+    cost
+}
+
+#[test]
+fn five_nodes_of_nine_yield_all_history() {
+    assert!(store_and_lose_a_minority(9, 10_000) < 3.5);
+}
+
+#[test]
+#[ignore = "it needs a large machine"]
+fn twenty_one_nodes_of_forty_yield_all_history_at_under_three_bytes_a_byte() {
+    assert!(store_and_lose_a_minority(40, 200_000) <= 3.0);
+}
+
+#[test]
+fn a_stalled_archive_stops_the_log_from_growing_and_loses_nothing() {
+    let fleet = Fleet::start(3, &format!("{FORGETFUL}seal_kib = 128\nbacklog_mib = 1"));
+    let [mut ana, mut ben] = Phone::crew(&fleet, [0, 1]);
+    let incoming = |node| fleet.path(node, "data/archive/incoming");
+    for node in [1, 2] {
+        eventually("a broken disk", || fs::remove_dir(incoming(node)).ok());
+    }
+    let said = texts("line", 60, 50_000);
+    ana.post(&said[..10]);
+    // What is not yet committed is not counted, so go no faster than the log.
+    for (sent, text) in said.iter().enumerate().skip(10) {
+        if sent < 18 {
+            ana.say(&[text]);
+        } else {
+            ana.post(&[text]);
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    }
+    let refusal = |it: &Kind| if let Kind::Refusal(it) = it { Some(it.reason()) } else { None };
+    eventually("a refusal", || (ana.ask(Ping {}, refusal) == Reason::Overloaded).then_some(()));
+    let leader = fleet.leader(0, GROUP);
+    assert!(fleet.metric(leader, "backlog_refusals_total") > 0);
+    assert!(fleet.metric(leader, "archive_unstored_bytes") < 2 << 20);
+    assert!(fleet.metric(1, "archive_disk_faults_total") > 0);
+
+    [1, 2].into_iter().for_each(|node| fs::create_dir(incoming(node)).unwrap());
+    ana.say(&[""; 0]);
+    assert!(ben.hear(said.len()) == said);
+}
+
+#[test]
+fn the_log_and_the_caches_stay_within_their_sizes_under_sustained_load() {
+    const MIB: u64 = 1 << 20;
+    let limits = "[limits]\npage_cache_mib = 2\nrequest_kib_per_s = 999999";
+    let archive = "[archive]\nseal_kib = 2048\nrecent_mib = 8\ncache_mib = 4\nbacklog_mib = 16";
+    let fleet = Fleet::start(
+        1,
+        &format!("{limits}\n[cluster]\nsnapshot_kib = 2048\ntrim_delay_s = 0\n{archive}"),
+    );
+    let [mut ana] = Phone::crew(&fleet, [0]);
+    let (batch, mut most_resident) = (texts("line", 20, 100_000), 0);
+    for _ in 0..200 {
+        ana.say(&batch);
+        assert!(fleet.metric(0, "archive_cache_bytes") <= 12 * MIB);
+        assert!(fleet.metric(0, "archive_unstored_bytes") <= 20 * MIB);
+        most_resident = most_resident.max(fleet.metric(0, "resident_bytes"));
+    }
+    println!("400 MB passed through {} MiB of memory", most_resident / MIB);
+    assert!(most_resident < 200 * MIB);
+    eventually("the log's files to go", || (fleet.disk_bytes(0, "log") < 100 * MIB).then_some(()));
+    assert!(fleet.disk_bytes(0, "archive") > 390_000_000);
+}

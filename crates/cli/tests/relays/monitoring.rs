@@ -1,0 +1,36 @@
+//! The dashboard and the alerts, held to what a relay really exports and to the manual.
+
+use std::collections::BTreeSet;
+
+use crate::fleet::Fleet;
+
+const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/grafana/hawser.json");
+const MANUAL: &str = include_str!("../../../../docs/operations.md");
+
+fn metrics(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    words.filter(|word| word.starts_with("hawser_")).collect()
+}
+
+#[test]
+fn every_metric_that_is_named_exists() {
+    let (_, exported) = Fleet::start(1, "").get(0, "/metrics").unwrap();
+    let samples = exported.lines().filter(|line| !line.starts_with('#'));
+    let exported: BTreeSet<_> = samples.flat_map(metrics).collect();
+    for named in [ALERTS, DASHBOARD, MANUAL].map(metrics) {
+        assert!(!named.is_empty());
+        assert_eq!(Vec::from_iter(named.difference(&exported)), [&""; 0]);
+    }
+    serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
+}
+
+#[test]
+fn the_manual_says_what_to_do_for_every_alert() {
+    let alerts = ALERTS.lines().filter_map(|line| line.trim().strip_prefix("- alert: "));
+    let explained =
+        MANUAL.lines().filter_map(|line| line.strip_prefix("| `Hawser")?.split('`').next());
+    let explained: Vec<_> = explained.map(|name| format!("Hawser{name}")).collect();
+    assert!(!explained.is_empty());
+    assert_eq!(Vec::from_iter(alerts), explained);
+}

@@ -1,0 +1,82 @@
+//! Changing the list of nodes, with history that is only in the archive.
+
+use crate::fleet::{FORGETFUL, Fleet, eventually};
+use crate::history::await_archived;
+use crate::member::Member;
+use crate::phone::{GROUP, Phone, texts};
+
+/// A cluster of three, and a member who has read none of its history. Moving that takes seconds.
+fn three_with_a_past() -> (Fleet, Phone, Vec<String>) {
+    let fleet = Fleet::start(3, &format!("{FORGETFUL}seal_kib = 256\nrepair_mib_per_s = 1"));
+    let [mut ana, mut ben] = Phone::crew(&fleet, [0, 1]);
+    ben.line.socket.close(None).unwrap();
+    let said = texts("past", 200, 40_000);
+    said.chunks(5).for_each(|some| ana.say(some));
+    await_archived(&fleet, 0..3);
+    (fleet, ben, said)
+}
+
+#[test]
+fn history_outlasts_the_first_three_nodes_from_the_moment_that_there_are_nine() {
+    let (mut fleet, mut ben, said) = three_with_a_past();
+    (3..9).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "n3", "n4", "n5", "n6", "n7", "n8"]);
+    (0..4).for_each(|node| _ = fleet.end(node, "KILL"));
+    ben.reconnect(&fleet, 8);
+    assert!(ben.hear(said.len()) == said);
+    ben.say(&["and it still takes writes"]);
+}
+
+#[test]
+fn history_outlasts_a_minority_of_those_that_stay_from_the_moment_that_the_rest_are_removed() {
+    let (mut fleet, mut ben, said) = three_with_a_past();
+    (3..6).for_each(|_| fleet.spare());
+    // Added and removed in one step, so that none of the new three has held anything before.
+    fleet.admin(&["replace", "n0", "n3"]);
+    fleet.end(0, "KILL");
+    fleet.admin(&["add", "n4", "n5"]);
+    fleet.admin(&["remove", "n1", "n2"]);
+    (1..4).for_each(|node| _ = fleet.end(node, "KILL"));
+    ben.reconnect(&fleet, 5);
+    assert!(ben.hear(said.len()) == said);
+    ben.say(&["and it still takes writes"]);
+}
+
+#[test]
+fn a_node_that_has_failed_is_replaced_and_one_that_is_drained_comes_back() {
+    let mut fleet = Fleet::start(3, "");
+    let [mut ana, mut ben] = Phone::crew(&fleet, [1, 1]);
+    fleet.admin(&["drain", "n0"]);
+    assert!(fleet.get(0, "/readyz").unwrap().1.contains("drained") && fleet.leader(1, GROUP) != 0);
+    fleet.admin_refuses(&["drain", "n1", "n2"], "no node would be left");
+    fleet.admin(&["add", "n0"]);
+    eventually("leadership to return", || (fleet.leader(1, GROUP) == 0).then_some(()));
+
+    fleet.spare();
+    fleet.end(3, "KILL");
+    fleet.end(2, "KILL");
+    fleet.admin_refuses(&["replace", "n2", "n3"], "start n3 first");
+    fleet.launch(3);
+    eventually("n3", || fleet.get(3, "/healthz"));
+    fleet.admin(&["replace", "n2", "n3"]);
+    fleet.end(0, "KILL");
+    ana.say(&["two of three"]);
+    assert_eq!(ben.hear(1), ["two of three"]);
+}
+
+#[test]
+fn a_device_learns_of_new_relays_and_outlives_all_that_it_was_invited_to() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    let watching = bram.spawn(&["read", "Quay", "--follow"]);
+    fleet.spare();
+    assert_eq!(fleet.invite(&["early"]).federation.relays.len(), 1);
+    fleet.admin(&["add", "n1"]);
+    ada.ok(&["send", "Quay", "one"]);
+    fleet.admin(&["remove", "n0"]);
+    fleet.end(0, "KILL");
+    ada.ok(&["send", "Quay", "two"]);
+    assert_eq!(watching.next_messages(2), ["ada: one", "ada: two"]);
+    assert_eq!(fleet.invite(&["late"]).federation.relays[0].name, "n1");
+}

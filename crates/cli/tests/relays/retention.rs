@@ -1,0 +1,121 @@
+//! Thirty days, on real processes whose clocks are moved.
+
+use serde_json::Value;
+
+use crate::fleet::{FORGETFUL, Fleet, eventually};
+use crate::member::{Member, said};
+
+fn fleet() -> Fleet {
+    Fleet::init(3, FORGETFUL).with_movable_clock().launched()
+}
+
+fn archived(fleet: &Fleet) -> u64 {
+    for node in 0..3 {
+        eventually("the archive", || {
+            (fleet.metric(node, "archive_unstored_bytes") == 0).then_some(())
+        });
+    }
+    (0..3).map(|node| fleet.disk_bytes(node, "archive")).sum()
+}
+
+/// Moves the clocks, and waits until every shard has swept out what has expired by then.
+fn skip_to(fleet: &Fleet, days: f64) {
+    let applied = || -> Vec<_> {
+        let shards = fleet.status(0)["shards"].take();
+        shards.as_array().unwrap().iter().map(|shard| shard["applied"].as_u64()).collect()
+    };
+    archived(fleet);
+    let before = applied();
+    fleet.skip_to(days);
+    eventually("sweeps", || {
+        applied().iter().zip(&before).all(|(now, then)| now > then).then_some(())
+    });
+    archived(fleet);
+}
+
+/// Leaves nothing in any node's memory.
+fn restart(fleet: &mut Fleet) {
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    (0..3).for_each(|node| fleet.launch(node));
+    (0..3).for_each(|node| fleet.await_ready(node));
+}
+
+#[test]
+fn after_29_9_days_everything_arrives_with_the_keys_to_read_it() {
+    let mut fleet = fleet();
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    // The tree that the Welcome rests on is older than the Welcome, and so older than thirty days.
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.sees("Quay", "devices", 2);
+    skip_to(&fleet, 0.4);
+    ada.ok(&["send", "Quay", "first"]);
+    ada.ok(&["add", "Quay", "chidi"]);
+    let mut expected = vec!["ada: first".to_owned()];
+    for day in [0.4, 10.0, 20.0, 29.0] {
+        if day > 1.0 {
+            skip_to(&fleet, day);
+        }
+        ada.ok(&["send", "Quay", &format!("day {day}")]);
+        ada.ok(&["rotate", "Quay"]);
+        expected.push(format!("ada: day {day}"));
+    }
+    skip_to(&fleet, 0.4 + 29.9);
+    restart(&mut fleet);
+    bram.expect("Quay", &expected);
+    chidi.expect("Quay", &expected[1..]);
+}
+
+#[test]
+fn past_the_window_space_is_freed_and_a_device_is_told_what_it_missed_and_rejoins() {
+    let mut fleet = fleet();
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.ok(&["send", "Quay", "seen"]);
+    bram.expect("Quay", &["ada: seen"]);
+    (0..10).for_each(|_| drop(ada.ok(&["send", "Quay", &"x".repeat(100_000)])));
+    ada.ok(&["rotate", "Quay"]);
+    let full = archived(&fleet);
+    let is_message = |entry: &&Value| entry["kind"] == "message";
+    let first_missed =
+        ada.timeline("Quay").iter().filter(is_message).nth(1).unwrap()["record"].clone();
+
+    skip_to(&fleet, 31.0);
+    let freed = eventually("space", || Some(archived(&fleet)).filter(|now| *now < full / 4));
+    println!("the archives went from {full} bytes to {freed}");
+    restart(&mut fleet);
+
+    bram.ok(&["send", "Quay", "back"]);
+    ada.ok(&["send", "Quay", "welcome"]);
+    let timeline = eventually("the answer", || {
+        Some(bram.ok(&["read", "Quay", "--all"])).filter(|all| said(all).len() >= 3)
+    });
+    assert_eq!(said(&timeline), ["ada: seen", "bram: back", "ada: welcome"]);
+    let gap = timeline.iter().position(|entry| entry["kind"] == "gap").unwrap();
+    assert_eq!(
+        (&timeline[gap]["record"], &timeline[gap + 1]["kind"]),
+        (&first_missed, &"rejoined".into())
+    );
+    assert_eq!(
+        timeline[gap + 1]["record"],
+        first_missed.as_u64().unwrap() + 11,
+        "ten messages and a commit"
+    );
+    assert_eq!(said(&ada.timeline("Quay"))[11..], ["bram: back", "ada: welcome"]);
+}
+
+#[test]
+fn a_group_that_is_silent_for_months_still_works() {
+    let mut fleet = fleet();
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.ok(&["send", "Quay", "spring"]);
+    bram.expect("Quay", &["ada: spring"]);
+    // Each jump is as if the whole cluster had been off for that long.
+    for day in [40.0, 100.0] {
+        skip_to(&fleet, day);
+        restart(&mut fleet);
+    }
+    bram.ok(&["add", "Quay", "chidi"]);
+    chidi.ok(&["send", "Quay", "summer"]);
+    ada.expect("Quay", &["ada: spring", "chidi: summer"]);
+}

@@ -1,0 +1,96 @@
+# docs/operations.md says what to do about each of these.
+groups:
+  - name: hawser
+    rules:
+      - alert: HawserNodeDown
+        expr: up{job="hawser"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: HawserNodeNotReady
+        expr: hawser_ready == 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has taken no devices for half an hour"
+      - alert: HawserShardLeaderless
+        expr: max by (shard) (hawser_shard_has_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, so its groups cannot send"
+      - alert: HawserColdStartWaiting
+        expr: max(hawser_awaited_nodes) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The cluster is waiting for every node before it resumes"
+      - alert: HawserNoSpareNodes
+        expr: max(hawser_spare_nodes) == 0 and max(hawser_member_nodes) > 2
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "One more lost node will stop all sends"
+      - alert: HawserHistoryAtRisk
+        expr: min(hawser_archive_unsettled_shards) > 0 and max(hawser_changing_nodes) == 0
+        for: 1h
+        labels: { severity: page }
+        annotations:
+          summary: "Some history would not outlast the loss of a further minority"
+      - alert: HawserArchivingStalled
+        expr: sum(rate(hawser_backlog_refusals_total[5m])) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Sends are being refused because history cannot be archived"
+      - alert: HawserDiskFilling
+        expr: hawser_disk_free_bytes / hawser_disk_bytes < 0.15
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk free"
+      - alert: HawserDiskFailing
+        expr: increase(hawser_archive_disk_faults_total[15m]) > 0 or increase(hawser_archive_damaged_fragments_total[1d]) > 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is failing"
+      - alert: HawserHistoryUnreadable
+        expr: rate(hawser_archive_failed_reads_total[5m]) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch history for returning devices"
+      - alert: HawserNodeLagging
+        expr: sum by (instance) (hawser_shard_lag) > 100000
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is falling behind the logs"
+      - alert: HawserLeadersFlapping
+        expr: max by (shard) (changes(hawser_shard_term[15m])) > 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "Shard {{ $labels.shard }} keeps changing its leader"
+      - alert: HawserOverloaded
+        expr: sum(rate(hawser_overloads_total[5m])) > 0.01 * sum(rate(hawser_requests_total[5m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of requests are being turned away"
+      - alert: HawserNodeChangeStuck
+        expr: max(hawser_changing_nodes) > 0 and sum(rate(hawser_archive_recodes_total[30m])) == 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Nodes are joining or leaving, and nothing is moving"
+      - alert: HawserCertificateExpiring
+        expr: hawser_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+      - alert: HawserRuleBroken
+        expr: increase(hawser_skipped_entries_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A committed entry broke its group's rules"
