@@ -1,6 +1,7 @@
 //! Whole runs of `hawser-load`. They need `hawser` beside it: `cargo test --workspace` builds both.
 
 mod local;
+mod operating;
 mod outcome;
 mod parts;
 #[cfg(feature = "planted-bugs")]

@@ -24,8 +24,13 @@ impl Outcome {
     /// Runs `command` with a new `--out`.
     pub(crate) fn of(command: &mut Command) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let output = command.arg("--out").arg(dir.path()).output().unwrap();
-        Self { dir, output }
+        command.arg("--out").arg(dir.path());
+        Self::in_dir(dir, command)
+    }
+
+    /// Runs a command whose `--out` is already `dir`.
+    pub(crate) fn in_dir(dir: TempDir, command: &mut Command) -> Self {
+        Self { dir, output: command.output().unwrap() }
     }
 
     pub(crate) fn said(&self) -> String {
