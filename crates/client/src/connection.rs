@@ -25,6 +25,8 @@ const DIAL_MS: u64 = 15_000;
 const SCATTER_MS: u64 = 500;
 /// The mean time that a device stays abroad before it tries its own region again.
 const ABROAD_MS: u64 = 30_000;
+/// The devices of a relay that is about to go spread their moves over this long.
+const MOVE_MS: u64 = 1000;
 /// Requests are packed into a frame until it is this large.
 const FRAME_BYTES: usize = 64 << 10;
 
@@ -78,7 +80,7 @@ pub(crate) struct Connection {
     dials: Vec<Link>,
     /// Goes on from the loss or silence of a link until a Ready or a sign of life.
     search: Option<Search>,
-    /// When to try the device's own region again.
+    /// When to try for a better relay: one in the device's own region, or in service.
     homing_ms: Option<u64>,
     links_made: u32,
     actions: VecDeque<Action>,
@@ -270,16 +272,33 @@ impl Connection {
             self.dial(relay, now_ms);
         }
         if due(self.homing_ms) {
-            self.homing_ms = Some(now_ms + chance.around(ABROAD_MS));
-            let at_home = |relay: &usize| self.routes.is_home(&self.federation.relays[*relay]);
-            let relay = self.choose(self.free_relays().filter(at_home), chance, now_ms);
+            let moving = self.is_on_retired();
+            self.homing_ms = Some(now_ms + chance.around(if moving { MOVE_MS } else { ABROAD_MS }));
+            let better = |relay: &usize| {
+                let relay = &self.federation.relays[*relay];
+                self.routes.is_home(relay) || (moving && !relay.retired)
+            };
+            let relay = self.choose(self.free_relays().filter(better), chance, now_ms);
             self.dial(relay, now_ms);
         }
     }
 
     /// Takes a list of relays in which every earlier index is still good.
-    pub(crate) fn set_federation(&mut self, federation: Arc<Federation>) {
+    /// If that retires the current one, the device moves, and keeps this link until it has another.
+    pub(crate) fn set_federation(
+        &mut self,
+        federation: Arc<Federation>,
+        chance: &mut Chance,
+        now_ms: u64,
+    ) {
         self.federation = federation;
+        if self.is_on_retired() {
+            self.homing_ms = Some(now_ms + chance.below(MOVE_MS));
+        }
+    }
+
+    fn is_on_retired(&self) -> bool {
+        self.current.is_some_and(|link| self.federation.relays[link.relay].retired)
     }
 
     fn take_pulse(&mut self, now_ms: u64) {

@@ -100,6 +100,8 @@ pub enum Update {
     Revoked(DeviceId),
     /// The relays that devices should use.
     Relays(Arc<[Relay]>),
+    /// The node takes no more devices, but keeps those that it has while they find another.
+    Parting,
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
 }
@@ -116,6 +118,7 @@ impl Update {
             | Self::Canvass { .. }
             | Self::Revoked(_)
             | Self::Relays(_)
+            | Self::Parting
             | Self::Serving(_) => None,
         }
     }

@@ -1,5 +1,7 @@
 //! Changing the list of nodes, with history that is only in the archive.
 
+use hawser_protocol::wire::notice::Kind;
+
 use crate::fleet::{FORGETFUL, Fleet, eventually};
 use crate::history::await_archived;
 use crate::member::Member;
@@ -79,4 +81,17 @@ fn a_device_learns_of_new_relays_and_outlives_all_that_it_was_invited_to() {
     ada.ok(&["send", "Quay", "two"]);
     assert_eq!(watching.next_messages(2), ["ada: one", "ada: two"]);
     assert_eq!(fleet.invite(&["late"]).federation.relays[0].name, "n1");
+}
+
+#[test]
+fn a_relay_that_is_stopping_names_the_others_before_it_turns_its_devices_away() {
+    let mut fleet = Fleet::start(3, "");
+    let [mut ana] = Phone::crew(&fleet, [1]);
+    fleet.admin(&["drain", "n2"]);
+    assert!(fleet.end(1, "TERM").success());
+    let lists = std::iter::from_fn(|| ana.line.wait()).filter_map(|notice| match notice {
+        Kind::Relays(list) => Some(Vec::from_iter(list.relays.into_iter().map(|it| it.name))),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(lists), [vec!["n0", "n1"], vec!["n0"]]);
 }

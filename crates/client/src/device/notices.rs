@@ -161,7 +161,11 @@ impl Device {
     fn learn_relays(&mut self, listed: &[Relay]) {
         if relays_digest(listed) != relays_digest(&self.federation.relays) {
             Arc::make_mut(&mut self.federation).learn_relays(listed);
-            self.connection.set_federation(Arc::clone(&self.federation));
+            self.connection.set_federation(
+                Arc::clone(&self.federation),
+                &mut self.cx.chance,
+                self.cx.now_ms,
+            );
             self.cx.outlet.touch(Key::Identity);
         }
     }

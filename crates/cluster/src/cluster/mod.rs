@@ -184,6 +184,11 @@ impl Cluster {
         self.context.serving
     }
 
+    /// Whether it would be serving, were it active and not handing over.
+    pub fn is_current(&self) -> bool {
+        self.current && self.context.failure.is_none()
+    }
+
     /// This node's id.
     pub fn id(&self) -> NodeId {
         self.context.config.id

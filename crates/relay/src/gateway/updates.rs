@@ -38,6 +38,7 @@ impl Gateway {
                 }
             }
             Update::Relays(relays) => self.announce(now, &relays),
+            Update::Parting => self.serving = false,
             Update::Serving(serving) => {
                 self.serving = serving;
                 for slot in (0..self.sessions.slots()).filter(|_| !serving) {

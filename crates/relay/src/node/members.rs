@@ -33,7 +33,8 @@ impl Node {
 
         let active =
             cluster.members().filter(|it| cluster.standing(it.id) == Some(Standing::Active));
-        let relays = active.map(|node| Relay {
+        let going = self.parting_until.map(|_| cluster.id());
+        let relays = active.filter(|node| Some(node.id) != going).map(|node| Relay {
             name: node.name.clone(),
             region: region(&node.region).into(),
             address: node.client_address.clone(),
@@ -42,7 +43,9 @@ impl Node {
         let relays: Vec<_> = relays.collect();
         if relays != self.relays {
             self.relays = relays;
-            self.updates.push_back(Update::Relays(self.relays.as_slice().into()));
+            if !self.relays.is_empty() {
+                self.updates.push_back(Update::Relays(self.relays.as_slice().into()));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod operator;
 mod pulse;
 mod reads;
 mod routing;
+mod service;
 mod snapshots;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,6 +27,7 @@ use self::job::Outcome;
 pub use self::job::{Class, Done, Job};
 use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
+pub use self::service::PARTING;
 use crate::link::{Command, Update};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -136,8 +138,10 @@ pub struct Node {
     /// The relays that the gateways were last told of.
     relays: Vec<Relay>,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
-    /// What the gateways were last told.
+    /// Whether the gateways may have devices.
     serving: bool,
+    /// When they must give them up, if they have stopped taking more.
+    parting_until: Option<Instant>,
     started: Instant,
     now: Now,
     /// The latest time in the logs, and when this node first saw it there.
@@ -161,6 +165,7 @@ impl Node {
             relays: Vec::new(),
             readers: BTreeMap::new(),
             serving: false,
+            parting_until: None,
             started: now.instant,
             now,
             logged: Now { wall_ms: 0, ..now },
@@ -193,7 +198,7 @@ impl Node {
 
     /// Whether the gateways are taking devices.
     pub fn is_serving(&self) -> bool {
-        self.serving
+        self.serving && self.parting_until.is_none()
     }
 
     /// The node's figures.
@@ -260,11 +265,7 @@ impl Node {
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
         }
         self.drain_events()?;
-        if self.serving != self.cluster.serving() {
-            self.serving = !self.serving;
-            tracing::info!(serving = self.serving, "readiness changed");
-            self.updates.push_back(Update::Serving(self.serving));
-        }
+        self.review_service();
         Ok(())
     }
 

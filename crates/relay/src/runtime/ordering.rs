@@ -1,6 +1,7 @@
 //! The thread that runs the node: the log, the sequencer and the archive's bookkeeping.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_cluster::Driver;
@@ -9,7 +10,7 @@ use super::error::RelayError;
 use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
 use crate::link::Update;
-use crate::node::Node;
+use crate::node::{Node, PARTING};
 
 /// A node that is leaving stays this long, for its devices to hear of it, and at most that long.
 const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
@@ -29,7 +30,8 @@ pub(super) fn run(
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let mut leaving_since = None;
     let mut began = Instant::now();
-    while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, since)) {
+    while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
+    {
         driver.flush(node.cluster_mut());
         let rested = node.deadline().min(began + rest);
         std::thread::sleep(rested.saturating_duration_since(Instant::now()));
@@ -98,9 +100,15 @@ fn sort_updates(node: &mut Node, batches: &mut [Vec<GatewayMail>]) {
     }
 }
 
-fn has_left(node: &Node, since: Instant) -> bool {
+fn has_left(node: &Node, shared: &Shared, since: Instant) -> bool {
     let cluster = node.cluster();
     let alone =
         cluster.members().all(|other| other.id == cluster.id() || !cluster.is_live(other.id));
-    since.elapsed() >= LEAVING[usize::from(!alone && !cluster.has_handed_over())]
+    let has_devices = shared.gateways.iter().any(|it| it.connections.load(Relaxed) > 0);
+    since.elapsed()
+        >= match (alone, cluster.has_handed_over(), has_devices) {
+            (true, ..) | (_, true, false) => LEAVING[0],
+            (_, true, true) => PARTING + 3 * LEAVING[0],
+            (_, false, _) => LEAVING[1],
+        }
 }
