@@ -27,6 +27,7 @@ A `stateright` model of three nodes lets a cold start begin at any moment, even 
 restarts and one at a time is emptied, rolled back or dead. It found no fork in 948,233 states (two terms, two faults) and
 2,547,386 (three terms, one fault). Without new ids on restart, without waiting for all, or without the best log, it finds
 one in four to six steps. The model takes an election, and the copying of a log, as single steps, and its node list is fixed.
+Three terms with two faults was tried, and had not finished after a quarter of an hour on a busy machine.
 
 I expected it to need the fourth rule too, a new id on pledging. It does not, with a fixed list: any old majority meets the
 new one. The rule stays because that argument fails when the list is changing, and with new ids no argument is needed.

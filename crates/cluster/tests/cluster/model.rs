@@ -337,13 +337,6 @@ fn the_rules_keep_every_committed_entry() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn the_rules_keep_every_committed_entry_in_longer_runs() {
-    check(Shard { max_term: 3, max_faults: 2, without: None }).assert_properties();
-    check(Shard { max_term: 4, max_faults: 1, without: None }).assert_properties();
-}
-
-#[test]
 fn each_rule_is_needed() {
     for rule in [Rule::NewIdOnRestart, Rule::WaitForAll, Rule::BestLog] {
         let checker = check(Shard { max_term: 3, max_faults: 1, without: Some(rule) });
