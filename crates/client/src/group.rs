@@ -65,6 +65,8 @@ pub(crate) struct Group {
     knocked: bool,
     /// Devices that the log says are to be removed.
     departing: BTreeSet<DeviceId>,
+    /// If the device is a copy, the last epoch in which the original may have used keys.
+    copied: Option<Copied>,
     senders: Senders,
     outbox: Outbox,
     wishes: Wishes,
@@ -97,6 +99,13 @@ enum Standing {
     Removed,
 }
 
+#[derive(Clone, Copy)]
+enum Copied {
+    /// Which epoch that is will be known once the device has caught up.
+    Somewhere,
+    Through(u64),
+}
+
 struct Member {
     keys: hawser_mls::Group,
     roster: Roster,
@@ -126,6 +135,11 @@ impl Group {
     pub(crate) fn wish(&mut self, wish: Wish, cx: &mut Scope) -> Result<WishId, CommandError> {
         self.check_open(self.wishes.is_full())?;
         Ok(self.wishes.push(wish, self.outbox.counters.last_id, cx))
+    }
+
+    pub(crate) fn mark_copied(&mut self, cx: &mut Scope) {
+        self.copied = Some(Copied::Somewhere);
+        cx.touch(crate::store::Part::Header);
     }
 
     fn check_open(&self, full: bool) -> Result<(), CommandError> {
@@ -176,7 +190,15 @@ impl Group {
             self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);
             self.claims.advance(&self.wishes, cx);
             let waiting = self.outbox.first();
-            member.post(&mut self.outbox, self.wishes.first_removal(), cx);
+            let epoch = member.roster.epoch();
+            self.copied = match self.copied {
+                None => None,
+                Some(Copied::Somewhere) => Some(Copied::Through(epoch)),
+                Some(Copied::Through(used)) => (epoch <= used).then_some(Copied::Through(used)),
+            };
+            if self.copied.is_none() {
+                member.post(&mut self.outbox, self.wishes.first_removal(), cx);
+            }
             if self.outbox.first() != waiting {
                 // Letters have failed, and a leave may have been waiting for them.
                 return self.advance(cx);

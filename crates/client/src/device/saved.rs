@@ -47,6 +47,16 @@ impl Device {
         Ok(device)
     }
 
+    /// Says that the store has been copied, as from a backup. Call it before going online.
+    ///
+    /// The original may have used keys for messages that never reached the log, where this copy
+    /// would notice them. So in each group it waits for a new epoch before it encrypts.
+    pub fn mark_copied(&mut self) {
+        for (id, group) in &mut self.groups {
+            group.mark_copied(&mut self.cx.scope(*id));
+        }
+    }
+
     /// All that has changed since the last batch, unless that one is still being saved. The later
     /// this is called, the more it covers for the same cost.
     pub fn poll_batch(&mut self) -> Option<Batch> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::feed::Feed;
 use super::offers::Offers;
 use super::outbox::Counters;
-use super::{Group, Member, Standing};
+use super::{Copied, Group, Member, Standing};
 use crate::context::Scope;
 use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
@@ -21,6 +21,7 @@ struct Header {
     cursor: u64,
     read_ms: u64,
     current_ms: u64,
+    copied: bool,
     counters: Counters,
     last_wish: WishId,
     departing: BTreeSet<DeviceId>,
@@ -81,8 +82,17 @@ impl Group {
     /// The group with these parts, which must be in order.
     pub(crate) fn load(parts: &[(Part, &[u8])], cx: &mut Scope) -> Result<Self, LoadError> {
         let [(Part::Header, header), parts @ ..] = parts else { return Err(LoadError::Damaged) };
-        let Header { name, cursor, read_ms, current_ms, counters, last_wish, departing, standing } =
-            decode(header)?;
+        let Header {
+            name,
+            cursor,
+            read_ms,
+            current_ms,
+            copied,
+            counters,
+            last_wish,
+            departing,
+            standing,
+        } = decode(header)?;
         let mut group = Self {
             name,
             feed: Feed::at(cursor),
@@ -91,6 +101,7 @@ impl Group {
             departing,
             ..Self::default()
         };
+        group.copied = copied.then_some(Copied::Somewhere);
         (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
@@ -169,6 +180,7 @@ impl Group {
             cursor: self.feed.cursor,
             read_ms: self.read_ms,
             current_ms: self.current_ms,
+            copied: self.copied.is_some(),
             counters: self.outbox.counters,
             last_wish: self.wishes.last_id,
             departing: self.departing.clone(),

@@ -79,6 +79,7 @@ impl Group {
         let epoch = member.roster.epoch();
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
+        let due = due || (self.copied.is_some() && self.outbox.first().is_some());
         let agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         if let Some(turn) = turn {
             let answer = match turn.reseat.is_empty() {

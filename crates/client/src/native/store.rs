@@ -86,6 +86,13 @@ impl Store {
         std::fs::remove_file(dir.join(FILE)).map_err(Error::file(dir))
     }
 
+    /// When the file was made, which a copy of it does not share. Zero if the system cannot say.
+    pub(super) fn birthmark(&self) -> u64 {
+        let made = self.db.path().and_then(|path| std::fs::metadata(path).ok()?.created().ok());
+        let since = made.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+        since.map_or(0, |since| since.as_nanos() as u64)
+    }
+
     pub(super) fn is_empty(&self) -> Result<bool, Error> {
         Ok(!self.db.prepare("SELECT 1 FROM pairs")?.exists([])?)
     }

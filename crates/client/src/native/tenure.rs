@@ -16,6 +16,7 @@ use crate::timeline::Scribe;
 use crate::{Config, Device, Event, GroupEvent, GroupView, Listing, LookupId, MessageId, Status};
 
 const REGION: &str = "region";
+const BIRTHMARK: &str = "birthmark";
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 
@@ -51,7 +52,8 @@ impl Tenure {
     ) -> Result<(), Error> {
         let mut device = Device::enrol(invitation, Config::default(), random())?;
         if let (true, Some(batch)) = (store.is_empty()?, device.poll_batch()) {
-            store.save(batch.changes, &[], &[(REGION.into(), region.into())].into())?;
+            let notes = [(REGION.into(), region.into()), (BIRTHMARK.into(), store.birthmark())];
+            store.save(batch.changes, &[], &notes.into())?;
         }
         Ok(())
     }
@@ -70,6 +72,10 @@ impl Tenure {
             replies: Vec::new(),
             rejected: None,
         };
+        if store.note(BIRTHMARK)? != Some(store.birthmark()) {
+            tenure.device.mark_copied();
+            tenure.notes.insert(BIRTHMARK.into(), store.birthmark());
+        }
         tenure.device.go_online(tenure.now_ms());
         Ok(tenure)
     }
