@@ -1,11 +1,15 @@
 //! `hawser invite`.
 
+use std::io::{IsTerminal, stdout};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use anstyle::AnsiColor;
 use anyhow::{Context, Result};
 use hawser_protocol::Terms;
 use hawser_relay::federation::{self, Federation};
+use qrcode::render::unicode::Dense1x2;
+use qrcode::{EcLevel, QrCode};
 
 /// Invite one of a person's devices, as the federation's authority
 ///
@@ -17,6 +21,9 @@ pub(crate) struct Args {
     /// The directory that `hawser init` made
     #[arg(long, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
     federation: PathBuf,
+    /// Print a link to the web app at this address, and on a terminal its QR code too
+    #[arg(long, value_name = "URL", env = "HAWSER_APP")]
+    app: Option<String>,
     /// How soon the invitation must be used
     #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
     expires_in: Duration,
@@ -36,6 +43,25 @@ pub(crate) fn run(args: Args) -> Result<()> {
         enrol_by_ms: after(args.expires_in),
         valid_until_ms: after(args.valid_for),
     };
-    println!("{}", authority.invite(federation.for_devices(), terms, &mut rand::rng())?.to_code());
+    let code = authority.invite(federation.for_devices(), terms, &mut rand::rng())?.to_code();
+    let Some(app) = args.app else {
+        println!("{code}");
+        return Ok(());
+    };
+    // A browser sends no server what follows the `#`.
+    let link = format!("{app}#{code}");
+    if stdout().is_terminal() {
+        match QrCode::with_error_correction_level(&link, EcLevel::L) {
+            Ok(qr) => println!("{}", on_white(&qr.render::<Dense1x2>().build())),
+            Err(_) => eprintln!("This federation's invitations are too long for a QR code."),
+        }
+    }
+    println!("{link}");
     Ok(())
+}
+
+/// Cameras want dark on light, whatever the terminal's colours.
+fn on_white(picture: &str) -> String {
+    let paper = AnsiColor::Black.on(AnsiColor::BrightWhite);
+    picture.lines().map(|row| format!("{paper}{row}{paper:#}\n")).collect()
 }

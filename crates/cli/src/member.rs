@@ -6,6 +6,7 @@ mod devices;
 mod enrol;
 mod groups;
 mod json;
+mod messages;
 mod options;
 mod policy;
 mod read;
@@ -39,6 +40,11 @@ pub(crate) enum Enrolled {
     Chat(chat::Args),
     Send(send::Args),
     Read(read::Args),
+    Search(messages::Search),
+    React(messages::React),
+    Edit(messages::Edit),
+    /// Take back one of your messages, and have every member erase it
+    Delete(messages::Target),
     /// Add people to a group, with all their devices
     ///
     /// They can read what is sent from then on, even if they are offline now, and nothing earlier.
@@ -53,6 +59,7 @@ pub(crate) enum Enrolled {
     /// Replace this device's key in a group, which locks out whoever may have copied it
     Rotate(groups::Which),
     Rename(changes::Rename),
+    Topic(changes::Topic),
     Policy(policy::Args),
     Verify(verify::Args),
     Devices(devices::Args),
@@ -86,11 +93,16 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,
         Enrolled::Read(args) => read::run(args, session).await,
+        Enrolled::Search(args) => messages::search(args, session).await,
+        Enrolled::React(args) => messages::react(args, session).await,
+        Enrolled::Edit(args) => messages::edit(args, session).await,
+        Enrolled::Delete(target) => messages::delete(target, session).await,
         Enrolled::Add(targets) => changes::add(targets, session).await,
         Enrolled::Remove(targets) => changes::remove(targets, session).await,
         Enrolled::Leave(which) => changes::leave(which.find(session).await?, session).await,
         Enrolled::Rotate(which) => changes::rotate(which.find(session).await?, session).await,
         Enrolled::Rename(args) => changes::rename(args, session).await,
+        Enrolled::Topic(args) => changes::topic(args, session).await,
         Enrolled::Policy(args) => policy::run(args, session).await,
         Enrolled::Verify(args) => verify::run(args, session).await,
         Enrolled::Devices(args) => devices::run(args, session).await,

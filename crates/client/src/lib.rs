@@ -6,7 +6,8 @@
 //! and in a seeded simulator. Its doc comment is the contract for a driver.
 //!
 //! Most programs want [`native::Client`], which is such a driver on tokio and SQLite. It is behind
-//! the default feature `native`. What a person is shown of the events is in [`timeline`].
+//! the default feature `native`. What a person is shown of the events is in [`timeline`], and
+//! [`conversation`] applies the edits, reactions and deletions in that.
 //!
 //! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
 //! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
@@ -16,11 +17,13 @@ mod chance;
 mod config;
 mod connection;
 mod context;
+pub mod conversation;
 mod device;
 mod directory;
 mod error;
 mod event;
 mod group;
+mod label;
 #[cfg(feature = "native")]
 pub mod native;
 mod outlet;
@@ -42,6 +45,7 @@ pub use event::{
     Received, Upload, Via,
 };
 pub use group::{GroupView, NAME_BYTES, Status};
+pub use label::Label;
 pub use shared::Shared;
 pub use store::{Batch, LoadError};
 pub use wish::{Outcome, Wish, WishId};

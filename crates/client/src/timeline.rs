@@ -1,8 +1,9 @@
 //! What a person is shown of a group: its messages, and what happened between them.
 //!
-//! A timeline only grows. A driver appends a [`Scribe`]'s entries in the transaction that saves
-//! the batch which they came from, so whoever reads on from a [`Position`] sees each entry once,
-//! however often either of them is killed.
+//! A driver appends a [`Scribe`]'s entries in the transaction that saves the batch which they came
+//! from, so whoever reads on from a [`Position`] sees each entry once, however often either of
+//! them is killed. An entry never moves, and changes only when its words are
+//! [erased](crate::conversation::Conversation::take_erasures).
 //!
 //! A device's own message enters when the log has it, so all members list messages in one order.
 //! Until then it is in [`GroupView::unsent`](crate::GroupView::unsent).
@@ -140,6 +141,8 @@ pub enum Cause {
         added: Vec<Peer>,
         /// Devices whose seat it ended.
         removed: Vec<Peer>,
+        /// The owners of those devices who are members both before and after, by another.
+        staying: Vec<String>,
         /// The new policy, if it set one.
         policy: Option<Policy>,
     },

@@ -2,14 +2,29 @@
 
 use bytes::Bytes;
 
-use crate::wire::{Message, Payload, Text, payload::Kind};
+use crate::wire::{Deletion, Edit, Message, Payload, Reaction, Text, payload::Kind};
 
 const VERSION: u32 = 1;
 
 impl Payload {
     /// A message of plain text.
     pub fn text(body: impl Into<String>) -> Self {
-        Self { version: VERSION, kind: Some(Kind::Text(Text { body: body.into() })) }
+        Text { body: body.into(), ..Text::default() }.into()
+    }
+
+    /// A reaction to the message in this record. An empty one takes back the last.
+    pub fn reaction(record: u64, emoji: impl Into<String>) -> Self {
+        Self::of(Kind::Reaction(Reaction { record, emoji: emoji.into() }))
+    }
+
+    /// New words for one's own message.
+    pub fn edit(record: u64, body: impl Into<String>) -> Self {
+        Self::of(Kind::Edit(Edit { record, body: body.into() }))
+    }
+
+    /// Asks every member to erase one's own message.
+    pub fn deletion(record: u64) -> Self {
+        Self::of(Kind::Deletion(Deletion { record }))
     }
 
     /// What a member sent, or `None` if this version cannot read it.
@@ -24,7 +39,20 @@ impl Payload {
 
     /// Its words, if it is text.
     pub fn as_text(&self) -> Option<&str> {
-        self.kind.as_ref().map(|Kind::Text(text)| text.body.as_str())
+        match &self.kind {
+            Some(Kind::Text(text)) => Some(&text.body),
+            _ => None,
+        }
+    }
+
+    fn of(kind: Kind) -> Self {
+        Self { version: VERSION, kind: Some(kind) }
+    }
+}
+
+impl From<Text> for Payload {
+    fn from(text: Text) -> Self {
+        Self::of(Kind::Text(text))
     }
 }
 

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::Error;
-use hawser_client::{CommandError, Device, Wish};
+use hawser_client::native::{Error, Ticket};
+use hawser_client::{CommandError, Device, Label, Wish};
 use hawser_protocol::GroupId;
 use serde_json::json;
 
@@ -129,6 +129,34 @@ pub(crate) struct Rename {
 
 pub(super) async fn rename(args: Rename, session: &Session) -> Result<()> {
     let group = args.which.find(session).await?;
-    let ticket = session.client.rename(group, &args.name).await?;
+    let ticket = relabel(group, Some(&args.name), None, session).await?;
     session.announce(ticket, &format!("It is \"{}\"", line(&args.name)), "").await
+}
+
+/// Say what a group is for
+#[derive(clap::Args)]
+pub(crate) struct Topic {
+    #[command(flatten)]
+    which: Which,
+    /// The topic, or "" for none. The relays never learn this
+    topic: String,
+}
+
+pub(super) async fn topic(args: Topic, session: &Session) -> Result<()> {
+    let group = args.which.find(session).await?;
+    session.freshen().await?;
+    let ticket = relabel(group, None, Some(&args.topic), session).await?;
+    session.announce(ticket, "The topic is set", "").await
+}
+
+/// Changes one half of a group's label, and keeps the other.
+pub(super) async fn relabel(
+    group: GroupId,
+    name: Option<&str>,
+    topic: Option<&str>,
+    session: &Session,
+) -> Result<Ticket> {
+    let old = session.view(group, |it| (it.name().to_owned(), it.topic().to_owned())).await?;
+    let label = Label { name: name.unwrap_or(&old.0), topic: topic.unwrap_or(&old.1) };
+    Ok(session.client.rename(group, &label.to_string()).await?)
 }

@@ -53,6 +53,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let look = |it: hawser_client::GroupView| {
         (text::line(it.name()), it.unsent().map(|(id, _)| (Errand::Message(id), "")).collect())
     };
+    client.conversation(group).await?;
     let mut reader = client.follow(Some(group), read::back(client, group, HISTORY).await?);
     let (name, pending) = session.view(group, look).await?;
     session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;
@@ -124,7 +125,9 @@ impl Chat<'_> {
             ("rotate", true) => {
                 (client.wish(group, Wish::Rotate).await?, "This device has a new key")
             }
-            ("rename", false) => (client.rename(group, rest.trim()).await?, ""),
+            ("rename", false) => {
+                (changes::relabel(group, Some(rest.trim()), None, session).await?, "")
+            }
             _ => return Err(usage("that is not a command; /help lists them")),
         };
         self.pending.push((ticket.errand, done));

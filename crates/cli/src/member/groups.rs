@@ -136,7 +136,8 @@ pub(super) async fn show(group: GroupId, session: &Session) -> Result<()> {
 }
 
 pub(super) fn describe(group: GroupView) -> String {
-    let title = format!("{BOLD}{}{BOLD:#} ({})", line(group.name()), group.id());
+    let (name, topic) = (line(group.name()), line(group.topic()));
+    let title = format!("{BOLD}{name}{BOLD:#} ({})\n{topic}", group.id()).trim_end().to_owned();
     let (Some(epoch), Some(policy)) = (group.epoch(), group.policy()) else {
         return format!("{title}\nThis device's status: {}.", text::status(group.status()));
     };

@@ -1,7 +1,8 @@
 //! The shapes that `--json` prints. `docs/cli.md` describes them.
 
 use hawser_client::timeline::{Cause, Entry, Kind, Position};
-use hawser_client::{GroupView, Peer};
+use hawser_client::{GroupView, Label, Peer};
+use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Payload, Policy};
 use serde_json::{Value, json};
 
@@ -24,6 +25,7 @@ pub(super) fn group(group: GroupView) -> Value {
     json!({
         "group": group.id().to_string(),
         "name": group.name(),
+        "topic": group.topic(),
         "status": status(group.status()),
         "epoch": group.epoch(),
         "devices": group.member_count(),
@@ -38,21 +40,23 @@ pub(super) fn hex(bytes: &[u8]) -> String {
 pub(super) fn entry(position: Position, entry: &Entry) -> Value {
     let text = |bytes: &[u8]| Payload::parse(bytes)?.as_text().map(String::from);
     let mut object = match &entry.kind {
-        Kind::Message(message) => json!({
-            "kind": "message",
-            "sender": peer(&message.sender),
-            "own": entry.ends.is_some(),
-            "record": message.record,
-            "epoch": message.epoch,
-            "text": message.text(),
-        }),
+        Kind::Message(message) => {
+            let mut object = payload(&message.payload);
+            (object["sender"], object["own"]) =
+                (peer(&message.sender), json!(entry.ends.is_some()));
+            (object["record"], object["epoch"]) = (json!(message.record), json!(message.epoch));
+            object
+        }
         Kind::Epoch { epoch, agreement, cause } => {
             let mut object = self::cause(cause);
             (object["epoch"], object["agreement"]) = (json!(epoch), json!(hex(agreement)));
             object
         }
         Kind::Removed { epoch } => json!({ "kind": "removed", "epoch": epoch }),
-        Kind::Renamed { by, name } => json!({ "kind": "renamed", "by": peer(by), "name": name }),
+        Kind::Renamed { by, name } => {
+            let Label { name, topic } = Label::parse(name);
+            json!({ "kind": "renamed", "by": peer(by), "name": name, "topic": topic })
+        }
         Kind::Done { epoch } => json!({ "kind": "done", "epoch": epoch }),
         Kind::Failed { reason, payload } => {
             json!({ "kind": "failed", "reason": reason, "text": payload.as_deref().and_then(text) })
@@ -71,16 +75,34 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
     object
 }
 
+fn payload(bytes: &[u8]) -> Value {
+    match Payload::parse(bytes).and_then(|it| it.kind) {
+        Some(Says::Text(it)) => json!({
+            "kind": "message",
+            "text": it.body,
+            "reply_to": (it.reply_to != 0).then_some(it.reply_to),
+            "lifetime_s": (it.lifetime_s != 0).then_some(it.lifetime_s),
+        }),
+        Some(Says::Reaction(it)) => {
+            json!({ "kind": "reaction", "of": it.record, "emoji": it.emoji })
+        }
+        Some(Says::Edit(it)) => json!({ "kind": "edit", "of": it.record, "text": it.body }),
+        Some(Says::Deletion(it)) => json!({ "kind": "deletion", "of": it.record }),
+        None => json!({ "kind": "message", "text": null }),
+    }
+}
+
 fn cause(cause: &Cause) -> Value {
     match cause {
         Cause::Founded => json!({ "kind": "founded" }),
         Cause::Added => json!({ "kind": "added" }),
         Cause::Rejoined { record } => json!({ "kind": "rejoined", "record": record }),
-        Cause::Commit { committer, added, removed, policy } => json!({
+        Cause::Commit { committer, added, removed, staying, policy } => json!({
             "kind": "commit",
             "committer": peer(committer),
             "added": peers(added),
             "removed": peers(removed),
+            "staying": staying,
             "policy": policy.as_ref().map(self::policy),
         }),
     }

@@ -39,6 +39,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     if !args.follow {
         session.freshen().await?;
     }
+    // What was deleted or has disappeared must not be printed.
+    client.conversation(group).await?;
     let mut position = match args {
         Args { all: true, .. } => 0,
         Args { new: true, .. } => client.bookmark(&group.to_string()).await?,

@@ -1,10 +1,11 @@
 //! `hawser send`.
 
 use std::io::{IsTerminal, stdin};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_client::timeline::Kind;
-use hawser_protocol::wire::Payload;
+use hawser_protocol::wire::Text;
 use serde_json::json;
 use tokio::sync::mpsc;
 
@@ -24,6 +25,12 @@ pub(crate) struct Args {
     which: Which,
     /// What to say. With none, each line of standard input is a message
     text: Vec<String>,
+    /// Answer the message with this number, which `hawser search` shows
+    #[arg(long, value_name = "NUMBER")]
+    reply_to: Option<u64>,
+    /// Have every member erase it after this long
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    disappear: Option<Duration>,
     /// Make the command safe to repeat: a repeat with the same key sends nothing twice
     #[arg(long, value_name = "KEY")]
     once: Option<String>,
@@ -35,12 +42,15 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find(session).await?, &session.client);
     let (mut lines, mut tickets) = (lines(args.text), Vec::new());
+    let seconds = |time: Duration| time.as_secs().max(1).try_into().unwrap_or(u32::MAX);
+    let (reply_to, lifetime_s) = (args.reply_to.unwrap_or(0), args.disappear.map_or(0, seconds));
+    let payload = |body| Text { body, reply_to, lifetime_s }.into();
     let mut batch = Vec::new();
     while lines.recv_many(&mut batch, BATCH).await > 0 {
         let key = |number| args.once.as_ref().map(|key| format!("{key}/{number}"));
         let numbered = (tickets.len() + 1..).zip(batch.drain(..));
         let queueing = async {
-            let messages = numbered.map(|(number, line)| Ok((key(number), Payload::text(line?))));
+            let messages = numbered.map(|(number, line)| Ok((key(number), payload(line?))));
             for ticket in client.send_all(group, messages.collect::<Result<_>>()?).await? {
                 tickets.push(ticket?);
             }

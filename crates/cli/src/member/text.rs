@@ -4,8 +4,10 @@
 use std::collections::BTreeSet;
 
 use anstyle::{AnsiColor, Style};
+use hawser_client::conversation::{Said, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{Peer, Status};
+use hawser_client::{Label, Peer, Status};
+use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Payload, Policy, Who};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -17,6 +19,7 @@ const INKS: [AnsiColor; 5] =
     [AnsiColor::Green, AnsiColor::Yellow, AnsiColor::Blue, AnsiColor::Magenta, AnsiColor::Cyan];
 /// A list of more names than this is cut short.
 const NAMES: usize = 8;
+const UNREADABLE: &str = "[a kind of message that this version cannot show]";
 
 /// Untrusted text, made safe for one line.
 pub(super) fn line(text: &str) -> String {
@@ -96,7 +99,9 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             (ALERT, "* You are no longer in this group, and cannot read what follows".into())
         }
         Kind::Renamed { by, name } => {
-            (DIM, format!("* {} named the group \"{}\"", line(&by.person), line(name)))
+            let Label { name, topic } = Label::parse(name);
+            let topic = if topic.is_empty() { "" } else { &format!(": {}", line(topic)) };
+            (DIM, format!("* {} named the group \"{}\"{topic}", line(&by.person), line(name)))
         }
         Kind::Failed { reason, payload: Some(bytes) } => {
             (ALERT, format!("! Not sent, as {}: {}", line(reason), payload(bytes)))
@@ -115,10 +120,34 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
 
 /// What a message says. Its later lines are marked as such.
 pub(super) fn payload(bytes: &[u8]) -> String {
-    match Payload::parse(bytes).as_ref().and_then(Payload::as_text) {
-        Some(text) => text.lines().map(line).collect::<Vec<_>>().join("\n    | "),
-        None => "[a kind of message that this version cannot show]".into(),
+    match Payload::parse(bytes).and_then(|it| it.kind) {
+        Some(Says::Text(text)) if text.reply_to == 0 => lines(&text.body),
+        Some(Says::Text(text)) => format!("[to #{}] {}", text.reply_to, lines(&text.body)),
+        Some(Says::Edit(edit)) => format!("[edits #{}] {}", edit.record, lines(&edit.body)),
+        Some(Says::Reaction(it)) => format!("[reacts to #{}] {}", it.record, line(&it.emoji)),
+        Some(Says::Deletion(it)) => format!("[deletes #{}]", it.record),
+        None => UNREADABLE.into(),
     }
+}
+
+/// A message as it now reads, with its number and its reactions.
+pub(super) fn said(time_ms: u64, said: &Said) -> String {
+    let words = match &said.words {
+        Words::Text(text) => lines(text),
+        Words::Deleted => "[deleted]".into(),
+        Words::Unreadable => UNREADABLE.into(),
+    };
+    let notes = said.reply_to.map(|record| format!("to #{record}")).into_iter();
+    let notes = notes.chain(said.is_edited().then(|| "edited".into()));
+    let notes = notes.chain(said.reactions.iter().map(|(who, it)| line(&format!("{who} {it}"))));
+    let notes: String = notes.map(|note| format!(" ({note})")).collect();
+    let number = said.record.map_or("?".into(), |record| record.to_string());
+    let (time, name, ink) = (time(time_ms), line(&said.sender.person), ink(&said.sender.person));
+    format!("{DIM}#{number} {time}{DIM:#} {ink}{name}:{ink:#} {words}{DIM}{notes}{DIM:#}")
+}
+
+fn lines(text: &str) -> String {
+    text.lines().map(line).collect::<Vec<_>>().join("\n    | ")
 }
 
 fn change(cause: &Cause) -> Option<String> {

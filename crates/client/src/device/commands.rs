@@ -62,7 +62,8 @@ impl Device {
         self.command(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
     }
 
-    /// Queues a message that renames the group. Only an admin may, if the group has any.
+    /// Queues a message that gives the group a new [`Label`](crate::Label): a name, and perhaps a
+    /// topic. Only an admin may, if the group has any.
     pub fn rename(
         &mut self,
         group: GroupId,

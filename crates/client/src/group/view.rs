@@ -7,6 +7,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use super::content::Content;
 use super::{Group, Standing};
 use crate::event::{MessageId, Peer};
+use crate::label::Label;
 use crate::roster::Roster;
 use crate::wish::WishId;
 
@@ -56,7 +57,12 @@ impl<'a> GroupView<'a> {
 
     /// Its name, which the relay does not know. Empty until the device has joined.
     pub fn name(&self) -> &'a str {
-        &self.group.name
+        Label::parse(&self.group.name).name
+    }
+
+    /// What it is for, which the relay does not know either. It may be empty.
+    pub fn topic(&self) -> &'a str {
+        Label::parse(&self.group.name).topic
     }
 
     /// Where the device stands.

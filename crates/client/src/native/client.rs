@@ -1,7 +1,7 @@
 //! The API.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use hawser_protocol::wire::{Invitation, Payload, Policy};
 use hawser_protocol::{DeviceId, GroupId};
@@ -12,8 +12,12 @@ use super::handle::Handle;
 use super::store::{End, Store};
 use super::tenure::{Question, Tenure};
 use super::{Error, Reader, Secret, State};
+use crate::conversation::Conversation;
 use crate::timeline::{Entry, Errand, Kind, Position};
 use crate::{CommandError, Device, Listing, Wish};
+
+/// How many entries are read at once, so that a long timeline does not hold up the device.
+const PAGE: usize = 1000;
 
 /// An open device. Clones share it, and it stays connected until the last is dropped.
 #[derive(Clone)]
@@ -135,7 +139,7 @@ impl Client {
         queueing.await
     }
 
-    /// Gives a group a new name. Only an admin may, if it has any.
+    /// Gives a group a new [`Label`](crate::Label). Only an admin may, if it has any.
     pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
         let name = name.to_owned();
         let id = self.run(move |device, now| device.rename(group, &name, now)).await?;
@@ -206,6 +210,25 @@ impl Client {
         limit: usize,
     ) -> Result<Vec<(Position, Entry)>, Error> {
         self.handle.read(move |store| store.entries(group, 0..before, End::Newest, limit)).await
+    }
+
+    /// A group's whole timeline as it now reads. This is also what erases from the disk the
+    /// messages that have been deleted or have disappeared.
+    pub async fn conversation(&self, group: GroupId) -> Result<Conversation, Error> {
+        let (mut conversation, mut after) = (Conversation::new(group), 0);
+        loop {
+            let page = self.entries_after(Some(group), after, PAGE).await?;
+            let Some((last, _)) = page.last() else { break };
+            after = *last;
+            for (position, entry) in page {
+                conversation.push(position, entry);
+            }
+        }
+        conversation
+            .expire(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let erasures = conversation.take_erasures();
+        self.handle.read(move |store| store.replace(&erasures)).await?;
+        Ok(conversation)
     }
 
     /// Where the bookmark of this name was last set, or 0.

@@ -131,6 +131,17 @@ impl Store {
         Ok(tx.commit()?)
     }
 
+    /// Puts entries in place of those at their positions. Any process may do this.
+    pub(super) fn replace(&self, entries: &[(Position, Entry)]) -> Result<(), Error> {
+        let tx = self.db.unchecked_transaction()?;
+        for (position, entry) in entries {
+            let (seed, sealed) = self.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+            tx.prepare_cached("UPDATE timeline SET seed = ?, sealed = ? WHERE position = ?")?
+                .execute(params![seed, sealed, position])?;
+        }
+        Ok(tx.commit()?)
+    }
+
     pub(super) fn newest(&self) -> Result<Position, Error> {
         newest(&self.db)
     }

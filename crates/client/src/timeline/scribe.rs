@@ -1,6 +1,6 @@
 //! Turning events into entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hawser_protocol::{DeviceId, GroupId};
@@ -18,6 +18,8 @@ use crate::wish::Outcome;
 /// loaded: it has nothing of its own to save.
 pub struct Scribe {
     people: BTreeMap<DeviceId, String>,
+    /// Each person's devices in each group.
+    seats: BTreeMap<GroupId, BTreeMap<String, Vec<DeviceId>>>,
     unsent: BTreeMap<(GroupId, MessageId), Bytes>,
 }
 
@@ -25,7 +27,7 @@ impl Scribe {
     /// A scribe for a device that has just been made or loaded.
     pub fn new(device: &Device) -> Self {
         let people = [(device.id(), device.person().into())].into();
-        let mut scribe = Self { people, unsent: BTreeMap::new() };
+        let mut scribe = Self { people, seats: BTreeMap::new(), unsent: BTreeMap::new() };
         for group in device.groups() {
             scribe.meet(Some(group));
             group.unsent().for_each(|(id, payload)| scribe.queued(group.id(), id, payload.clone()));
@@ -88,11 +90,7 @@ impl Scribe {
                 ..
             }) => {
                 (time_ms, ends) = (at, (*via == Via::Founding).then_some(Errand::Creation));
-                Kind::Epoch {
-                    epoch,
-                    agreement,
-                    cause: self.cause(via, record, device.group(group)),
-                }
+                Kind::Epoch { epoch, agreement, cause: self.cause(via, record, device, group) }
             }
             GroupEvent::NotCreated(denial) => {
                 ends = Some(Errand::Creation);
@@ -126,30 +124,47 @@ impl Scribe {
         Some(Entry { group, time_ms, ends, kind })
     }
 
-    fn cause(&mut self, via: &Via, record: u64, group: Option<GroupView>) -> Cause {
+    fn cause(&mut self, via: &Via, record: u64, device: &Device, group: GroupId) -> Cause {
         let cause = match via {
-            Via::Commit(change) => return self.commit(change),
+            Via::Commit(change) => return self.commit(group, change),
             Via::Founding => Cause::Founded,
             Via::Welcome => Cause::Added,
             Via::Rejoining(_) => Cause::Rejoined { record },
         };
-        self.meet(group);
+        self.meet(device.group(group));
         cause
     }
 
-    fn commit(&mut self, change: &Change) -> Cause {
+    fn commit(&mut self, group: GroupId, change: &Change) -> Cause {
         self.people.extend(change.newcomers.iter().map(|peer| (peer.device, peer.person.clone())));
+        let removed: Vec<_> = change.removed.iter().map(|device| self.peer(*device)).collect();
+        let (seats, moved) =
+            (self.seats.entry(group).or_default(), || removed.iter().chain(&change.newcomers));
+        for peer in moved() {
+            seats.entry(peer.person.clone()).or_default().retain(|device| *device != peer.device);
+        }
+        let staying = moved().map(|peer| &peer.person).filter(|person| !seats[*person].is_empty());
+        let staying = Vec::from_iter(staying.cloned().collect::<BTreeSet<_>>());
+        for peer in &change.newcomers {
+            seats.entry(peer.person.clone()).or_default().push(peer.device);
+        }
         Cause::Commit {
             committer: self.peer(change.committer),
             added: change.newcomers.clone(),
-            removed: change.removed.iter().map(|device| self.peer(*device)).collect(),
+            removed,
+            staying,
             policy: change.policy.clone(),
         }
     }
 
     fn meet(&mut self, group: Option<GroupView>) {
-        let members = group.iter().flat_map(GroupView::members);
-        self.people.extend(members.map(|peer| (peer.device, peer.person)));
+        let Some(group) = group else { return };
+        let seats = self.seats.entry(group.id()).or_default();
+        seats.clear();
+        for Peer { device, person } in group.members() {
+            seats.entry(person.clone()).or_default().push(device);
+            self.people.insert(device, person);
+        }
     }
 
     /// A device that it has never met, which a lying relay can name, goes by its id.

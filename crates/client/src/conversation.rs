@@ -1,0 +1,231 @@
+//! A group's timeline as it now reads: edits and reactions applied, and what was deleted or has
+//! disappeared gone.
+//!
+//! A [`Conversation`] is a function of the entries and the time, and has nothing of its own to
+//! save. All members list messages in one order, so all who hold a message read it alike.
+
+mod said;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, payload};
+
+use crate::timeline::{Cause, Entry, Kind, Message, Position};
+use said::Source;
+pub use said::{Said, Words, mentions};
+
+const EMOJI_BYTES: usize = 32;
+
+/// One group's messages, and what happened between them.
+pub struct Conversation {
+    group: GroupId,
+    /// In order of position.
+    items: Vec<Item>,
+    by_record: BTreeMap<u64, Position>,
+    expiries: BTreeSet<(u64, Position)>,
+    erasures: Vec<(Position, Entry)>,
+}
+
+/// Something to show.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Item {
+    /// The entry that it began as.
+    pub position: Position,
+    /// That entry's time.
+    pub time_ms: u64,
+    /// What.
+    pub body: Body,
+}
+
+/// The kinds of item.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Body {
+    /// A message.
+    Said(Said),
+    /// Anything else that a person should know of, such as a removal or a gap.
+    Notice(Kind),
+}
+
+impl Conversation {
+    /// One with no entries yet.
+    pub fn new(group: GroupId) -> Self {
+        let (items, by_record, expiries, erasures) = Default::default();
+        Self { group, items, by_record, expiries, erasures }
+    }
+
+    /// Takes the group's next entry. Returns the item that it adds, if it adds one.
+    pub fn push(&mut self, position: Position, entry: Entry) -> Option<&Item> {
+        let source = Source { position, time_ms: entry.time_ms, ends: entry.ends };
+        let body = match entry.kind {
+            Kind::Message(message) => Body::Said(self.hear(source, message)?),
+            kind if is_bookkeeping(&kind) => return None,
+            kind => Body::Notice(kind),
+        };
+        self.items.push(Item { position, time_ms: entry.time_ms, body });
+        self.items.last()
+    }
+
+    /// Drops the messages whose time is up.
+    pub fn expire(&mut self, now_ms: u64) {
+        let kept = self.expiries.split_off(&(now_ms.saturating_add(1), 0));
+        let due = std::mem::replace(&mut self.expiries, kept);
+        let due: BTreeSet<_> = due.into_iter().map(|(_, position)| position).collect();
+        if due.is_empty() {
+            return;
+        }
+        let gone: Vec<_> = self.items.extract_if(.., |it| due.contains(&it.position)).collect();
+        for said in gone.iter().filter_map(Item::said) {
+            said.record.and_then(|record| self.by_record.remove(&record));
+            said.sources.iter().for_each(|source| self.erase(*source, BLANK));
+        }
+    }
+
+    /// When [`Self::expire`] next has something to do.
+    pub fn next_expiry_ms(&self) -> Option<u64> {
+        self.expiries.first().map(|(time_ms, _)| *time_ms)
+    }
+
+    /// Entries to store in place of those that hold deleted or expired words. A conversation made
+    /// from the timeline reads the same afterwards.
+    pub fn take_erasures(&mut self) -> Vec<(Position, Entry)> {
+        std::mem::take(&mut self.erasures)
+    }
+
+    /// All of it, oldest first.
+    pub fn items(&self) -> &[Item] {
+        &self.items
+    }
+
+    /// The items after a position.
+    pub fn after(&self, position: Position) -> &[Item] {
+        &self.items[self.items.partition_point(|item| item.position <= position)..]
+    }
+
+    /// The message in this record, unless the device never had it or it has disappeared.
+    pub fn message(&self, record: u64) -> Option<&Item> {
+        self.items.get(self.index_of(record)?)
+    }
+
+    /// Other people's messages after a position.
+    pub fn unread(&self, position: Position, me: &str) -> impl Iterator<Item = &Said> {
+        let said = self.after(position).iter().filter_map(Item::said);
+        said.filter(move |said| said.sender.person != me && said.words != Words::Deleted)
+    }
+
+    /// The messages that hold every one of these words, in any case, newest first.
+    pub fn search(&self, words: &str) -> impl Iterator<Item = &Item> + use<'_> {
+        let words: Vec<_> = words.split_whitespace().map(str::to_lowercase).collect();
+        self.items.iter().rev().filter(move |item| {
+            let text = item.said().and_then(Said::text).map(str::to_lowercase);
+            !words.is_empty() && text.is_some_and(|it| words.iter().all(|word| it.contains(word)))
+        })
+    }
+
+    /// The message, unless it only changes an earlier one.
+    fn hear(&mut self, source: Source, message: Message) -> Option<Said> {
+        let mut said = Said::unreadable(source, &message);
+        match Payload::parse(&message.payload).and_then(|it| it.kind) {
+            None => {}
+            Some(payload::Kind::Text(text)) => {
+                said.words = Words::Text(text.body);
+                said.reply_to = (text.reply_to != 0).then_some(text.reply_to);
+                let lifetime_ms = u64::from(text.lifetime_s) * 1000;
+                said.expires_ms =
+                    (lifetime_ms != 0).then(|| source.time_ms.saturating_add(lifetime_ms));
+            }
+            // This is what an erasure leaves of a deleted message.
+            Some(payload::Kind::Deletion(it)) if it.record == message.record.unwrap_or(0) => {
+                said.words = Words::Deleted;
+            }
+            Some(change) => {
+                self.amend(source, &message.sender.person, change);
+                return None;
+            }
+        }
+        self.by_record.extend(said.record.map(|record| (record, source.position)));
+        self.expiries.extend(said.expires_ms.map(|time_ms| (time_ms, source.position)));
+        Some(said)
+    }
+
+    fn amend(&mut self, source: Source, person: &str, change: payload::Kind) {
+        match change {
+            payload::Kind::Text(_) => {}
+            payload::Kind::Reaction(reaction) => match self.text_in(reaction.record) {
+                Some(said) if reaction.emoji.is_empty() => drop(said.reactions.remove(person)),
+                Some(said) if reaction.emoji.len() <= EMOJI_BYTES => {
+                    said.reactions.insert(person.into(), reaction.emoji);
+                }
+                _ => {}
+            },
+            payload::Kind::Edit(edit) => match self.text_in(edit.record) {
+                Some(said) if said.sender.person == person => {
+                    said.words = Words::Text(edit.body);
+                    said.sources.push(source);
+                }
+                // Nobody will be shown it, and it may be of a message that has disappeared.
+                _ => self.erase(source, BLANK),
+            },
+            payload::Kind::Deletion(deletion) => self.delete(deletion.record, person),
+        }
+    }
+
+    fn delete(&mut self, record: u64, person: &str) {
+        let Some(said) = self.text_in(record).filter(|it| it.sender.person == person) else {
+            return;
+        };
+        let (first, edits) = (said.sources[0], said.sources.split_off(1));
+        let payload = Payload::deletion(record).to_bytes();
+        let left = Message {
+            sender: said.sender.clone(),
+            record: said.record,
+            epoch: said.epoch,
+            payload,
+        };
+        let expires_ms = said.expires_ms;
+        *said = Said { words: Words::Deleted, ..Said::unreadable(first, &left) };
+        expires_ms.map(|time_ms| self.expiries.remove(&(time_ms, first.position)));
+        self.erase(first, Kind::Message(left));
+        edits.into_iter().for_each(|edit| self.erase(edit, BLANK));
+    }
+
+    fn erase(&mut self, Source { position, time_ms, ends }: Source, kind: Kind) {
+        self.erasures.push((position, Entry { group: self.group, time_ms, ends, kind }));
+    }
+
+    fn text_in(&mut self, record: u64) -> Option<&mut Said> {
+        let index = self.index_of(record)?;
+        match &mut self.items[index].body {
+            Body::Said(said) if said.text().is_some() => Some(said),
+            _ => None,
+        }
+    }
+
+    fn index_of(&self, record: u64) -> Option<usize> {
+        self.items.binary_search_by_key(self.by_record.get(&record)?, |it| it.position).ok()
+    }
+}
+
+impl Item {
+    /// The message, if it is one.
+    pub fn said(&self) -> Option<&Said> {
+        match &self.body {
+            Body::Said(said) => Some(said),
+            Body::Notice(_) => None,
+        }
+    }
+}
+
+/// What stands in for an entry of which nothing is left.
+const BLANK: Kind = Kind::Done { epoch: None };
+
+fn is_bookkeeping(kind: &Kind) -> bool {
+    match kind {
+        Kind::Epoch { cause: Cause::Commit { added, removed, policy, .. }, .. } => {
+            added.is_empty() && removed.is_empty() && policy.is_none()
+        }
+        kind => matches!(kind, Kind::Done { .. }),
+    }
+}

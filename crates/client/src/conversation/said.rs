@@ -1,0 +1,89 @@
+//! One message, as it now reads.
+
+use std::collections::BTreeMap;
+
+use crate::event::Peer;
+use crate::timeline::{Errand, Message, Position};
+
+/// A message with all that has since been done to it.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Said {
+    /// Who sent it.
+    pub sender: Peer,
+    /// Its place in the log, by which others name it. `None` if that lies in a gap.
+    pub record: Option<u64>,
+    /// The epoch that it was encrypted for.
+    pub epoch: u64,
+    /// What it says now.
+    pub words: Words,
+    /// The record of the message that it answers.
+    pub reply_to: Option<u64>,
+    /// Each person's reaction.
+    pub reactions: BTreeMap<String, String>,
+    /// When it disappears.
+    pub expires_ms: Option<u64>,
+    /// The message itself, and then each edit.
+    pub(super) sources: Vec<Source>,
+}
+
+/// What a message says.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Words {
+    /// Plain text, never markup.
+    Text(String),
+    /// Its sender has taken it back.
+    Deleted,
+    /// It is of a kind that this version does not know.
+    Unreadable,
+}
+
+/// An entry that holds some of a message's words.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct Source {
+    pub(super) position: Position,
+    pub(super) time_ms: u64,
+    pub(super) ends: Option<Errand>,
+}
+
+impl Said {
+    pub(super) fn unreadable(source: Source, message: &Message) -> Self {
+        Self {
+            sender: message.sender.clone(),
+            record: message.record,
+            epoch: message.epoch,
+            words: Words::Unreadable,
+            reply_to: None,
+            reactions: BTreeMap::new(),
+            expires_ms: None,
+            sources: vec![source],
+        }
+    }
+
+    /// Its words, if it has any.
+    pub fn text(&self) -> Option<&str> {
+        match &self.words {
+            Words::Text(text) => Some(text),
+            Words::Deleted | Words::Unreadable => None,
+        }
+    }
+
+    /// Whether its sender has changed it.
+    pub fn is_edited(&self) -> bool {
+        self.sources.len() > 1
+    }
+
+    /// Whether it [`mentions`] this person.
+    pub fn mentions(&self, person: &str) -> bool {
+        self.text().is_some_and(|text| mentions(text, person))
+    }
+}
+
+/// Whether a text has `@person` in it, and not as part of a longer word.
+pub fn mentions(text: &str, person: &str) -> bool {
+    let in_word = |it: char| it.is_alphanumeric() || matches!(it, '-' | '_');
+    text.match_indices('@').any(|(at, _)| {
+        let rest = text[at + 1..].strip_prefix(person);
+        !text[..at].ends_with(in_word)
+            && rest.is_some_and(|rest| !rest.strip_prefix('.').unwrap_or(rest).starts_with(in_word))
+    })
+}

@@ -1,0 +1,121 @@
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::Text;
+
+use super::*;
+use crate::Peer;
+
+const GROUP: GroupId = GroupId::from_bytes([1; 16]);
+
+/// The nth message is at position n, in record n, and n seconds into the log's time.
+fn timeline<const N: usize>(messages: [(&str, Payload); N]) -> Vec<Entry> {
+    let entry = |(record, (person, payload)): (u64, (&str, Payload))| {
+        let sender = Peer { device: DeviceId::default(), person: person.into() };
+        let message =
+            Message { sender, record: Some(record), epoch: 0, payload: payload.to_bytes() };
+        Entry { group: GROUP, time_ms: 1000 * record, ends: None, kind: Kind::Message(message) }
+    };
+    (1..).zip(messages).map(entry).collect()
+}
+
+/// Also stores the erasures, and checks that what is left reads the same.
+fn read(entries: &mut [Entry], now_ms: u64) -> Conversation {
+    let fold = |entries: &[Entry]| {
+        let mut conversation = Conversation::new(GROUP);
+        for (position, entry) in (1..).zip(entries) {
+            conversation.push(position, entry.clone());
+        }
+        conversation.expire(now_ms);
+        conversation
+    };
+    let mut first = fold(entries);
+    first.take_erasures().into_iter().for_each(|(at, entry)| entries[at as usize - 1] = entry);
+    let mut second = fold(entries);
+    assert_eq!(first.items(), second.items());
+    assert_eq!(second.take_erasures(), []);
+    second
+}
+
+fn words(conversation: &Conversation) -> Vec<Option<&str>> {
+    conversation.items().iter().filter_map(Item::said).map(Said::text).collect()
+}
+
+fn holds(entries: &[Entry], word: &str) -> bool {
+    entries.iter().any(|it| String::from_utf8_lossy(&it.to_bytes()).contains(word))
+}
+
+#[test]
+fn only_its_sender_edits_or_deletes_a_message() {
+    let mut entries = timeline([
+        ("ada", Payload::text("berth 4")),
+        ("ada", Payload::edit(1, "berth 5")),
+        ("bram", Payload::edit(1, "go home")),
+        ("bram", Payload::deletion(1)),
+    ]);
+    let conversation = read(&mut entries, 0);
+    assert_eq!(words(&conversation), [Some("berth 5")]);
+    assert!(conversation.message(1).and_then(Item::said).unwrap().is_edited());
+}
+
+#[test]
+fn a_deleted_message_leaves_none_of_its_words() {
+    let mut entries = timeline([
+        ("ada", Text { body: "secret one".into(), reply_to: 0, lifetime_s: 1 }.into()),
+        ("ada", Payload::edit(1, "secret two")),
+        ("bram", Payload::reaction(1, "👍")),
+        ("ada", Payload::deletion(1)),
+        ("ada", Payload::edit(1, "secret three")),
+    ]);
+    assert_eq!(words(&read(&mut entries, 9000)), [None]);
+    assert!(!holds(&entries, "secret"));
+}
+
+#[test]
+fn a_message_disappears_on_time_with_its_edits() {
+    let mut entries = timeline([
+        ("ada", Text { body: "secret one".into(), reply_to: 0, lifetime_s: 60 }.into()),
+        ("ada", Payload::edit(1, "secret two")),
+        ("bram", Text { body: "Noted".into(), reply_to: 1, lifetime_s: 0 }.into()),
+    ]);
+    assert_eq!(words(&read(&mut entries, 60_999)), [Some("secret two"), Some("Noted")]);
+    assert!(holds(&entries, "secret"));
+    assert_eq!(words(&read(&mut entries, 61_000)), [Some("Noted")]);
+    assert!(!holds(&entries, "secret"));
+}
+
+#[test]
+fn a_person_has_one_reaction_to_a_message() {
+    let mut entries = timeline([
+        ("ada", Payload::text("Done")),
+        ("bram", Payload::reaction(1, "👍")),
+        ("bram", Payload::reaction(1, "🎉")),
+        ("chidi", Payload::reaction(1, "👍")),
+        ("chidi", Payload::reaction(1, "")),
+        ("dana", Payload::reaction(1, "x".repeat(33))),
+        ("dana", Payload::reaction(99, "👍")),
+    ]);
+    let conversation = read(&mut entries, 0);
+    assert_eq!(conversation.items().len(), 1);
+    let reactions = &conversation.items()[0].said().unwrap().reactions;
+    assert_eq!(*reactions, [("bram".into(), "🎉".into())].into());
+}
+
+#[test]
+fn search_and_unread_go_by_the_present_words() {
+    let mut entries = timeline([
+        ("ada", Payload::text("Crane two is free")),
+        ("bram", Payload::text("Taking crane two")),
+        ("ada", Payload::edit(1, "CRANE three is free")),
+    ]);
+    let conversation = read(&mut entries, 0);
+    let found = |words| conversation.search(words).map(|it| it.position).collect::<Vec<_>>();
+    assert_eq!((found("crane"), found("two crane"), found(" ")), (vec![2, 1], vec![2], vec![]));
+    assert_eq!(conversation.unread(0, "bram").count(), 1);
+    assert_eq!(conversation.unread(1, "bram").count(), 0);
+}
+
+#[test]
+fn a_mention_is_a_whole_name() {
+    assert!(["@ada", "ask @ada.", "(@ada) now"].iter().all(|text| mentions(text, "ada")));
+    let others = ["ada", "@adam", "x@ada", "@ada.king", "@ada-2"];
+    assert!(!others.iter().any(|text| mentions(text, "ada")));
+}
