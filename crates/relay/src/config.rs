@@ -46,6 +46,8 @@ pub struct File {
     pub cluster: Cluster,
     #[serde(default)]
     pub archive: Archive,
+    #[serde(default)]
+    pub web: Web,
 }
 
 /// The `[listen]` table.
@@ -113,12 +115,20 @@ table!(Archive, "The `[archive]` table.":
     scrub_mib_per_s: u32 = 8,
 );
 
+table!(Web, "The `[web]` table.":
+    root: Option<PathBuf> = None,
+    certificate: Option<PathBuf> = None,
+    key: Option<PathBuf> = None,
+    plain: bool = false,
+);
+
 impl Config {
     /// Reads and checks a config file.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut file: File = file::read_toml(path)?;
-        let File { federation, certificate, key, data_dir, .. } = &mut file;
-        for relative in [federation, certificate, key, data_dir] {
+        let File { federation, certificate, key, data_dir, web, .. } = &mut file;
+        let optional = [&mut web.root, &mut web.certificate, &mut web.key].into_iter().flatten();
+        for relative in [federation, certificate, key, data_dir].into_iter().chain(optional) {
             *relative = path.with_file_name("").join(&relative);
         }
         let federation = Federation::load(&file.federation)?;
@@ -212,6 +222,12 @@ impl File {
         }
         if self.log.level.parse::<tracing::Level>().is_err() {
             return Err("`log.level` must be error, warn, info or debug".into());
+        }
+        if self.web.plain && !self.listen.devices.ip().is_loopback() {
+            return Err("`web.plain` needs `listen.devices` to be a loopback address".into());
+        }
+        if self.web.certificate.is_some() != self.web.key.is_some() {
+            return Err("`web.certificate` and `web.key` go together".into());
         }
         let Self { limits, cluster, archive, threads, .. } = self;
         let any = u32::MAX.into();

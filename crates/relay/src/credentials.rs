@@ -30,27 +30,37 @@ impl Credentials {
         certificate: &Path,
         key_path: &Path,
     ) -> Result<Self, FileError> {
-        let chain = CertificateDer::pem_slice_iter(file::read(certificate)?.as_bytes())
-            .collect::<Result<Vec<_>, _>>()
-            .map_err(|error| FileError::invalid(certificate, error))?;
-        verify(federation, name, &chain, UnixTime::now()).map_err(|error| {
+        let (certified, key) = read_pair(certificate, key_path)?;
+        let chain = &certified.cert;
+        verify(federation, name, chain, UnixTime::now()).map_err(|error| {
             let problem = format!("not this federation's certificate for {name}: {error}");
             FileError::invalid(certificate, problem)
         })?;
         // The verifier says when a certificate expired, which spares us parsing one.
         let never = UnixTime::since_unix_epoch(Duration::from_secs(1 << 40));
-        let expires_s = match verify(federation, name, &chain, never) {
+        let expires_s = match verify(federation, name, chain, never) {
             Err(Error::InvalidCertificate(CertificateError::ExpiredContext {
                 not_after, ..
             })) => not_after.as_secs(),
             _ => never.as_secs(),
         };
-        let key = PrivateKeyDer::from_pem_slice(file::read(key_path)?.as_bytes())
-            .map_err(|_| FileError::invalid(key_path, "not a private key in PEM"))?;
-        let certified = CertifiedKey::from_der(chain, key.clone_key(), &default_provider())
-            .map_err(|error| FileError::invalid(key_path, error))?;
         Ok(Self { certified: certified.into(), key, expires_s })
     }
+}
+
+/// A certificate from any authority, and its key.
+pub(crate) fn read_pair(
+    certificate: &Path,
+    key_path: &Path,
+) -> Result<(CertifiedKey, PrivateKeyDer<'static>), FileError> {
+    let chain = CertificateDer::pem_slice_iter(file::read(certificate)?.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(|error| FileError::invalid(certificate, error))?;
+    let key = PrivateKeyDer::from_pem_slice(file::read(key_path)?.as_bytes())
+        .map_err(|_| FileError::invalid(key_path, "not a private key in PEM"))?;
+    let certified = CertifiedKey::from_der(chain, key.clone_key(), &default_provider())
+        .map_err(|error| FileError::invalid(key_path, error))?;
+    Ok((certified, key))
 }
 
 /// The federation's root, alone.

@@ -3,13 +3,13 @@
 use bytes::Bytes;
 
 use crate::node::datagram::Datagram;
-use crate::runtime::devices::{upgrade, websocket};
+use crate::runtime::devices::{Site, upgrade, websocket};
 
 const LIMIT: usize = 300;
 
 /// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.
 pub fn decode(data: &[u8]) {
-    if let upgrade::Verdict::Upgrade(_, len) = upgrade::judge(data) {
+    if let upgrade::Verdict::Upgrade(_, len) = upgrade::judge(data, &Site::default()) {
         assert!(len <= data.len());
     }
     if let Ok(datagram) = Datagram::decode(Bytes::copy_from_slice(data)) {

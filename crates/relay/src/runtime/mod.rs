@@ -54,6 +54,7 @@ impl Relay {
     pub fn start(mut config: Config) -> Result<Self, RelayError> {
         let certificate = Certificate::load(&config)?;
         let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
+        let app = Arc::new(devices::Site::load(&config.file.web)?);
         let sockets = devices::make_room(&mut config.file.limits.connections);
         let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
         let devices = Listener::bind("devices", listen.devices)?;
@@ -74,7 +75,8 @@ impl Relay {
         threads.spawn("node", move |shared| ordering::run(node, driver, workers, rest, shared))?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let gateway = Gateway::new(now(), config.gateway(index), rand::random());
-            let server = devices::Server::new(index, gateway, poll, devices_tls.clone());
+            let server =
+                devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
         threads.spawn("acceptor", move |shared| {

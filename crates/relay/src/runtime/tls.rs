@@ -1,5 +1,8 @@
 //! The node's certificate, as peers, devices and operators are shown it. It can be replaced while
 //! the node runs: connections that are open carry on, and new ones see the new one.
+//!
+//! Browsers do not know the federation's root, so a node may have a second certificate for them.
+//! They ask for a host's name, and everyone else for the node's.
 
 use std::fmt;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
@@ -11,22 +14,25 @@ use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 
 use crate::config::{Config, File};
-use crate::credentials::{Credentials, roots};
+use crate::credentials::{Credentials, read_pair, roots};
 use crate::file::FileError;
 
 pub(super) struct Certificate {
     config: Config,
     current: RwLock<Credentials>,
+    public: RwLock<Option<Arc<CertifiedKey>>>,
 }
 
 impl Certificate {
     pub(super) fn load(config: &Config) -> Result<Arc<Self>, FileError> {
-        Ok(Arc::new(Self { config: config.clone(), current: read(config)?.into() }))
+        let (current, public) = (read(config)?.into(), read_public(config)?.into());
+        Ok(Arc::new(Self { config: config.clone(), current, public }))
     }
 
     /// Reads the files again. If they are not sound, nothing changes.
     pub(super) fn reload(&self) -> Result<(), FileError> {
-        let renewed = read(&self.config)?;
+        let (renewed, public) = (read(&self.config)?, read_public(&self.config)?);
+        *self.public.write().unwrap_or_else(PoisonError::into_inner) = public;
         *self.current.write().unwrap_or_else(PoisonError::into_inner) = renewed;
         Ok(())
     }
@@ -73,8 +79,11 @@ impl Certificate {
 }
 
 impl ResolvesServerCert for Certificate {
-    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
-        Some(self.current().certified.clone())
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        let name = &self.config.file.name;
+        let browser = hello.server_name().is_some_and(|host| !host.eq_ignore_ascii_case(name));
+        let public = self.public.read().unwrap_or_else(PoisonError::into_inner);
+        Some(public.clone().filter(|_| browser).unwrap_or_else(|| self.current().certified.clone()))
     }
 }
 
@@ -87,4 +96,9 @@ impl fmt::Debug for Certificate {
 fn read(config: &Config) -> Result<Credentials, FileError> {
     let File { name, certificate, key, .. } = &config.file;
     Credentials::load(&config.federation, name, certificate, key)
+}
+
+fn read_public(config: &Config) -> Result<Option<Arc<CertifiedKey>>, FileError> {
+    let files = config.file.web.certificate.as_ref().zip(config.file.web.key.as_ref());
+    files.map(|(certificate, key)| Ok(read_pair(certificate, key)?.0.into())).transpose()
 }

@@ -1,23 +1,33 @@
 //! One device's socket, and the TLS and WebSocket on it.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
 
+use bytes::Bytes;
 use hawser_sequencer::Now;
 use mio::net::TcpStream;
 use rustls::ServerConnection;
 
+use super::channel::Channel;
+use super::site::Site;
 use super::upgrade::{self, Verdict};
 use super::websocket::{self, Received};
 use crate::gateway::Gateway;
 use crate::link::SessionId;
 
+/// How much of a file is sealed at a time, and so the most that a slow reader makes us hold.
+const SLICE_BYTES: usize = 16 << 10;
+
 enum Stage {
+    /// Nothing has come yet.
+    Silent,
     /// The TLS handshake, and then this much of an HTTP request.
     Upgrading(Vec<u8>),
     Open(websocket::Reader),
     /// The device's bytes can no longer be understood, but it is still to be told so.
     Deaf,
+    /// It asked for a file, of which this much is still to be sealed.
+    Serving(Bytes),
     /// All has been said. Closing now could lose the end of it, so wait for the device to.
     Ending,
 }
@@ -32,7 +42,7 @@ pub(super) struct Connection {
     /// The device has closed its side, which a read must still find.
     pub(super) hung_up: bool,
     socket: TcpStream,
-    tls: ServerConnection,
+    channel: Channel,
     stage: Stage,
 }
 
@@ -40,8 +50,8 @@ impl Connection {
     pub(super) fn new(id: SessionId, socket: TcpStream, mut tls: ServerConnection) -> Self {
         // The server bounds this itself: it adds nothing until all that came before has gone.
         tls.set_buffer_limit(None);
-        let stage = Stage::Upgrading(Vec::new());
-        Self { id, lent: false, unread: false, hung_up: false, socket, tls, stage }
+        let (channel, stage) = (Channel::Tls(tls), Stage::Silent);
+        Self { id, lent: false, unread: false, hung_up: false, socket, channel, stage }
     }
 
     /// Memory held for a frame that is not whole yet.
@@ -58,7 +68,7 @@ impl Connection {
 
     /// Whether fragments may be added now.
     pub(super) fn is_writable(&self) -> bool {
-        matches!(self.stage, Stage::Open(_) | Stage::Deaf) && !self.tls.wants_write()
+        matches!(self.stage, Stage::Open(_) | Stage::Deaf) && !self.channel.wants_write()
     }
 
     /// Reads once, and gives the gateway any whole frames. Returns whether there may be more.
@@ -66,6 +76,7 @@ impl Connection {
         &mut self,
         now: Now,
         gateway: &mut Gateway,
+        site: &Site,
         buffer: &mut [u8],
     ) -> io::Result<bool> {
         let len = match self.socket.read(buffer) {
@@ -76,34 +87,40 @@ impl Connection {
             Err(error) => return Err(error),
         };
         let mut sealed = &buffer[..len];
-        while !sealed.is_empty() && matches!(self.stage, Stage::Upgrading(_) | Stage::Open(_)) {
-            if self.tls.read_tls(&mut sealed)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
+        if matches!(self.stage, Stage::Silent) {
+            self.stage = Stage::Upgrading(Vec::new());
+            // No TLS record begins as GET does.
+            if site.plain && sealed[0] == b'G' {
+                self.channel = Channel::plain();
             }
-            if let Err(error) = self.tls.process_new_packets() {
+        }
+        while !sealed.is_empty() && matches!(self.stage, Stage::Upgrading(_) | Stage::Open(_)) {
+            if let Err(error) = self.channel.open(&mut sealed) {
                 // The alert that says why.
                 self.flush()?;
-                return Err(io::Error::other(error));
+                return Err(error);
             }
-            self.take_plaintext(now, gateway)?;
+            self.take_plaintext(now, gateway, site)?;
         }
         Ok(len == buffer.len() || self.hung_up)
     }
 
-    fn take_plaintext(&mut self, now: Now, gateway: &mut Gateway) -> io::Result<()> {
+    fn take_plaintext(&mut self, now: Now, gateway: &mut Gateway, site: &Site) -> io::Result<()> {
         let (mut reply, mut ending) = (Vec::new(), false);
-        let backed_up = self.tls.wants_write();
-        let mut plaintext = self.tls.reader();
-        while let Ok(mut chunk @ [_, ..]) = plaintext.fill_buf() {
+        let backed_up = self.channel.wants_write();
+        while let mut chunk @ [_, ..] = self.channel.plaintext() {
             let len = chunk.len();
             if let Stage::Upgrading(head) = &mut self.stage {
                 let had = head.len();
                 head.extend_from_slice(chunk);
-                match upgrade::judge(head) {
+                match upgrade::judge(head, site) {
                     Verdict::Incomplete => {}
                     Verdict::Upgrade(response, end) => {
                         (reply, chunk) = (response.into(), &chunk[end - had..]);
                         self.stage = Stage::Open(websocket::Reader::default());
+                    }
+                    Verdict::Serve(response, body) => {
+                        (reply, self.stage) = (response.into(), Stage::Serving(body));
                     }
                     Verdict::Respond(response) => {
                         (reply, ending, self.stage) = (response.into(), true, Stage::Ending);
@@ -128,13 +145,13 @@ impl Connection {
                     }
                 }
             }
-            plaintext.consume(len);
+            self.channel.consume(len);
         }
         if !reply.is_empty() {
-            self.tls.writer().write_all(&reply)?;
+            self.channel.seal(&reply)?;
         }
         if ending {
-            self.tls.send_close_notify();
+            self.channel.send_close_notify();
         }
         Ok(())
     }
@@ -150,7 +167,7 @@ impl Connection {
         for _ in 0..count {
             let fill = |out: &mut Vec<u8>| gateway.poll_fragment(self.id, out);
             let Some(fragment) = websocket::fragment(buffer, fill) else { break };
-            self.tls.writer().write_all(fragment)?;
+            self.channel.seal(fragment)?;
             bytes += fragment.len();
         }
         Ok(bytes)
@@ -158,12 +175,12 @@ impl Connection {
 
     /// Writes as much as the socket will take.
     pub(super) fn flush(&mut self) -> io::Result<()> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut Sender(&self.socket)) {
-                Ok(_) if !self.tls.wants_write() && matches!(self.stage, Stage::Ending) => {
+        while self.channel.wants_write() {
+            match self.channel.write_to(&mut Sender(&self.socket)) {
+                Ok(_) if !self.channel.wants_write() && matches!(self.stage, Stage::Ending) => {
                     self.socket.shutdown(Shutdown::Write)?;
                 }
-                Ok(_) => {}
+                Ok(_) => self.serve_more()?,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
@@ -172,11 +189,25 @@ impl Connection {
         Ok(())
     }
 
+    /// Seals the next of a file, once all before it has gone.
+    fn serve_more(&mut self) -> io::Result<()> {
+        if let Stage::Serving(rest) = &mut self.stage
+            && !self.channel.wants_write()
+        {
+            self.channel.seal(&rest.split_to(rest.len().min(SLICE_BYTES)))?;
+            if rest.is_empty() {
+                self.stage = Stage::Ending;
+                self.channel.send_close_notify();
+            }
+        }
+        Ok(())
+    }
+
     /// Says goodbye, after a refusal.
     pub(super) fn end(&mut self) -> io::Result<()> {
         self.stage = Stage::Ending;
-        self.tls.writer().write_all(&websocket::CLOSE)?;
-        self.tls.send_close_notify();
+        self.channel.seal(&websocket::CLOSE)?;
+        self.channel.send_close_notify();
         self.flush()
     }
 }

@@ -1,7 +1,9 @@
 //! Devices' sockets: WebSocket over TLS, on one thread for each gateway.
 
+mod channel;
 mod connection;
 mod server;
+mod site;
 pub(crate) mod upgrade;
 pub(crate) mod websocket;
 
@@ -12,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub(super) use self::server::{Server, poll};
+pub(crate) use self::site::Site;
 use super::listener::Listener;
 use super::shared::{GatewayMail, Shared};
 

@@ -17,6 +17,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use rustls::{ServerConfig, ServerConnection};
 
 use super::connection::Connection;
+use super::site::Site;
 use crate::gateway::{Gateway, Lane};
 use crate::link::Command;
 use crate::runtime::mailbox::Mailbox;
@@ -65,6 +66,7 @@ pub(in crate::runtime) struct Server {
     gateway: Gateway,
     poll: Poll,
     tls: Arc<ServerConfig>,
+    site: Arc<Site>,
     /// The last wait was so short that the next round should gather more.
     hurried: bool,
     /// By the session's slot, which is also the socket's token.
@@ -85,6 +87,7 @@ impl Server {
         gateway: Gateway,
         poll: Poll,
         tls: Arc<ServerConfig>,
+        site: Arc<Site>,
     ) -> Self {
         let (slots, unread, partial_bytes, closed, commands, output, figures) = Default::default();
         let (index, input) = (index.into(), vec![0; READ_BYTES]);
@@ -93,6 +96,7 @@ impl Server {
             gateway,
             poll,
             tls,
+            site,
             hurried: false,
             slots,
             unread,
@@ -238,7 +242,9 @@ impl Server {
     fn read(&mut self, now: Now, slot: usize, bytes: usize) {
         let Some(Slot { connection, counted }) = self.slots[slot].as_deref_mut() else { return };
         connection.unread = false;
-        let Ok(more) = connection.read(now, &mut self.gateway, &mut self.input[..bytes]) else {
+        let Ok(more) =
+            connection.read(now, &mut self.gateway, &self.site, &mut self.input[..bytes])
+        else {
             return self.close(slot);
         };
 

@@ -1,7 +1,10 @@
 //! The HTTP request with which a connection begins.
 
+use bytes::Bytes;
 use hawser_protocol::{PATH, VERSION};
 use tungstenite::handshake::derive_accept_key;
+
+use super::site::Site;
 
 const HEAD_BYTES: usize = 8 << 10;
 
@@ -11,11 +14,13 @@ pub(crate) enum Verdict {
     Incomplete,
     /// Send this. The WebSocket begins after so many of the bytes.
     Upgrade(String, usize),
+    /// Send this head and body of a file, and close.
+    Serve(String, Bytes),
     /// Send this, and close.
     Respond(String),
 }
 
-pub(crate) fn judge(head: &[u8]) -> Verdict {
+pub(crate) fn judge(head: &[u8], site: &Site) -> Verdict {
     let mut headers = [httparse::EMPTY_HEADER; 64];
     let mut request = httparse::Request::new(&mut headers);
     let len = match request.parse(head) {
@@ -27,8 +32,15 @@ pub(crate) fn judge(head: &[u8]) -> Verdict {
     let header = |name: &str| {
         request.headers.iter().find(|it| it.name.eq_ignore_ascii_case(name)).map(|it| it.value)
     };
-    if request.method != Some("GET") || request.path != Some(PATH) {
+    let (Some("GET"), Some(target)) = (request.method, request.path) else {
         return respond("404 Not Found");
+    };
+    if target != PATH {
+        let encodings = header("accept-encoding").unwrap_or_default();
+        return match site.get(target, encodings.windows(4).any(|it| it == b"gzip")) {
+            Some((head, body)) => Verdict::Serve(head, body),
+            None => respond("404 Not Found"),
+        };
     }
     let websocket = header("upgrade").is_some_and(|value| value.eq_ignore_ascii_case(b"websocket"));
     match (websocket, header("sec-websocket-version"), header("sec-websocket-key")) {
@@ -60,6 +72,7 @@ mod tests {
 
     #[test]
     fn the_handshake_of_rfc_6455_is_accepted_and_others_are_told_why_not() {
+        let judge = |head: &[u8]| judge(head, &Site::default());
         let request = "GET /v1 HTTP/1.1\r\nHost: x\r\nUpgrade: WebSocket\r\nConnection: Upgrade\r\n\
             Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n";
         let Verdict::Upgrade(response, len) = judge(format!("{request}more").as_bytes()) else {
