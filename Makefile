@@ -1,25 +1,45 @@
-.PHONY: demo setup wasm-check test lint soak bench fuzz audit
+.PHONY: demo web test-web bench-web setup wasm-check test lint soak bench fuzz audit
 
 # Where `make setup` puts Rust, if it has to.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
+HAWSER := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/hawser
+BROWSER_TESTS := scripts/setup browser && cd web && npm run -s lint && HAWSER=$(HAWSER) npm -s test
+
 ## demo: three relays and a few dockworkers, left running for you to join (ONCE=1 exits instead)
 demo: setup
 	cargo build --locked -p hawser-cli
-	@ONCE=$(ONCE) exec scripts/demo $(or $(CARGO_TARGET_DIR),target)/debug/hawser
+	@[ -n "$(ONCE)" ] || scripts/build-web || echo "The demo goes on without the web app."
+	@ONCE=$(ONCE) exec scripts/demo $(HAWSER) web/dist
+
+## web: the web app, into web/dist
+web: setup
+	scripts/build-web
 
 ## setup: installs a C compiler and Rust, if they are missing
 setup:
 	@scripts/setup
 
 ## test: formatting, lints and every test
-test: lint
+test: setup
+	$(MAKE) -j2 lint web
 	cargo test --workspace --locked --features planted-bugs
+	@$(BROWSER_TESTS)
+
+## test-web: only the web app's tests, in Chromium against real relays
+test-web: web
+	cargo build --locked -p hawser-cli
+	@$(BROWSER_TESTS)
 
 ## bench: a minute of the main job, on 32 cores; the report goes to target/bench
 bench: setup
 	cargo build --release --locked -p hawser-cli -p hawser-harness
 	target/release/hawser-load run workloads/harbor-day.toml --out target/bench
+
+## bench-web: the web app's size, and its speed in a group of 8,000
+bench-web: web
+	cargo build --locked -p hawser-cli --bin hawser --example crowd
+	@export MEASURE=1; $(BROWSER_TESTS)
 
 SEEDS ?= 10000
 # Optimised, but with every assertion and overflow check on.

@@ -1,0 +1,137 @@
+//! The device behind the web app.
+//!
+//! It does no I/O. `web/src/worker` is its driver, and owns the sockets, the clock and IndexedDB.
+//! Bytes cross as typed arrays, and all else as JSON in the shapes of `web/src/model.ts`.
+
+mod error;
+mod linking;
+mod notes;
+mod phone;
+mod queries;
+mod requests;
+mod rows;
+
+use hawser_client::{Action, Config, Device, LinkId};
+use hawser_protocol::wire::Invitation;
+use js_sys::{Array, Uint8Array};
+use serde_json::json;
+use wasm_bindgen::prelude::*;
+
+use crate::notes::Notes;
+use crate::phone::Phone;
+
+/// A [`Device`] with its conversations. It is driven as that is.
+#[wasm_bindgen]
+pub struct Core(Phone);
+
+/// Whose invitation this is, and to what.
+#[wasm_bindgen]
+pub fn describe(code: &str) -> Result<String, JsError> {
+    let Invitation { federation, grant, .. } = code.parse()?;
+    let about = json!({
+        "person": grant.person,
+        "device": grant.device().to_string(),
+        "federation": federation.name,
+        "regions": federation.regions,
+    });
+    Ok(about.to_string())
+}
+
+#[wasm_bindgen]
+impl Core {
+    /// A new device.
+    pub fn enrol(code: &str, region: u32, seed: &[u8], now_ms: f64) -> Result<Core, JsError> {
+        let device = Device::enrol(&code.parse()?, config(region), seed.try_into()?)?;
+        Ok(Self(Phone::new(device, Notes { region, ..Notes::default() }, now_ms as u64)))
+    }
+
+    /// The device that was saved so. Give it every entry next.
+    pub fn load(
+        keys: Vec<Uint8Array>,
+        values: Vec<Uint8Array>,
+        notes: &str,
+        seed: &[u8],
+        now_ms: f64,
+    ) -> Result<Core, JsError> {
+        let notes: Notes = serde_json::from_str(notes)?;
+        let pairs = keys.iter().zip(&values).map(|(key, value)| (key.to_vec(), value.to_vec()));
+        let device = Device::load(pairs, config(notes.region), seed.try_into()?)?;
+        Ok(Self(Phone::new(device, notes, now_ms as u64)))
+    }
+
+    /// Takes back the stored entries, the first of which is at position 1.
+    pub fn restore(&mut self, entries: Vec<Uint8Array>) -> Result<(), JsError> {
+        Ok(entries.iter().try_for_each(|entry| self.0.restore(&entry.to_vec()))?)
+    }
+
+    /// Answers a query, or carries out a command. Pass the answer on only after saving.
+    pub fn call(&mut self, request: &str, now_ms: f64) -> Result<String, JsError> {
+        Ok(requests::serve(&mut self.0, serde_json::from_str(request)?, now_ms as u64)?.to_string())
+    }
+
+    /// Says whether the browser has a network.
+    pub fn set_online(&mut self, online: bool, now_ms: f64) {
+        if online { self.0.device.go_online(now_ms as u64) } else { self.0.device.go_offline() }
+    }
+
+    /// A frame has come.
+    pub fn handle_frame(&mut self, link: u32, frame: Vec<u8>, now_ms: f64) {
+        self.0.device.handle_frame(LinkId(link), frame.into(), now_ms as u64);
+    }
+
+    /// A dial has failed, or a connection has ended.
+    pub fn handle_closed(&mut self, link: u32, now_ms: f64) {
+        self.0.device.handle_closed(LinkId(link), now_ms as u64);
+    }
+
+    /// Does whatever is due.
+    pub fn handle_timeout(&mut self, now_ms: f64) {
+        self.0.handle_timeout(now_ms as u64);
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Option<f64> {
+        self.0.poll_timeout().map(|time_ms| time_ms as f64)
+    }
+
+    /// `[changes, entries, notes]`, to save in one transaction before any other call.
+    pub fn poll_batch(&mut self, now_ms: f64) -> Option<Array> {
+        let batch = self.0.poll_batch(now_ms as u64)?;
+        let changes = batch.changes.iter().map(|(key, value)| {
+            Array::of2(&bytes(key), &value.as_deref().map_or(JsValue::NULL, bytes))
+        });
+        let entries = batch.entries.iter().map(|(position, entry)| {
+            Array::of2(&(*position as f64).into(), &bytes(&entry.to_bytes()))
+        });
+        let (changes, entries) = (changes.collect::<Array>(), entries.collect::<Array>());
+        Some(Array::of3(&changes, &entries, &batch.notes.into()))
+    }
+
+    /// The last batch is durable.
+    pub fn handle_saved(&mut self) {
+        self.0.handle_saved();
+    }
+
+    /// `["dial", link, address]`, `["send", link, frame]` or `["close", link]`.
+    pub fn poll_action(&mut self) -> Option<Array> {
+        let (verb, link, object) = match self.0.device.poll_action()? {
+            Action::Dial { link, to, .. } => ("dial", link, to.address.into()),
+            Action::Send { link, frame } => ("send", link, bytes(&frame)),
+            Action::Close { link } => ("close", link, JsValue::UNDEFINED),
+        };
+        Some(Array::of3(&verb.into(), &link.0.into(), &object))
+    }
+
+    /// What the page should be told, as a list.
+    pub fn poll_news(&mut self) -> String {
+        serde_json::Value::from(self.0.poll_news()).to_string()
+    }
+}
+
+fn config(region: u32) -> Config {
+    Config { region, ..Config::default() }
+}
+
+fn bytes(bytes: &[u8]) -> JsValue {
+    Uint8Array::from(bytes).into()
+}

@@ -1,0 +1,180 @@
+//! A device, its conversations and its notes, kept in step and saved together.
+
+use std::collections::BTreeMap;
+
+use hawser_client::conversation::{Conversation, Item};
+use hawser_client::timeline::{Entry, Position, Scribe};
+use hawser_client::{CommandError, Device, Event, GroupEvent, LoadError};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Payload;
+use serde_json::{Value, json};
+
+use crate::notes::Notes;
+use crate::rows;
+
+pub(crate) struct Phone {
+    pub(crate) device: Device,
+    pub(crate) notes: Notes,
+    pub(crate) conversations: BTreeMap<GroupId, Conversation>,
+    /// For each group that is catching up: the records done, and how many there were.
+    pub(crate) backlogs: BTreeMap<GroupId, (u64, u64)>,
+    /// Why the relays will not have this device.
+    pub(crate) rejection: Option<String>,
+    scribe: Scribe,
+    newest: Position,
+    saved_notes: String,
+    /// Whether the batch that is being saved holds one of the device's.
+    saving_device: bool,
+    /// Each group's latest message that is worth a notification.
+    alerts: BTreeMap<GroupId, Value>,
+}
+
+pub(crate) struct Batch {
+    pub(crate) changes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// New entries, and then any that replace what is at their position.
+    pub(crate) entries: Vec<(Position, Entry)>,
+    pub(crate) notes: String,
+}
+
+impl Phone {
+    pub(crate) fn new(mut device: Device, notes: Notes, now_ms: u64) -> Self {
+        device.handle_timeout(now_ms);
+        Self {
+            scribe: Scribe::new(&device),
+            device,
+            notes,
+            conversations: BTreeMap::new(),
+            backlogs: BTreeMap::new(),
+            rejection: None,
+            newest: 0,
+            saved_notes: String::new(),
+            saving_device: false,
+            alerts: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn restore(&mut self, entry: &[u8]) -> Result<(), LoadError> {
+        self.append(Entry::from_bytes(entry)?);
+        Ok(())
+    }
+
+    pub(crate) fn send(
+        &mut self,
+        group: GroupId,
+        payload: &Payload,
+        now_ms: u64,
+    ) -> Result<(), CommandError> {
+        let bytes = payload.to_bytes();
+        let id = self.device.send(group, bytes.clone(), now_ms)?;
+        self.scribe.queued(group, id, bytes);
+        Ok(())
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
+        let expiries = self.conversations.values().filter_map(Conversation::next_expiry_ms);
+        let linking = self.notes.linking.as_ref().map(|linking| linking.wake_ms);
+        expiries.chain(linking).chain(self.device.poll_timeout()).min()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
+        self.device.handle_timeout(now_ms);
+        self.notes.linking.take_if(|linking| !linking.advance(&mut self.device, now_ms));
+    }
+
+    pub(crate) fn poll_batch(&mut self, now_ms: u64) -> Option<Batch> {
+        let batch = self.device.poll_batch();
+        self.saving_device = batch.is_some();
+        let batch = batch.unwrap_or_default();
+        let mut entries = Vec::new();
+        for entry in self.scribe.write(&self.device, &batch.events, now_ms) {
+            if self.append(entry.clone()) {
+                self.alert(entry.group);
+            }
+            entries.push((self.newest, entry));
+        }
+        for conversation in self.conversations.values_mut() {
+            conversation.expire(now_ms);
+            entries.extend(conversation.take_erasures());
+        }
+        let notes = json!(self.notes).to_string();
+        let changed = self.saving_device || !entries.is_empty() || notes != self.saved_notes;
+        self.saved_notes.clone_from(&notes);
+        changed.then_some(Batch { changes: batch.changes, entries, notes })
+    }
+
+    pub(crate) fn handle_saved(&mut self) {
+        if std::mem::take(&mut self.saving_device) {
+            self.device.handle_saved();
+        }
+    }
+
+    pub(crate) fn poll_news(&mut self) -> Vec<Value> {
+        let mut news: Vec<_> = std::mem::take(&mut self.alerts).into_values().collect();
+        while let Some(event) = self.device.poll_event() {
+            news.push(self.notice(event).unwrap_or_else(|| json!({ "news": "changed" })));
+        }
+        news.dedup();
+        news
+    }
+
+    /// Returns whether it adds something to show.
+    fn append(&mut self, entry: Entry) -> bool {
+        self.newest += 1;
+        let conversation = self.conversations.entry(entry.group);
+        let conversation = conversation.or_insert_with_key(|group| Conversation::new(*group));
+        conversation.push(self.newest, entry).is_some()
+    }
+
+    /// A mention is told of even in a muted group. Words that are to disappear are left out, as
+    /// the system keeps notifications for as long as it likes.
+    fn alert(&mut self, group: GroupId) -> Option<()> {
+        let (me, name) = (self.device.person(), self.device.group(group)?.name());
+        let said = self.conversations.get(&group)?.items().last().and_then(Item::said)?;
+        let text = if said.expires_ms.is_some() { "A disappearing message" } else { said.text()? };
+        if said.sender.person != me && (!self.notes.habits(group).muted || said.mentions(me)) {
+            let alert = json!({
+                "news": "message",
+                "group": group.to_string(),
+                "name": name,
+                "from": said.sender.person,
+                "text": rows::excerpt(text),
+            });
+            self.alerts.insert(group, alert);
+        }
+        Some(())
+    }
+
+    fn notice(&mut self, event: Event) -> Option<Value> {
+        match event {
+            Event::Stocked => self.notes.enrolled = true,
+            Event::Connected { .. } => self.rejection = None,
+            Event::Disconnected => self.backlogs.clear(),
+            Event::Rejected(denial) => self.rejection = Some(denial.detail),
+            Event::Group(group, GroupEvent::Progress { done, total }) => {
+                self.backlogs.insert(group, (done, total));
+                self.backlogs.retain(|_, (done, total)| done < total);
+            }
+            Event::Group(group, GroupEvent::Removed { .. }) => drop(self.backlogs.remove(&group)),
+            Event::Group(..) => {}
+            Event::Found { id, result } => {
+                if let Some(linking) = &mut self.notes.linking {
+                    linking.handle_found(id, result.as_ref().ok());
+                }
+                let result = result.map(|listing| rows::listing(&listing));
+                return Some(answer(id.to_string(), result.map_err(|denial| denial.detail)));
+            }
+            Event::Revoked { device, result } => {
+                let result = result.map(|()| Value::Null).map_err(|denial| denial.detail);
+                return Some(answer(device.to_string(), result));
+            }
+        }
+        None
+    }
+}
+
+fn answer(ticket: String, result: Result<Value, String>) -> Value {
+    match result {
+        Ok(value) => json!({ "news": "answer", "ticket": ticket, "value": value }),
+        Err(error) => json!({ "news": "answer", "ticket": ticket, "error": error }),
+    }
+}

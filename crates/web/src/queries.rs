@@ -1,0 +1,127 @@
+//! What each screen shows. No answer grows with a group's history or its members.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use hawser_client::timeline::Position;
+use hawser_client::{GroupView, Status, agreement_code};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Payload;
+use serde_json::{Value, json};
+
+use crate::phone::Phone;
+use crate::rows;
+
+/// How many rows of a timeline the page has at once.
+const WINDOW: usize = 120;
+const HITS: usize = 100;
+
+pub(crate) fn overview(phone: &Phone) -> Value {
+    let device = &phone.device;
+    let latest = |group: &GroupView| {
+        let item = phone.conversations.get(&group.id()).and_then(|it| it.items().last());
+        Reverse(item.map_or(u64::MAX, |item| item.time_ms))
+    };
+    let mut groups: Vec<_> = device.groups().collect();
+    groups.sort_by_cached_key(latest);
+    json!({
+        "person": device.person(),
+        "device": device.id().to_string(),
+        "federation": device.federation().name,
+        "relay": device.relay().map(|index| &device.federation().relays[index].name),
+        "enrolled": phone.notes.enrolled || !groups.is_empty(),
+        "rejection": phone.rejection,
+        "linking": phone.notes.linking.as_ref().map(|it| it.device.to_string()),
+        "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
+    })
+}
+
+fn summary(phone: &Phone, group: GroupView) -> Value {
+    let (me, habits) = (phone.device.person(), phone.notes.habits(group.id()));
+    let conversation = phone.conversations.get(&group.id());
+    let unread = || conversation.into_iter().flat_map(|it| it.unread(habits.read, me));
+    json!({
+        "id": group.id().to_string(),
+        "name": group.name(),
+        "status": match group.status() {
+            Status::Creating => "creating",
+            Status::Joining => "joining",
+            Status::Member => "member",
+            Status::Rejoining => "rejoining",
+            Status::Removed => "removed",
+        },
+        "muted": habits.muted,
+        "unread": unread().count(),
+        "mentioned": unread().any(|said| said.mentions(me)),
+        "backlog": phone.backlogs.get(&group.id()),
+        "last": conversation.and_then(|it| Some(rows::row(it, it.items().last()?, me))),
+    })
+}
+
+pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
+    let Some(group) = phone.device.group(id) else { return Value::Null };
+    let (mut about, habits) = (summary(phone, group), phone.notes.habits(id));
+    about["topic"] = group.topic().into();
+    about["devices"] = group.member_count().into();
+    about["epoch"] = group.epoch().into();
+    about["code"] = group.agreement().as_ref().map(agreement_code).into();
+    about["policy"] = group.policy().map(rows::policy).into();
+    about["changing"] = group.wishes().next().is_some().into();
+    about["leaving"] = group.is_departing(phone.device.id()).into();
+    about["read"] = habits.read.into();
+    about["lifetimeS"] = habits.lifetime_s.into();
+    about
+}
+
+/// The rows around a position, or else the latest.
+pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) -> Value {
+    let conversation = phone.conversations.get(&group);
+    let items = conversation.map_or(&[][..], |it| it.items());
+    let middle = items.partition_point(|item| item.position < around.unwrap_or(Position::MAX));
+    let end = (middle + WINDOW / 2).max(WINDOW).min(items.len());
+    let (start, me) = (end.saturating_sub(WINDOW), phone.device.person());
+    let shown = items[start..end].iter().filter_map(|it| Some(rows::row(conversation?, it, me)));
+    let unsent = phone.device.group(group).into_iter().flat_map(|group| group.unsent());
+    let unsent = unsent.filter_map(|(id, bytes)| {
+        let payload = Payload::parse(bytes)?;
+        Some(json!({ "id": id, "text": payload.as_text() }))
+    });
+    json!({
+        "rows": shown.collect::<Value>(),
+        "earlier": start > 0,
+        "later": end < items.len(),
+        "unsent": unsent.collect::<Value>(),
+    })
+}
+
+/// People, not devices: the admins first, and then by name.
+pub(crate) fn members(phone: &Phone, group: GroupId, filter: &str, limit: usize) -> Value {
+    let group = phone.device.group(group);
+    let is_admin =
+        |person: &str| group.and_then(|it| it.policy()).is_some_and(|it| it.is_admin(person));
+    let mut devices = BTreeMap::<String, usize>::new();
+    for peer in group.iter().flat_map(GroupView::members) {
+        *devices.entry(peer.person).or_default() += 1;
+    }
+    let filter = filter.trim().to_lowercase();
+    let mut found: Vec<_> =
+        devices.iter().filter(|(person, _)| person.to_lowercase().contains(&filter)).collect();
+    found.sort_by_cached_key(|(person, _)| !is_admin(person));
+    let people = found.iter().take(limit).map(|(person, devices)| {
+        json!({ "person": person, "devices": devices, "admin": is_admin(person) })
+    });
+    json!({ "people": people.collect::<Value>(), "found": found.len(), "total": devices.len() })
+}
+
+pub(crate) fn search(phone: &Phone, words: &str) -> Value {
+    let mut hits = Vec::new();
+    for (group, conversation) in &phone.conversations {
+        hits.extend(conversation.search(words).take(HITS).map(|item| (group, conversation, item)));
+    }
+    hits.sort_by_key(|(.., item)| Reverse(item.time_ms));
+    let hit = |(group, conversation, item): (&GroupId, _, _)| {
+        let row = rows::row(conversation, item, phone.device.person());
+        json!({ "group": group.to_string(), "row": row })
+    };
+    hits.into_iter().take(HITS).map(hit).collect()
+}

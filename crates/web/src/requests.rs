@@ -1,0 +1,188 @@
+//! All that the page can ask for.
+
+use std::collections::BTreeSet;
+
+use hawser_client::timeline::Position;
+use hawser_client::{CommandError, Label, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Policy, Text, Who};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::error::Error;
+use crate::linking::{self, Linking};
+use crate::phone::Phone;
+use crate::queries;
+
+/// How soon a second device must use its invitation.
+const LINK_MS: u64 = 10 * 60 * 1000;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub(crate) enum Request {
+    Overview {},
+    Group { group: String },
+    Timeline { group: String, around: Option<Position> },
+    Members { group: String, filter: String, limit: usize },
+    Search { words: String },
+    Lacking { device: String },
+
+    Create { name: String, people: Vec<String>, announcements: bool },
+    Send { group: String, text: String, reply_to: Option<u64> },
+    React { group: String, record: u64, emoji: String },
+    Edit { group: String, record: u64, text: String },
+    Delete { group: String, record: u64 },
+    Label { group: String, name: String, topic: String },
+    Add { group: String, people: Vec<String> },
+    Remove { group: String, people: Vec<String> },
+    Leave { group: String },
+    Rotate { group: String },
+    Rule { group: String, rule: Rule, admins_only: bool },
+    Admins { group: String, people: Vec<String>, admin: bool },
+    Read { group: String, position: Position },
+    Mute { group: String, muted: bool },
+    Lifetime { group: String, seconds: u32 },
+    Link {},
+    Share { device: String },
+
+    // These answer with a ticket, and the news brings the rest.
+    Lookup { person: String, prefix: bool },
+    Revoke { device: String },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) enum Rule {
+    Add,
+    Remove,
+    Post,
+}
+
+pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<Value, Error> {
+    let wish = |phone: &mut Phone, group: &str, wish| -> Result<Value, Error> {
+        Ok(phone.device.wish(group.parse()?, wish, now_ms)?.into())
+    };
+    let send = |phone: &mut Phone, group: &str, payload| -> Result<Value, Error> {
+        Ok(phone.send(group.parse()?, &payload, now_ms)?.into())
+    };
+    Ok(match request {
+        Request::Overview {} => queries::overview(phone),
+        Request::Group { group } => queries::group(phone, group.parse()?),
+        Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around),
+        Request::Members { group, filter, limit } => {
+            queries::members(phone, group.parse()?, &filter, limit)
+        }
+        Request::Search { words } => queries::search(phone, &words),
+        Request::Lacking { device } => {
+            linking::lacking(&phone.device, device.parse()?).count().into()
+        }
+
+        Request::Create { name, people, announcements } => {
+            let admins = vec![phone.device.person().into()];
+            let (add, post) = (who(announcements), who(announcements));
+            let policy = Policy { add, remove: who(true), post, admins };
+            let group = phone.device.create_group(&name, policy, now_ms)?.to_string();
+            if !people.is_empty() {
+                wish(phone, &group, Wish::AddPeople(people))?;
+            }
+            group.into()
+        }
+        Request::Send { group, text, reply_to } => {
+            let lifetime_s = phone.notes.habits(group.parse()?).lifetime_s;
+            let text = Text { body: text, reply_to: reply_to.unwrap_or_default(), lifetime_s };
+            send(phone, &group, text.into())?
+        }
+        Request::React { group, record, emoji } => {
+            send(phone, &group, Payload::reaction(record, emoji))?
+        }
+        Request::Edit { group, record, text } => send(phone, &group, Payload::edit(record, text))?,
+        Request::Delete { group, record } => send(phone, &group, Payload::deletion(record))?,
+        Request::Label { group, name, topic } => {
+            let label = Label { name: &name, topic: &topic }.to_string();
+            phone.device.rename(group.parse()?, &label, now_ms)?.into()
+        }
+        Request::Add { group, people } => wish(phone, &group, Wish::AddPeople(people))?,
+        Request::Remove { group, people } => {
+            check_members(phone, group.parse()?, &people)?;
+            wish(phone, &group, Wish::RemovePeople(people))?
+        }
+        Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
+        Request::Rotate { group } => wish(phone, &group, Wish::Rotate)?,
+        Request::Rule { group, rule, admins_only } => {
+            let mut policy = current_policy(phone, group.parse()?)?;
+            *match rule {
+                Rule::Add => &mut policy.add,
+                Rule::Remove => &mut policy.remove,
+                Rule::Post => &mut policy.post,
+            } = who(admins_only);
+            wish(phone, &group, Wish::SetPolicy(policy))?
+        }
+        Request::Admins { group, people, admin } => {
+            let mut policy = current_policy(phone, group.parse()?)?;
+            if admin {
+                check_members(phone, group.parse()?, &people)?;
+            }
+            policy.admins.retain(|person| !people.contains(person));
+            policy.admins.extend(people.into_iter().filter(|_| admin));
+            if policy.admins.is_empty() {
+                return Err(Error::LastAdmin);
+            }
+            wish(phone, &group, Wish::SetPolicy(policy))?
+        }
+        Request::Read { group, position } => {
+            let read = &mut phone.notes.habits_mut(group.parse()?).read;
+            *read = position.max(*read);
+            Value::Null
+        }
+        Request::Mute { group, muted } => {
+            phone.notes.habits_mut(group.parse()?).muted = muted;
+            Value::Null
+        }
+        Request::Lifetime { group, seconds } => {
+            phone.notes.habits_mut(group.parse()?).lifetime_s = seconds;
+            Value::Null
+        }
+        Request::Link {} => {
+            let invitation = phone.device.sponsor(LINK_MS, now_ms)?;
+            let device = invitation.grant.device();
+            phone.notes.linking = Some(Linking::new(device, now_ms + LINK_MS));
+            json!({ "code": invitation.to_code(), "device": device.to_string() })
+        }
+        Request::Share { device } => {
+            let device = device.parse()?;
+            let groups = linking::lacking(&phone.device, device).map(|group| group.id());
+            for group in groups.collect::<Vec<_>>() {
+                phone.device.wish(group, Wish::Add(vec![device]), now_ms)?;
+            }
+            Value::Null
+        }
+
+        Request::Lookup { person, prefix } => {
+            json!({ "ticket": phone.device.lookup(&person, prefix, now_ms).to_string() })
+        }
+        Request::Revoke { device } => {
+            phone.device.revoke(device.parse()?, now_ms);
+            json!({ "ticket": device })
+        }
+    })
+}
+
+/// A misspelt name must not pass for a removal.
+fn check_members(phone: &Phone, group: GroupId, people: &[String]) -> Result<(), Error> {
+    let members = phone.device.group(group).ok_or(CommandError::UnknownGroup)?.members();
+    let members: BTreeSet<_> = members.iter().map(|peer| &peer.person).collect();
+    let stranger = people.iter().find(|person| !members.contains(person));
+    stranger.map_or(Ok(()), |person| Err(Error::Stranger(person.clone())))
+}
+
+fn current_policy(phone: &Phone, group: GroupId) -> Result<Policy, Error> {
+    let group = phone.device.group(group).ok_or(CommandError::UnknownGroup)?;
+    if phone.device.relay().is_none() || !group.is_caught_up() || group.wishes().next().is_some() {
+        return Err(Error::Behind);
+    }
+    Ok(group.policy().ok_or(CommandError::NotAMember)?.clone())
+}
+
+fn who(admins_only: bool) -> i32 {
+    if admins_only { Who::Admins } else { Who::Anyone }.into()
+}

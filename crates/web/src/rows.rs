@@ -1,0 +1,105 @@
+//! Items and other values, as the page takes them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
+use hawser_client::timeline::{Cause, Kind};
+use hawser_client::{Label, Listing, Peer};
+use hawser_protocol::wire::{Payload, Policy, Who};
+use serde_json::{Value, json};
+
+/// A longer list of people is cut short.
+const NAMES: usize = 4;
+const EXCERPT_CHARS: usize = 140;
+
+pub(crate) fn row(conversation: &Conversation, item: &Item, me: &str) -> Value {
+    let mut row = match &item.body {
+        Body::Said(said) => message(conversation, said, me),
+        Body::Notice(kind) => notice(kind),
+    };
+    (row["position"], row["timeMs"]) = (item.position.into(), item.time_ms.into());
+    row
+}
+
+pub(crate) fn excerpt(text: &str) -> String {
+    text.chars().take(EXCERPT_CHARS).collect()
+}
+
+pub(crate) fn policy(policy: &Policy) -> Value {
+    let [add, remove, post] =
+        [policy.add(), policy.remove(), policy.post()].map(|who| who == Who::Admins);
+    json!({ "adminsOnly": { "add": add, "remove": remove, "post": post }, "admins": policy.admins })
+}
+
+pub(crate) fn listing(listing: &Listing) -> Value {
+    let people = listing.devices.chunk_by(|one, two| one.person == two.person).map(|peers| {
+        let devices: Value = peers.iter().map(|peer| peer.device.to_string()).collect();
+        json!({ "person": peers[0].person, "devices": devices })
+    });
+    json!({ "people": people.collect::<Value>(), "more": listing.more })
+}
+
+fn message(conversation: &Conversation, said: &Said, me: &str) -> Value {
+    let quote = |record| {
+        let item = conversation.message(record)?;
+        let (position, said) = (item.position, item.said()?);
+        Some(
+            json!({ "position": position, "from": said.sender.person, "text": excerpt(said.text()?) }),
+        )
+    };
+    let mut counts = BTreeMap::<&str, usize>::new();
+    said.reactions.values().for_each(|emoji| *counts.entry(emoji).or_default() += 1);
+    json!({
+        "kind": "message",
+        "from": said.sender.person,
+        "mine": said.sender.person == me,
+        "record": said.record,
+        "text": said.text(),
+        "deleted": said.words == Words::Deleted,
+        "edited": said.is_edited(),
+        "mentionsMe": said.mentions(me),
+        "expiresMs": said.expires_ms,
+        "isReply": said.reply_to.is_some(),
+        "quote": said.reply_to.and_then(quote),
+        "reactions": counts.into_iter().take(12).collect::<Vec<_>>(),
+        "myReaction": said.reactions.get(me),
+    })
+}
+
+fn notice(kind: &Kind) -> Value {
+    match kind {
+        Kind::Epoch { cause: Cause::Founded, .. } => json!({ "kind": "founded" }),
+        Kind::Epoch { cause: Cause::Added, .. } => json!({ "kind": "added" }),
+        Kind::Epoch { cause: Cause::Rejoined { .. }, .. } => json!({ "kind": "rejoined" }),
+        Kind::Epoch { cause: Cause::Commit { added, removed, staying, policy, .. }, .. } => json!({
+            "kind": "change",
+            "joined": people(added, |person| !staying.contains(person)),
+            "left": people(removed, |person| !staying.contains(person)),
+            "linked": people(added, |person| staying.contains(person)),
+            "unlinked": people(removed, |person| staying.contains(person)),
+            "policy": policy.as_ref().map(self::policy),
+        }),
+        Kind::Removed { .. } => json!({ "kind": "removed" }),
+        Kind::Renamed { by, name } => {
+            let Label { name, topic } = Label::parse(name);
+            json!({ "kind": "renamed", "by": by.person, "name": name, "topic": topic })
+        }
+        Kind::Failed { reason, payload } => {
+            let payload = payload.as_deref().and_then(Payload::parse);
+            let text = payload.as_ref().and_then(Payload::as_text);
+            json!({ "kind": "failed", "reason": reason, "text": text })
+        }
+        Kind::Undecryptable { sender, .. } => {
+            json!({ "kind": "undecryptable", "from": sender.person })
+        }
+        Kind::Gap { reason, .. } => json!({ "kind": "gap", "reason": reason }),
+        Kind::Alarm { reason, .. } => json!({ "kind": "alarm", "reason": reason }),
+        Kind::Message(_) | Kind::Done { .. } => unreachable!("a conversation has no such notice"),
+    }
+}
+
+fn people(peers: &[Peer], wanted: impl Fn(&String) -> bool) -> Value {
+    let people: BTreeSet<_> =
+        peers.iter().map(|peer| &peer.person).filter(|it| wanted(it)).collect();
+    json!({ "names": people.iter().take(NAMES).collect::<Vec<_>>(), "count": people.len() })
+}

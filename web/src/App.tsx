@@ -1,0 +1,148 @@
+import { MessagesSquare } from "lucide-react";
+import { useEffect } from "react";
+import { call, start, useQuery, useStanding } from "./app/device";
+import { invitation, useInvitation, useRoute } from "./app/route";
+import { sentence } from "./app/words";
+import { Chat } from "./chat/Chat";
+import type { Overview } from "./model";
+import { Confirm } from "./parts/Sheet";
+import { Empty, Splash } from "./parts/Splash";
+import { Toasts, toast } from "./parts/Toasts";
+import { Details } from "./screens/Details";
+import { Devices } from "./screens/Devices";
+import { Groups } from "./screens/Groups";
+import { Members } from "./screens/Members";
+import { AddPeople, NewGroup } from "./screens/NewGroup";
+import { Safety } from "./screens/Safety";
+import { Welcome } from "./screens/Welcome";
+
+export function App() {
+  return (
+    <>
+      <Gate />
+      <Toasts />
+    </>
+  );
+}
+
+function Gate() {
+  const standing = useStanding();
+  switch (standing.is) {
+    case "starting":
+      return <Splash busy title="Hawser" />;
+    case "elsewhere":
+      return (
+        <Splash
+          title="Hawser is open in another tab"
+          text="Only one tab can hold your keys at a time."
+        >
+          <button className="primary" onClick={() => start(true)}>
+            Use it here
+          </button>
+        </Splash>
+      );
+    case "broken":
+      return (
+        <Splash
+          title="Hawser had to stop"
+          text={`${sentence(standing.why)} What was saved is safe.`}
+        >
+          <button className="primary" onClick={() => start()}>
+            Start again
+          </button>
+        </Splash>
+      );
+    case "empty":
+      return <Welcome />;
+    case "running":
+      return <Enrolled />;
+  }
+}
+
+function Enrolled() {
+  const me = useQuery("overview", {});
+  const code = useInvitation();
+  const unread = me?.groups.reduce((sum, it) => sum + (it.muted ? 0 : it.unread), 0);
+  useEffect(() => void (document.title = unread ? `(${unread}) Hawser` : "Hawser"), [unread]);
+  useEffect(() => {
+    if (!code || !me?.enrolled || me.rejection) return;
+    invitation.set(null);
+    const other = `This browser is already ${me.person}’s. Open that invitation in another.`;
+    call("describe", { code }).then((it) => it.device !== me.device && toast(other), console.warn);
+  }, [code, me]);
+
+  if (!me) return <Splash busy title="Hawser" />;
+  if (me.enrolled) return <Shell me={me} />;
+  const startOver = () => call("erase", {});
+  if (me.rejection) {
+    const text = `${sentence(me.rejection)} An invitation works once, so ask for a new one.`;
+    return (
+      <Splash title="That invitation did not work" text={text}>
+        <button className="primary" onClick={startOver}>
+          Use another
+        </button>
+      </Splash>
+    );
+  }
+  return (
+    <Splash
+      busy
+      title={`Joining ${me.federation}`}
+      text="This needs a connection, and will keep trying."
+    >
+      <Confirm
+        className="quiet"
+        title="Give up joining?"
+        text="You may need a new invitation."
+        verb="Give up"
+        onConfirm={startOver}
+      >
+        Give up
+      </Confirm>
+    </Splash>
+  );
+}
+
+/** A phone shows the list or a screen, and anything wider shows both. */
+function Shell({ me }: { me: Overview }) {
+  const [screen, id, part, at] = useRoute();
+  return (
+    <div className={screen ? "shell deep" : "shell"}>
+      <Groups me={me} current={id} />
+      <main>
+        {screen === "group" ? (
+          <InGroup key={id} {...{ me, id, part, at }} />
+        ) : screen === "new" ? (
+          <NewGroup me={me} />
+        ) : screen === "devices" ? (
+          <Devices me={me} />
+        ) : (
+          <Empty
+            icon={MessagesSquare}
+            title="Choose a group"
+            text="Only its members can read what is said there."
+          />
+        )}
+      </main>
+    </div>
+  );
+}
+
+function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string; at?: string }) {
+  const group = useQuery("group", { group: id });
+  if (!me.groups.some((it) => it.id === id) && !group) {
+    return (
+      <Empty icon={MessagesSquare} title="No such group here" text="This device is not in it.">
+        <a className="button" href="#/">
+          See your groups
+        </a>
+      </Empty>
+    );
+  }
+  if (!group) return null;
+  if (part === "details") return <Details me={me} group={group} />;
+  if (part === "members") return <Members me={me} group={group} />;
+  if (part === "add") return <AddPeople me={me} group={group} />;
+  if (part === "safety") return <Safety group={group} />;
+  return <Chat key={at} me={me} group={group} at={Number(at) || null} />;
+}

@@ -1,0 +1,88 @@
+// The page's line to the worker. The page holds no keys, and only the data that it is showing.
+
+import { useEffect, useState, useSyncExternalStore } from "react";
+import type { Alert, Answer, Calls, News, Order, Queries, Standing } from "../model";
+import { Signal } from "./signal";
+
+type Args<Name extends keyof Calls> = Parameters<Calls[Name]>[0];
+type Result<Name extends keyof Calls> = ReturnType<Calls[Name]>;
+
+export const alerts = new Signal<Alert | null>(null);
+export const standing = new Signal<Standing>({ is: "starting" });
+const changes = new Signal(0);
+const awaited = new Map<string, (answer: Partial<Answer>) => void>();
+let worker: Worker | undefined;
+let tickets = 0;
+
+const post = (order: Order) => worker?.postMessage(order);
+
+/** Starts the worker afresh. With `steal`, it takes the device from any other tab. */
+export function start(steal = false) {
+  worker?.terminate();
+  stand({ is: "starting" });
+  worker = new Worker(new URL("../worker/main.ts", import.meta.url), { type: "module" });
+  worker.onerror = () => stand({ is: "broken", why: "part of the app did not load" });
+  worker.onmessage = ({ data }: MessageEvent<News[]>) => {
+    for (const news of data) {
+      if (news.news === "answer") awaited.get(news.ticket)?.(news);
+      if (news.news === "standing") stand(news.standing);
+      if (news.news === "message") alerts.set(news);
+    }
+    if (data.some(({ news }) => news === "changed")) changes.set(changes.get() + 1);
+  };
+  post({ order: "start", steal });
+}
+
+function stand(now: Standing) {
+  if (now.is !== "running") awaited.forEach((end) => end({ error: "the app has stopped" }));
+  standing.set(now);
+}
+
+for (const event of ["online", "offline"]) {
+  addEventListener(event, () => post({ order: "network", online: navigator.onLine }));
+}
+
+export function call<Name extends keyof Calls>(name: Name, args: Args<Name>) {
+  const ticket = String(++tickets);
+  post({ order: "call", ticket, name, args });
+  return new Promise<Result<Name>>((resolve, reject) => {
+    awaited.set(ticket, ({ value, error }) => {
+      awaited.delete(ticket);
+      if (error === undefined) resolve(value as Result<Name>);
+      else reject(new Error(error));
+    });
+  });
+}
+
+export const useStanding = () => useSyncExternalStore(standing.subscribe, standing.get);
+
+/**
+ * The latest answer to a query, which is asked again whenever the device changes. A costly one
+ * gives `again`, and is asked again only when that changes.
+ */
+export function useQuery<Name extends keyof Queries>(
+  name: Name,
+  args: Args<Name>,
+  again?: unknown,
+) {
+  const [result, setResult] = useState<Result<Name>>();
+  useEffect(() => {
+    let [wanted, asking, stale] = [true, false, false];
+    const ask = async () => {
+      stale = asking;
+      if (asking) return;
+      asking = true;
+      // What was shown stays if this fails, which the standing or the connection then explains.
+      await call(name, args).then((it) => wanted && setResult(it), console.warn);
+      asking = false;
+      if (stale && wanted) void ask();
+    };
+    void ask();
+    const unsubscribe = again !== undefined ? null : changes.subscribe(ask);
+    return () => {
+      wanted = false;
+      unsubscribe?.();
+    };
+  }, [name, JSON.stringify(args), again]);
+  return result;
+}

@@ -1,0 +1,11 @@
+// What to offer a person. The relays and the other members are what enforce it.
+
+import type { Group, Overview, Rule } from "../model";
+
+export const isIn = (group: Group) => group.status !== "removed" && !group.leaving;
+
+export const isAdmin = (me: Overview, group: Group) =>
+  isIn(group) && (group.policy?.admins.includes(me.person) ?? false);
+
+export const may = (me: Overview, group: Group, rule: Rule) =>
+  isIn(group) && (!group.policy?.adminsOnly[rule] || isAdmin(me, group));

@@ -1,0 +1,89 @@
+// How things are put to people.
+
+import type { Notice, People, Policy, Row } from "../model";
+
+const DAY_MS = 86_400_000;
+const clock = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
+const calendar = new Intl.DateTimeFormat([], { weekday: "short", day: "numeric", month: "short" });
+
+export const LIFETIMES = [
+  [0, "Off"],
+  [30, "30 seconds"],
+  [3600, "1 hour"],
+  [86_400, "1 day"],
+  [604_800, "1 week"],
+] as const;
+
+export const count = (number: number, one: string, many = `${one}s`) =>
+  `${number.toLocaleString()} ${number === 1 ? one : many}`;
+
+export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+
+/** A relay chooses the time, and may choose one that no calendar has. */
+const date = (timeMs: number) => new Date(Math.min(timeMs, 8e15));
+
+export const time = (timeMs: number) => clock.format(date(timeMs));
+
+export const sameDay = (oneMs: number, twoMs: number) =>
+  date(oneMs).toDateString() === date(twoMs).toDateString();
+
+export function day(timeMs: number): string {
+  if (sameDay(timeMs, Date.now())) return "Today";
+  return sameDay(timeMs, Date.now() - DAY_MS) ? "Yesterday" : calendar.format(date(timeMs));
+}
+
+export const when = (timeMs: number) => (sameDay(timeMs, Date.now()) ? time : day)(timeMs);
+
+export function names({ names, count: all }: People): string {
+  const rest = all > names.length ? [count(all - names.length, "other")] : [];
+  return new Intl.ListFormat("en-GB").format([...names, ...rest]);
+}
+
+export const some = (people: string[]) =>
+  names({ names: people.slice(0, 4), count: people.length });
+
+function rules({ adminsOnly, admins }: Policy): string {
+  const who = (only: boolean) => (only ? "admins" : "anyone");
+  const { post, add, remove } = adminsOnly;
+  return `New rules: ${who(post)} can post, ${who(add)} can add, ${who(remove)} can remove. Admins: ${some(admins) || "none"}`;
+}
+
+export function notice(row: Notice): string {
+  switch (row.kind) {
+    case "founded":
+      return "You made this group";
+    case "added":
+      return "You were added. Earlier messages are not shared";
+    case "rejoined":
+      return "You have new keys, and can read on from here";
+    case "removed":
+      return "You are no longer in this group";
+    case "change":
+      return [
+        row.joined.count > 0 && `${names(row.joined)} joined`,
+        row.left.count > 0 &&
+          `${names(row.left)} left or ${row.left.count > 1 ? "were" : "was"} removed`,
+        row.linked.count > 0 && `A device of ${names(row.linked)} joined`,
+        row.unlinked.count > 0 && `A device of ${names(row.unlinked)} left or was removed`,
+        row.policy && rules(row.policy),
+      ]
+        .filter(Boolean)
+        .join(". ");
+    case "renamed":
+      return `${row.by} set the name to “${row.name}”${row.topic && `, and the topic to “${row.topic}”`}`;
+    case "failed":
+      return `Not ${row.text === null ? "done" : "sent"}: ${row.reason}`;
+    case "undecryptable":
+      return `A message from ${row.from} could not be decrypted`;
+    case "gap":
+      return `Messages are missing here: ${row.reason}`;
+    case "alarm":
+      return `A relay misbehaved: ${row.reason}`;
+  }
+}
+
+export function preview(row: Row): string {
+  if (row.kind !== "message") return notice(row);
+  const text = row.text?.slice(0, 200) ?? (row.deleted ? "Deleted a message" : "Sent something");
+  return `${row.mine ? "You" : row.from}: ${text}`;
+}

@@ -1,0 +1,80 @@
+import { Copy, Pencil, Reply, Trash2 } from "lucide-react";
+import { useState } from "react";
+import { call } from "../app/device";
+import type { Message } from "../model";
+import { Sheet } from "../parts/Sheet";
+import { attempt } from "../parts/Toasts";
+import type { Intent } from "./Composer";
+
+const EMOJI = ["👍", "❤️", "😂", "😮", "🙏", "⚓️"];
+
+/** Reacts, or takes the same reaction back. */
+export function react(group: string, { record, myReaction }: Message, emoji: string) {
+  if (record)
+    void attempt(call("react", { group, record, emoji: emoji === myReaction ? "" : emoji }));
+}
+
+interface Props {
+  group: string;
+  message: Message;
+  posting: boolean;
+  onIntent: (intent: Intent) => void;
+  onClose: () => void;
+}
+
+/** What can be done with one message. */
+export function Actions({ group, message, posting, onIntent, onClose }: Props) {
+  const [sure, setSure] = useState(false);
+  const record = posting ? message.record : null;
+  const closing = (act: () => unknown) => () => (onClose(), act());
+  return (
+    <Sheet title={message.mine ? "Your message" : `From ${message.from}`} onClose={onClose}>
+      <p className="excerpt" dir="auto">
+        {message.text}
+      </p>
+      {record && (
+        <div className="emoji" role="group" aria-label="React">
+          {EMOJI.map((emoji) => (
+            <button
+              key={emoji}
+              aria-pressed={emoji === message.myReaction}
+              onClick={closing(() => react(group, message, emoji))}
+            >
+              {emoji}
+            </button>
+          ))}
+        </div>
+      )}
+      <div className="card">
+        {record && (
+          <button className="item" onClick={closing(() => onIntent({ to: "reply", message }))}>
+            <Reply /> Reply
+          </button>
+        )}
+        <button
+          className="item"
+          onClick={closing(() => attempt(navigator.clipboard.writeText(message.text ?? "")))}
+        >
+          <Copy /> Copy
+        </button>
+        {record && message.mine && (
+          <>
+            <button className="item" onClick={closing(() => onIntent({ to: "edit", message }))}>
+              <Pencil /> Edit
+            </button>
+            <button
+              className="item danger"
+              onClick={
+                sure
+                  ? closing(() => attempt(call("delete", { group, record })))
+                  : () => setSure(true)
+              }
+            >
+              <Trash2 /> {sure ? "Yes, delete it" : "Delete for everyone"}
+            </button>
+          </>
+        )}
+      </div>
+    </Sheet>
+  );
+}

@@ -1,0 +1,69 @@
+import { ChevronLeft, Megaphone, ShieldCheck, UserX } from "lucide-react";
+import { useState } from "react";
+import { isIn, may } from "../app/rights";
+import { count } from "../app/words";
+import type { Group, Message, Overview } from "../model";
+import { Avatar } from "../parts/Avatar";
+import { Connection } from "../parts/Connection";
+import { Actions } from "./Actions";
+import { Composer, type Intent } from "./Composer";
+import { Timeline } from "./Timeline";
+
+const STATUS: Partial<Record<Group["status"], string>> = {
+  creating: "Being made…",
+  joining: "Joining…",
+  rejoining: "Getting new keys…",
+  removed: "You are not a member",
+};
+
+/** A group's conversation, opened at a position or else where the reader left off. */
+export function Chat({ me, group, at }: { me: Overview; group: Group; at: number | null }) {
+  const [chosen, setChosen] = useState<Message | null>(null);
+  const [intent, setIntent] = useState<Intent | null>(null);
+  const [sent, setSent] = useState(0);
+  const posting = may(me, group, "post") && !me.rejection;
+  return (
+    <>
+      <header className="bar">
+        <a className="icon narrow" href="#/" aria-label="Back">
+          <ChevronLeft />
+        </a>
+        <a className="title" href={`#/group/${group.id}/details`} title="Group details">
+          <Avatar name={group.name} kind="group small" />
+          <span className="lines">
+            <h1>{group.name || "New group"}</h1>
+            <small>{STATUS[group.status] ?? (group.topic || count(group.devices, "device"))}</small>
+          </span>
+        </a>
+        <a className="icon" href={`#/group/${group.id}/safety`} aria-label="Safety">
+          <ShieldCheck />
+        </a>
+      </header>
+      <Connection me={me} groups={[group]} />
+      <Timeline {...{ group, at, sent, posting }} onChoose={setChosen} />
+      {!isIn(group) ? (
+        <p className="closed alarm" role="alert">
+          <UserX /> You are no longer in this group. You keep what you have, but cannot read or send
+          anything new.
+        </p>
+      ) : posting ? (
+        <Composer {...{ group, intent }} onIntent={setIntent} onSent={() => setSent(sent + 1)} />
+      ) : (
+        !me.rejection && (
+          <p className="closed">
+            <Megaphone /> Only admins can post here.
+          </p>
+        )
+      )}
+      {chosen && (
+        <Actions
+          group={group.id}
+          message={chosen}
+          posting={posting}
+          onIntent={setIntent}
+          onClose={() => setChosen(null)}
+        />
+      )}
+    </>
+  );
+}

@@ -1,0 +1,175 @@
+// What others wrote reaches the page only as text nodes, so it cannot be markup.
+
+import { Check, Clock, Ellipsis, Timer, TriangleAlert } from "lucide-react";
+import { type MouseEvent, useState } from "react";
+import { call } from "../app/device";
+import { count, notice as wording, time } from "../app/words";
+import type { Message, Notice, Stretch } from "../model";
+import { Avatar, hue } from "../parts/Avatar";
+import { attempt } from "../parts/Toasts";
+import { react } from "./Actions";
+
+const SPECIAL = /(https:\/\/[!-~]*[\w/]|(?<![\p{L}\p{N}])@[\p{L}\p{N}._-]*[\p{L}\p{N}])/u;
+/** A message with more links and mentions than this is shown plain. */
+const SPECIALS = 100;
+const ALARMS: Notice["kind"][] = ["removed", "failed", "undecryptable", "gap", "alarm"];
+
+interface Props {
+  group: string;
+  message: Message;
+  /** Whether it is the first of a run from its sender. */
+  opens: boolean;
+  posting: boolean;
+  onChoose: (message: Message) => void;
+  onJump: (position: number) => void;
+}
+
+export function Bubble({ group, message, opens, posting, onChoose, onJump }: Props) {
+  const { from, mine, text, quote } = message;
+  const tap = ({ target }: MouseEvent) => {
+    const busy = (target as Element).closest("a, button") || String(getSelection());
+    if (!busy && text !== null) onChoose(message);
+  };
+  const classes = ["message", mine && "mine", opens && "opens", message.mentionsMe && "mentions"];
+  return (
+    <article className={classes.filter(Boolean).join(" ")} aria-label={mine ? "You" : from}>
+      {!mine && opens && <Avatar name={from} kind="small" />}
+      <div className="stack">
+        <div className="bubble" onClick={tap}>
+          {!mine && opens && <bdi className={`from ${hue(from)}`}>{from}</bdi>}
+          {quote ? (
+            <button className="quote" onClick={() => onJump(quote.position)}>
+              <strong>{quote.from}</strong>
+              <span dir="auto">{quote.text}</span>
+            </button>
+          ) : (
+            message.isReply && (
+              <div className="quote">
+                <em>A message that is not on this device</em>
+              </div>
+            )
+          )}
+          {text === null ? (
+            <em>
+              {message.deleted
+                ? "This message was deleted"
+                : "This version cannot show this message"}
+            </em>
+          ) : (
+            <Words text={text} />
+          )}
+          <span className="meta">
+            {message.expiresMs && <Timer size={12} role="img" aria-label="Will disappear" />}
+            {message.edited && "edited "}
+            {time(message.timeMs)}
+            {mine && <Check size={14} role="img" aria-label="Saved" />}
+          </span>
+        </div>
+        {message.reactions.length > 0 && (
+          <div className="reactions">
+            {message.reactions.map(([emoji, number]) => (
+              <button
+                key={emoji}
+                disabled={!posting}
+                aria-pressed={emoji === message.myReaction}
+                onClick={() => react(group, message, emoji)}
+              >
+                {emoji} {number}
+              </button>
+            ))}
+          </div>
+        )}
+      </div>
+      {text !== null && (
+        <button
+          className="icon more"
+          aria-label="Message actions"
+          onClick={() => onChoose(message)}
+        >
+          <Ellipsis size={18} />
+        </button>
+      )}
+    </article>
+  );
+}
+
+function Words({ text }: { text: string }) {
+  const parts = text.split(SPECIAL);
+  const dress = (part: string, index: number) => {
+    if (index % 2 === 0) return part;
+    if (part.startsWith("@")) return <b key={index}>{part}</b>;
+    return (
+      <a key={index} href={part} dir="ltr" target="_blank" rel="noreferrer">
+        {part}
+      </a>
+    );
+  };
+  return (
+    <span className="words" dir="auto">
+      {parts.length > 2 * SPECIALS ? text : parts.map(dress)}
+    </span>
+  );
+}
+
+export function Remark({
+  notice,
+  group,
+  posting,
+}: {
+  notice: Notice;
+  group: string;
+  posting: boolean;
+}) {
+  const [retried, setRetried] = useState(false);
+  if (notice.kind === "failed" && notice.text !== null) {
+    const retry = () => attempt(call("send", { group, text: notice.text! })).then(setRetried);
+    return (
+      <article className="message mine opens failed" aria-label="You">
+        <div className="stack">
+          <div className="bubble">
+            <Words text={notice.text} />
+          </div>
+          <small>
+            <TriangleAlert size={14} /> {wording(notice)}
+          </small>
+          {posting && !retried && (
+            <button className="quiet" onClick={retry}>
+              Send again
+            </button>
+          )}
+        </div>
+      </article>
+    );
+  }
+  return (
+    <p className={ALARMS.includes(notice.kind) ? "remark alarm" : "remark"}>{wording(notice)}</p>
+  );
+}
+
+export function Unsent({ unsent }: Pick<Stretch, "unsent">) {
+  const changes = unsent.filter(({ text }) => text === null).length;
+  return (
+    <>
+      {unsent.map(
+        ({ id, text }) =>
+          text !== null && (
+            <article key={id} className="message mine sending" aria-label="You">
+              <div className="stack">
+                <div className="bubble">
+                  <Words text={text} />
+                  <span className="meta">
+                    Sending <Clock size={12} />
+                  </span>
+                </div>
+              </div>
+            </article>
+          ),
+      )}
+      {changes > 0 && (
+        <p className="remark waiting">
+          {count(changes, "reaction or change", "reactions or changes")} still to be sent
+        </p>
+      )}
+    </>
+  );
+}

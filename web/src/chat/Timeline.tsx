@@ -1,0 +1,190 @@
+// The page holds only a stretch of a timeline, so its length costs nothing. Scrolling near either
+// end fetches the stretch around what is in view, and that row is then kept where it was.
+
+import { ArrowDown } from "lucide-react";
+import { Fragment, useEffect, useLayoutEffect, useRef, useState } from "react";
+import { alerts, call, useQuery } from "../app/device";
+import { day, sameDay } from "../app/words";
+import type { Group, Message, Row } from "../model";
+import { Bubble, Remark, Unsent } from "./Rows";
+
+/** How near an end of the stretch counts as at it, and how near calls for the next. */
+const AT_PX = 40;
+const NEAR_PX = 1200;
+/** One person's messages this close together are shown as a run. */
+const RUN_MS = 5 * 60_000;
+
+interface Props {
+  group: Group;
+  at: number | null;
+  /** Goes up when the user sends. */
+  sent: number;
+  posting: boolean;
+  onChoose: (message: Message) => void;
+}
+
+/** A row, and how far below the top of the view it is to stay. With none, the view follows the end. */
+type Anchor = { position: number; offset: number } | null;
+
+export function Timeline({ group, at, sent, posting, onChoose }: Props) {
+  const [firstUnread] = useState(group.unread > 0 ? group.read + 1 : null);
+  const [around, setAround] = useState(at ?? firstUnread);
+  const [marked, setMarked] = useState(at);
+  const [following, setFollowing] = useState(around === null);
+  const stretch = useQuery("timeline", { group: group.id, around });
+  const view = useRef<HTMLDivElement>(null);
+  const anchor = useRef<Anchor>(around === null ? null : { position: around, offset: 120 });
+  /** Where the view was when the anchor was last right. */
+  const top = useRef(0);
+  /** The stretch that was showing at a jump, which says nothing of where the jump lands. */
+  const stale = useRef<unknown>(undefined);
+
+  const rows = () => [...view.current!.querySelectorAll<HTMLElement>("[data-position]")];
+  const positionOf = (row: HTMLElement) => Number(row.dataset.position);
+
+  const observe = () => {
+    if (stretch === stale.current || !stretch) return;
+    const { scrollTop, scrollHeight, clientHeight } = view.current!;
+    const below = scrollHeight - scrollTop - clientHeight;
+    const first = rows().find((row) => row.offsetTop + row.offsetHeight > scrollTop);
+    const ended = !first || (below < AT_PX && !stretch.later);
+    anchor.current = ended
+      ? null
+      : { position: positionOf(first), offset: first.offsetTop - scrollTop };
+    top.current = scrollTop;
+    setFollowing(ended);
+    const short = (scrollTop < NEAR_PX && stretch.earlier) || (below < NEAR_PX && stretch.later);
+    if (ended) setAround(null);
+    else if (short || around === null) setAround(positionOf(first));
+  };
+
+  const place = () => {
+    const [box, held] = [view.current!, anchor.current];
+    const row = held && rows().find((row) => positionOf(row) >= held.position);
+    // The reader may have scrolled since the last event.
+    const wanted = row
+      ? row.offsetTop - held.offset + box.scrollTop - top.current
+      : box.scrollHeight;
+    if (Math.abs(wanted - box.scrollTop) >= 1) box.scrollTop = wanted;
+    top.current = box.scrollTop;
+  };
+
+  const jump = (position: number | null) => {
+    anchor.current = position === null ? null : { position, offset: 120 };
+    const here =
+      position === null ? !stretch?.later : stretch?.rows.some((it) => it.position === position);
+    top.current = view.current!.scrollTop;
+    setMarked(position);
+    if (here) return place();
+    stale.current = stretch;
+    setAround(position);
+  };
+
+  useLayoutEffect(() => (place(), observe()), [stretch]);
+  useEffect(() => void (sent > 0 && jump(null)), [sent]);
+  useEffect(() => {
+    const resizing = new ResizeObserver(() => view.current && place());
+    resizing.observe(view.current!);
+    return () => resizing.disconnect();
+  }, []);
+  useMarkingRead(group, following ? stretch?.rows.at(-1)?.position : undefined);
+
+  return (
+    <div className="timeline">
+      <div
+        className="scroll"
+        ref={view}
+        onScroll={observe}
+        tabIndex={0}
+        role="region"
+        aria-label="Messages"
+      >
+        <div className="rows">
+          {stretch?.rows.map((row, index) => {
+            const before = stretch.rows[index - 1] as Row | undefined;
+            const dawn = before ? !sameDay(before.timeMs, row.timeMs) : !stretch.earlier;
+            const fresh =
+              firstUnread !== null &&
+              before &&
+              before.position < firstUnread &&
+              row.position >= firstUnread;
+            return (
+              <Fragment key={row.position}>
+                {dawn && <p className="day">{day(row.timeMs)}</p>}
+                {fresh && <p className="fresh">New messages</p>}
+                <div
+                  data-position={row.position}
+                  className={row.position === marked ? "marked" : undefined}
+                >
+                  {row.kind === "message" ? (
+                    <Bubble
+                      message={row}
+                      opens={Boolean(fresh) || dawn || !continues(before, row)}
+                      group={group.id}
+                      {...{ posting, onChoose }}
+                      onJump={jump}
+                    />
+                  ) : (
+                    <Remark notice={row} group={group.id} posting={posting} />
+                  )}
+                </div>
+              </Fragment>
+            );
+          })}
+          {stretch && !stretch.later && <Unsent unsent={stretch.unsent} />}
+        </div>
+      </div>
+      {!following && stretch && (
+        <button className="icon latest" aria-label="Go to the latest" onClick={() => jump(null)}>
+          <ArrowDown />
+          {group.unread > 0 && (
+            <b className="badge">{group.unread > 999 ? "999+" : group.unread}</b>
+          )}
+        </button>
+      )}
+      <Announcer group={group.id} />
+    </div>
+  );
+}
+
+function continues(before: Row | undefined, message: Message): boolean {
+  return (
+    before?.kind === "message" &&
+    before.from === message.from &&
+    message.timeMs - before.timeMs < RUN_MS
+  );
+}
+
+/** Marks all up to a position as read, whenever the page can be seen. */
+function useMarkingRead({ id, read }: Group, position = 0) {
+  useEffect(() => {
+    const mark = () => {
+      if (position > read && !document.hidden)
+        call("read", { group: id, position }).catch(console.warn);
+    };
+    mark();
+    document.addEventListener("visibilitychange", mark);
+    return () => document.removeEventListener("visibilitychange", mark);
+  }, [id, read, position]);
+}
+
+/** Has a screen reader say what arrives. Were the rows live, it would also say all that scrolls in. */
+function Announcer({ group }: { group: string }) {
+  const [words, setWords] = useState("");
+  useEffect(() => {
+    let timer: number | undefined;
+    const unsubscribe = alerts.subscribe(() => {
+      const alert = alerts.get()!;
+      if (alert.group !== group) return;
+      setWords(`${alert.from}: ${alert.text}`);
+      clearTimeout(timer);
+      timer = window.setTimeout(() => setWords(""), 3000);
+    });
+    return () => (unsubscribe(), clearTimeout(timer));
+  }, [group]);
+  return (
+    <p className="unseen" aria-live="polite">
+      {words}
+    </p>
+  );
+}

@@ -1,0 +1,17 @@
+import { createRoot } from "react-dom/client";
+import { App } from "./App";
+import { standing, start } from "./app/device";
+import { startNotifying } from "./app/notifications";
+import "./styles/base.css";
+import "./styles/screens.css";
+import "./styles/chat.css";
+
+start();
+startNotifying();
+createRoot(document.getElementById("app")!).render(<App />);
+// Only once the worker has loaded, so that nothing is downloaded twice. Without it the app still
+// works, but needs a network to open.
+const unsubscribe = standing.subscribe(() => {
+  unsubscribe();
+  navigator.serviceWorker?.register("offline.js").catch(console.warn);
+});

@@ -1,0 +1,189 @@
+// What the page, the worker and the Rust core (crates/web) say to each other.
+
+export interface Overview {
+  person: string;
+  device: string;
+  federation: string;
+  /** The relay that it is connected to. */
+  relay: string | null;
+  enrolled: boolean;
+  /** Why the relays will not have this device. */
+  rejection: string | null;
+  /** The device that it is waiting to add to its groups. */
+  linking: string | null;
+  groups: Summary[];
+}
+
+export interface Summary {
+  id: string;
+  name: string;
+  status: "creating" | "joining" | "member" | "rejoining" | "removed";
+  muted: boolean;
+  unread: number;
+  mentioned: boolean;
+  backlog: [done: number, total: number] | null;
+  last: Row | null;
+}
+
+export interface Group extends Summary {
+  topic: string;
+  devices: number;
+  epoch: number | null;
+  code: string | null;
+  policy: Policy | null;
+  /** Whether one of this device's changes is under way. */
+  changing: boolean;
+  leaving: boolean;
+  read: number;
+  lifetimeS: number;
+}
+
+export type Rule = "add" | "remove" | "post";
+
+export interface Policy {
+  adminsOnly: Record<Rule, boolean>;
+  admins: string[];
+}
+
+/** The first few of `count` people. */
+export interface People {
+  names: string[];
+  count: number;
+}
+
+interface Placed {
+  position: number;
+  timeMs: number;
+}
+
+export interface Message extends Placed {
+  kind: "message";
+  from: string;
+  mine: boolean;
+  record: number | null;
+  text: string | null;
+  deleted: boolean;
+  edited: boolean;
+  mentionsMe: boolean;
+  expiresMs: number | null;
+  isReply: boolean;
+  quote: { position: number; from: string; text: string } | null;
+  reactions: [emoji: string, count: number][];
+  myReaction: string | null;
+}
+
+export type Notice = Placed &
+  (
+    | { kind: "founded" | "added" | "rejoined" | "removed" }
+    | {
+        kind: "change";
+        joined: People;
+        left: People;
+        linked: People;
+        unlinked: People;
+        policy: Policy | null;
+      }
+    | { kind: "renamed"; by: string; name: string; topic: string }
+    | { kind: "failed"; reason: string; text: string | null }
+    | { kind: "undecryptable"; from: string }
+    | { kind: "gap" | "alarm"; reason: string }
+  );
+
+export type Row = Message | Notice;
+
+/** A stretch of a timeline. */
+export interface Stretch {
+  rows: Row[];
+  earlier: boolean;
+  later: boolean;
+  /** What has no text is a reaction, an edit or a deletion. */
+  unsent: { id: number; text: string | null }[];
+}
+
+export interface Member {
+  person: string;
+  devices: number;
+  admin: boolean;
+}
+
+export interface Listing {
+  people: { person: string; devices: string[] }[];
+  more: boolean;
+}
+
+export interface Invitation {
+  person: string;
+  device: string;
+  federation: string;
+  regions: string[];
+}
+
+type In<T = unknown> = { group: string } & T;
+
+/** These change nothing. */
+export interface Queries {
+  overview(_: object): Overview;
+  group(_: In): Group | null;
+  timeline(_: In<{ around: number | null }>): Stretch;
+  members(_: In<{ filter: string; limit: number }>): {
+    people: Member[];
+    found: number;
+    total: number;
+  };
+  search(_: { words: string }): { group: string; row: Message }[];
+  lacking(_: { device: string }): number;
+  lookup(_: { person: string; prefix: boolean }): Listing;
+  describe(_: { code: string }): Invitation;
+}
+
+/** Each is on disk by the time that it answers. */
+export interface Commands {
+  enrol(_: { code: string; region: number }): void;
+  erase(_: object): void;
+  create(_: { name: string; people: string[]; announcements: boolean }): string;
+  send(_: In<{ text: string; replyTo?: number | null }>): void;
+  react(_: In<{ record: number; emoji: string }>): void;
+  edit(_: In<{ record: number; text: string }>): void;
+  delete(_: In<{ record: number }>): void;
+  label(_: In<{ name: string; topic: string }>): void;
+  add(_: In<{ people: string[] }>): void;
+  remove(_: In<{ people: string[] }>): void;
+  leave(_: In): void;
+  rotate(_: In): void;
+  rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
+  admins(_: In<{ people: string[]; admin: boolean }>): void;
+  read(_: In<{ position: number }>): void;
+  mute(_: In<{ muted: boolean }>): void;
+  lifetime(_: In<{ seconds: number }>): void;
+  link(_: object): { code: string; device: string };
+  share(_: { device: string }): void;
+  revoke(_: { device: string }): void;
+}
+
+export type Calls = Queries & Commands;
+
+/** Whether this tab runs the device. */
+export type Standing =
+  { is: "starting" | "elsewhere" | "empty" | "running" } | { is: "broken"; why: string };
+
+export interface Alert {
+  news: "message";
+  group: string;
+  name: string;
+  from: string;
+  text: string;
+}
+
+export interface Answer {
+  news: "answer";
+  ticket: string;
+  value?: unknown;
+  error?: string;
+}
+
+export type News = Alert | Answer | { news: "changed" } | { news: "standing"; standing: Standing };
+
+export type Order =
+  | { order: "start"; steal: boolean }
+  | { order: "network"; online: boolean }
+  | { order: "call"; ticket: string; name: keyof Calls; args: object };

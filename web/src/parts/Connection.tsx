@@ -1,0 +1,36 @@
+import { CloudOff, ShieldX } from "lucide-react";
+import { useEffect, useState } from "react";
+import { sentence } from "../app/words";
+import type { Overview, Summary } from "../model";
+
+/** A change of relay is usually over before this. */
+const GRACE_MS = 1000;
+
+/** Says so if the device is cut off, or is catching up on these groups. */
+export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) {
+  const [offline, setOffline] = useState(false);
+  useEffect(() => {
+    const timer = setTimeout(() => setOffline(!me.relay), me.relay ? 0 : GRACE_MS);
+    return () => clearTimeout(timer);
+  }, [me.relay]);
+  const sum = (part: 0 | 1) => groups.reduce((sum, it) => sum + (it.backlog?.[part] ?? 0), 0);
+  return (
+    <div role="status" className="connection">
+      {me.rejection ? (
+        <p className="banner alarm">
+          <ShieldX size={18} /> This device can no longer connect. {sentence(me.rejection)}
+        </p>
+      ) : offline ? (
+        <p className="banner">
+          <CloudOff size={18} /> Offline. What you write will be sent later.
+        </p>
+      ) : (
+        sum(1) > 0 && (
+          <p className="banner calm">
+            Catching up <progress aria-label="Catching up" value={sum(0)} max={sum(1)} />
+          </p>
+        )
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,59 @@
+import { X } from "lucide-react";
+import { type ReactNode, useEffect, useRef, useState } from "react";
+
+/** A modal panel: at the foot of a phone's screen, and in the middle of a larger one. */
+export function Sheet(props: { title: string; onClose: () => void; children: ReactNode }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  const close = () => dialog.current!.close();
+  useEffect(() => dialog.current!.showModal(), []);
+  return (
+    <dialog
+      ref={dialog}
+      aria-label={props.title}
+      onClose={props.onClose}
+      onClick={(event) => event.target === dialog.current && close()}
+    >
+      <div className="sheet">
+        <header>
+          <h2>{props.title}</h2>
+          <button type="button" className="icon" aria-label="Close" onClick={close}>
+            <X />
+          </button>
+        </header>
+        {props.children}
+      </div>
+    </dialog>
+  );
+}
+
+interface Question {
+  title: string;
+  text: string;
+  verb: string;
+  onConfirm: () => unknown;
+  className?: string;
+  disabled?: boolean;
+  children: ReactNode;
+}
+
+/** A button that asks before it does what cannot be undone. */
+export function Confirm({ title, text, verb, onConfirm, ...button }: Question) {
+  const [asking, setAsking] = useState(false);
+  return (
+    <>
+      <button type="button" {...button} onClick={() => setAsking(true)} />
+      {asking && (
+        <Sheet title={title} onClose={() => setAsking(false)}>
+          <p>{text}</p>
+          <button
+            type="button"
+            className="primary danger"
+            onClick={() => (setAsking(false), onConfirm())}
+          >
+            {verb}
+          </button>
+        </Sheet>
+      )}
+    </>
+  );
+}

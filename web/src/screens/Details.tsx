@@ -1,0 +1,138 @@
+import { ChevronRight, LogOut, Pencil, ShieldCheck, Users } from "lucide-react";
+import { type FormEvent, useState } from "react";
+import { call } from "../app/device";
+import { isAdmin, isIn } from "../app/rights";
+import { count, LIFETIMES } from "../app/words";
+import type { Group, Overview, Rule } from "../model";
+import { Avatar } from "../parts/Avatar";
+import { Page, Switch } from "../parts/Page";
+import { Confirm, Sheet } from "../parts/Sheet";
+import { attempt } from "../parts/Toasts";
+
+const RULES: [Rule, string][] = [
+  ["post", "Only admins can post"],
+  ["add", "Only admins can add people"],
+  ["remove", "Only admins can remove people"],
+];
+
+export function Details({ me, group }: { me: Overview; group: Group }) {
+  const [editing, setEditing] = useState(false);
+  const { id, policy } = group;
+  const admin = isAdmin(me, group);
+  return (
+    <Page title="Group details" back={`group/${id}`}>
+      <div className="portrait">
+        <Avatar name={group.name} kind="group large" />
+        <h2>{group.name}</h2>
+        {group.topic && <p>{group.topic}</p>}
+        {(admin || policy?.admins.length === 0) && (
+          <button className="quiet" onClick={() => setEditing(true)}>
+            <Pencil size={16} /> Edit name and topic
+          </button>
+        )}
+      </div>
+      {isIn(group) ? (
+        <>
+          <div className="card">
+            <a className="item" href={`#/group/${id}/members`}>
+              <Users />
+              <span className="lines">
+                Members<small>On {count(group.devices, "device")}</small>
+              </span>
+              <ChevronRight />
+            </a>
+            <a className="item" href={`#/group/${id}/safety`}>
+              <ShieldCheck />
+              <span className="lines">
+                Safety<small>Check that you hold the same keys</small>
+              </span>
+              <ChevronRight />
+            </a>
+          </div>
+          <div className="card">
+            <Switch
+              label="Mute"
+              hint="You are still told when you are mentioned"
+              checked={group.muted}
+              onChange={(muted) => attempt(call("mute", { group: id, muted }))}
+            />
+            <label className="item">
+              <span className="lines">
+                Disappearing messages<small>For what you send from here</small>
+              </span>
+              <select
+                value={group.lifetimeS}
+                onChange={({ target }) =>
+                  attempt(call("lifetime", { group: id, seconds: Number(target.value) }))
+                }
+              >
+                {LIFETIMES.map(([seconds, name]) => (
+                  <option key={seconds} value={seconds}>
+                    {name}
+                  </option>
+                ))}
+              </select>
+            </label>
+          </div>
+          <h3>Rules{!admin && ", which admins set"}</h3>
+          <div className="card">
+            {RULES.map(([rule, label]) => (
+              <Switch
+                key={rule}
+                label={label}
+                checked={policy?.adminsOnly[rule] ?? false}
+                disabled={!admin || group.changing}
+                onChange={(adminsOnly) => attempt(call("rule", { group: id, rule, adminsOnly }))}
+              />
+            ))}
+          </div>
+          <div className="card">
+            <Confirm
+              className="item danger"
+              title={`Leave ${group.name}?`}
+              text="This device keeps its messages, and gets no more. Your other devices stay in the group."
+              verb="Leave"
+              onConfirm={() => attempt(call("leave", { group: id }))}
+            >
+              <LogOut /> Leave group
+            </Confirm>
+          </div>
+        </>
+      ) : (
+        <p className="banner alarm">You are no longer in this group.</p>
+      )}
+      {editing && <Relabel group={group} onClose={() => setEditing(false)} />}
+    </Page>
+  );
+}
+
+function Relabel({ group, onClose }: { group: Group; onClose: () => void }) {
+  const [name, setName] = useState(group.name);
+  const [topic, setTopic] = useState(group.topic);
+  const save = async (event: FormEvent) => {
+    event.preventDefault();
+    await attempt(call("label", { group: group.id, name: name.trim(), topic: topic.trim() }));
+    onClose();
+  };
+  return (
+    <Sheet title="Name and topic" onClose={onClose}>
+      <form onSubmit={save}>
+        <label className="field">
+          Name
+          <input
+            required
+            maxLength={60}
+            value={name}
+            onChange={({ target }) => setName(target.value)}
+          />
+        </label>
+        <label className="field">
+          Topic
+          <input maxLength={190} value={topic} onChange={({ target }) => setTopic(target.value)} />
+        </label>
+        <small>The relays can see neither.</small>
+        <button className="primary">Save</button>
+      </form>
+    </Sheet>
+  );
+}

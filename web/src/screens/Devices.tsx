@@ -1,0 +1,127 @@
+import { Copy, Plus, Smartphone, Trash2 } from "lucide-react";
+import { useEffect, useState } from "react";
+import { call, useQuery } from "../app/device";
+import { permission } from "../app/notifications";
+import { linkTo } from "../app/route";
+import { count } from "../app/words";
+import type { Overview } from "../model";
+import { Avatar } from "../parts/Avatar";
+import { Page, Switch } from "../parts/Page";
+import { Qr } from "../parts/Qr";
+import { Confirm, Sheet } from "../parts/Sheet";
+import { attempt, toast } from "../parts/Toasts";
+
+export function Devices({ me }: { me: Overview }) {
+  const [revoked, setRevoked] = useState(0);
+  const [offer, setOffer] = useState<{ code: string; device: string }>();
+  const [allowed, setAllowed] = useState(permission);
+  const again = `${me.relay} ${me.linking} ${revoked}`;
+  const listing = useQuery("lookup", { person: me.person, prefix: false }, again);
+  const others = listing?.people[0]?.devices.filter((device) => device !== me.device) ?? [];
+  const linked = offer && others.includes(offer.device);
+  useEffect(
+    () => void (linked && (setOffer(undefined), toast("Your new device is linked."))),
+    [linked],
+  );
+  const revoke = (device: string) =>
+    attempt(call("revoke", { device }).then(() => setRevoked((it) => it + 1)));
+  return (
+    <Page title="You and your devices" back="">
+      <div className="portrait">
+        <Avatar name={me.person} kind="large" />
+        <h2>{me.person}</h2>
+        <p>
+          {me.federation} · {me.relay ? `connected to ${me.relay}` : "not connected"}
+        </p>
+      </div>
+      <h3>Devices</h3>
+      <div className="card">
+        <div className="item">
+          <Smartphone />
+          <span className="lines">
+            This device<small>{me.device.slice(0, 8)}</small>
+          </span>
+        </div>
+        {others.map((device) => (
+          <Other key={device} device={device} onRevoke={() => revoke(device)} />
+        ))}
+        {!me.relay && <p className="hint">Seeing and linking others needs a connection.</p>}
+        <button
+          className="item accent"
+          disabled={!me.relay}
+          onClick={() => attempt(call("link", {}).then(setOffer))}
+        >
+          <Plus /> Link a device
+        </button>
+      </div>
+      <div className="card">
+        <Switch
+          label="Notifications"
+          hint={
+            allowed === "default"
+              ? "While Hawser is open"
+              : "Change this in your browser’s settings"
+          }
+          checked={allowed === "granted"}
+          disabled={allowed !== "default"}
+          onChange={() => Notification.requestPermission().then(setAllowed)}
+        />
+      </div>
+      <div className="card">
+        <Confirm
+          className="item danger"
+          title="Erase this device?"
+          text="Its keys and messages are deleted for good, and you will need a new invitation. Revoke it from another device too."
+          verb="Erase"
+          onConfirm={() => attempt(call("erase", {}))}
+        >
+          <Trash2 /> Erase this device
+        </Confirm>
+      </div>
+      {offer && <Offer link={linkTo(offer.code)} onClose={() => setOffer(undefined)} />}
+    </Page>
+  );
+}
+
+function Other({ device, onRevoke }: { device: string; onRevoke: () => void }) {
+  const lacking = useQuery("lacking", { device });
+  return (
+    <div className="item">
+      <Smartphone />
+      <span className="lines">
+        {device.slice(0, 8)}
+        <small>{lacking ? `Not in ${count(lacking, "group")}` : "In all your groups"}</small>
+      </span>
+      {Boolean(lacking) && (
+        <button className="quiet" onClick={() => attempt(call("share", { device }))}>
+          Add
+        </button>
+      )}
+      <Confirm
+        className="quiet danger"
+        title="Revoke this device?"
+        text="It can never connect again, and is removed from all its groups."
+        verb="Revoke for good"
+        onConfirm={onRevoke}
+      >
+        Revoke
+      </Confirm>
+    </div>
+  );
+}
+
+function Offer({ link, onClose }: { link: string; onClose: () => void }) {
+  const [copied, setCopied] = useState(false);
+  return (
+    <Sheet title="Link a device" onClose={onClose}>
+      <p>
+        Scan this with the other device within ten minutes, and keep Hawser open here. Whoever scans
+        it can be you.
+      </p>
+      <Qr text={link} label="Invitation for your other device" />
+      <button onClick={() => attempt(navigator.clipboard.writeText(link)).then(setCopied)}>
+        <Copy size={18} /> {copied ? "Copied" : "Copy the link instead"}
+      </button>
+    </Sheet>
+  );
+}

@@ -1,0 +1,113 @@
+import { AtSign, BellOff, SearchX, SquarePen, Users } from "lucide-react";
+import { useState } from "react";
+import { useQuery } from "../app/device";
+import { preview, when } from "../app/words";
+import type { Overview, Summary } from "../model";
+import { Avatar } from "../parts/Avatar";
+import { Connection } from "../parts/Connection";
+import { SearchBox } from "../parts/Page";
+import { Empty } from "../parts/Splash";
+
+export function Groups({ me, current }: { me: Overview; current?: string }) {
+  const [words, setWords] = useState("");
+  return (
+    <nav aria-label="Groups">
+      <header className="bar">
+        <a className="icon" href="#/devices" aria-label="You and your devices">
+          <Avatar name={me.person} kind="small" />
+        </a>
+        <h1>{me.federation}</h1>
+        <a className="icon" href="#/new" aria-label="New group">
+          <SquarePen />
+        </a>
+      </header>
+      <Connection me={me} groups={me.groups} />
+      <SearchBox label="Search" value={words} onChange={setWords} />
+      <div className="scroll">
+        {words.trim() ? (
+          <Results me={me} words={words.trim()} />
+        ) : me.groups.length > 0 ? (
+          me.groups.map((group) => (
+            <Line key={group.id} group={group} current={group.id === current} />
+          ))
+        ) : (
+          <Empty
+            icon={Users}
+            title="No groups yet"
+            text={`Others can add you as “${me.person}”, and the group will appear here.`}
+          >
+            <a className="button primary" href="#/new">
+              Start a group
+            </a>
+          </Empty>
+        )}
+      </div>
+    </nav>
+  );
+}
+
+function Line({ group, current }: { group: Summary; current?: boolean }) {
+  const { id, name, last, unread, muted } = group;
+  return (
+    <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
+      <Avatar name={name} kind="group" />
+      <span className="lines">
+        <span>
+          <strong>{name || "New group"}</strong>
+          {muted && <BellOff size={15} role="img" aria-label="Muted" />}
+          {last && <time>{when(last.timeMs)}</time>}
+        </span>
+        <span>
+          <small>{last ? preview(last) : "Getting ready…"}</small>
+          {group.mentioned && (
+            <b className="badge">
+              <AtSign size={14} role="img" aria-label="You are mentioned" />
+            </b>
+          )}
+          {unread > 0 && (
+            <b className={muted ? "badge muted" : "badge"}>
+              {unread > 999 ? "999+" : unread}
+              <span className="unseen"> unread</span>
+            </b>
+          )}
+        </span>
+      </span>
+    </a>
+  );
+}
+
+function Results({ me, words }: { me: Overview; words: string }) {
+  // Asking again at every change would read all of history each time that a message comes.
+  const hits = useQuery("search", { words }, "once");
+  const groups = me.groups.filter(({ name }) => name.toLowerCase().includes(words.toLowerCase()));
+  if (hits?.length === 0 && groups.length === 0) {
+    return (
+      <Empty
+        icon={SearchX}
+        title="Nothing found"
+        text="Search looks only at what is on this device."
+      />
+    );
+  }
+  return (
+    <>
+      {groups.map((group) => (
+        <Line key={group.id} group={group} />
+      ))}
+      {hits?.map(({ group, row }) => (
+        <a key={row.position} className="item line" href={`#/group/${group}/at/${row.position}`}>
+          <Avatar name={row.from} />
+          <span className="lines">
+            <span>
+              <strong>{me.groups.find(({ id }) => id === group)?.name}</strong>
+              <time>{when(row.timeMs)}</time>
+            </span>
+            <span>
+              <small>{preview(row)}</small>
+            </span>
+          </span>
+        </a>
+      ))}
+    </>
+  );
+}

@@ -1,0 +1,97 @@
+import { UserPlus } from "lucide-react";
+import { useState } from "react";
+import { call, useQuery } from "../app/device";
+import { isAdmin, may } from "../app/rights";
+import { count, some } from "../app/words";
+import type { Group, Overview } from "../model";
+import { Avatar } from "../parts/Avatar";
+import { Page, SearchBox } from "../parts/Page";
+import { Chosen, Person } from "../parts/Picker";
+import { Confirm } from "../parts/Sheet";
+import { attempt } from "../parts/Toasts";
+
+const PAGE = 100;
+
+export function Members({ me, group }: { me: Overview; group: Group }) {
+  const [filter, setFilter] = useState("");
+  const [limit, setLimit] = useState(PAGE);
+  const [chosen, setChosen] = useState<string[]>([]);
+  const list = useQuery("members", { group: group.id, filter, limit }, group.epoch);
+  const choosing = may(me, group, "remove");
+  const picking = { chosen, onChange: setChosen };
+  const targets = { group: group.id, people: chosen };
+  const act = async (command: Promise<void>) => (await attempt(command)) && setChosen([]);
+  const admin = !chosen.every((person) => group.policy?.admins.includes(person));
+  const footer = chosen.length > 0 && (
+    <>
+      {isAdmin(me, group) && (
+        <button onClick={() => act(call("admins", { ...targets, admin }))}>
+          {admin ? "Make admin" : "Stop being admin"}
+        </button>
+      )}
+      <Confirm
+        className="primary danger"
+        title={`Remove ${some(chosen)}?`}
+        text="All their devices are removed. They keep what they have, and can read nothing that is sent afterwards."
+        verb="Remove"
+        disabled={chosen.includes(me.person)}
+        onConfirm={() => act(call("remove", targets))}
+      >
+        Remove {chosen.length}
+      </Confirm>
+    </>
+  );
+  return (
+    <Page
+      title={list ? count(list.total, "member") : "Members"}
+      back={`group/${group.id}/details`}
+      footer={footer}
+    >
+      <SearchBox
+        label="Search members"
+        value={filter}
+        onChange={(to) => (setFilter(to), setLimit(PAGE))}
+      />
+      {choosing && <Chosen {...picking} />}
+      {group.changing && (
+        <p className="banner calm" role="status">
+          Your change is on its way…
+        </p>
+      )}
+      <div className="card">
+        {may(me, group, "add") && !filter && (
+          <a className="item accent" href={`#/group/${group.id}/add`}>
+            <span className="avatar plain">
+              <UserPlus size={20} />
+            </span>{" "}
+            Add people
+          </a>
+        )}
+        {list?.people.map(({ person, devices, admin }) => {
+          const hint = `${person === me.person ? "You · " : ""}${count(devices, "device")}`;
+          const tag = admin && <span className="tag">Admin</span>;
+          return choosing ? (
+            <Person key={person} {...{ person, hint }} {...picking}>
+              {tag}
+            </Person>
+          ) : (
+            <div key={person} className="item">
+              <Avatar name={person} />
+              <span className="lines">
+                <bdi>{person}</bdi>
+                <small>{hint}</small>
+              </span>
+              {tag}
+            </div>
+          );
+        })}
+        {list?.found === 0 && <p className="hint">No member has such a name.</p>}
+        {list && list.found > limit && (
+          <button className="item accent" onClick={() => setLimit(limit + PAGE)}>
+            Show more of {list.found.toLocaleString()}
+          </button>
+        )}
+      </div>
+    </Page>
+  );
+}

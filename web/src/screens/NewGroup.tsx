@@ -1,0 +1,66 @@
+import { useState } from "react";
+import { call } from "../app/device";
+import { go } from "../app/route";
+import { count } from "../app/words";
+import type { Group, Overview } from "../model";
+import { Page, Switch } from "../parts/Page";
+import { Picker } from "../parts/Picker";
+import { attempt } from "../parts/Toasts";
+
+export function NewGroup({ me }: { me: Overview }) {
+  const [name, setName] = useState("");
+  const [announcements, setAnnouncements] = useState(false);
+  const [people, setPeople] = useState<string[]>([]);
+  const create = () => {
+    // Naming oneself brings one's other devices in.
+    const plan = { name: name.trim(), people: [...people, me.person], announcements };
+    setName("");
+    return attempt(call("create", plan).then((id) => go(`group/${id}`)));
+  };
+  const footer = (
+    <button className="primary" disabled={!name.trim()} onClick={create}>
+      Create group
+    </button>
+  );
+  return (
+    <Page title="New group" back="" footer={footer}>
+      <label className="field">
+        Name
+        <input
+          maxLength={60}
+          placeholder="Berth 4, night shift"
+          value={name}
+          onChange={({ target }) => setName(target.value)}
+        />
+      </label>
+      <div className="card">
+        <Switch
+          label="Announcements only"
+          hint="Only admins can post or add people"
+          checked={announcements}
+          onChange={setAnnouncements}
+        />
+      </div>
+      <Picker me={me} chosen={people} onChange={setPeople} />
+    </Page>
+  );
+}
+
+export function AddPeople({ me, group }: { me: Overview; group: Group }) {
+  const [people, setPeople] = useState<string[]>([]);
+  const add = async () =>
+    (await attempt(call("add", { group: group.id, people }))) && go(`group/${group.id}`);
+  const footer = (
+    <button className="primary" disabled={people.length === 0} onClick={add}>
+      Add {people.length > 0 ? count(people.length, "person", "people") : "people"}
+    </button>
+  );
+  return (
+    <Page title="Add people" back={`group/${group.id}/members`} footer={footer}>
+      <p className="hint">
+        They join with all their devices, and can read only what is sent afterwards.
+      </p>
+      <Picker me={me} chosen={people} onChange={setPeople} />
+    </Page>
+  );
+}

@@ -1,0 +1,85 @@
+import { ScanLine } from "lucide-react";
+import { useEffect, useState } from "react";
+import { call } from "../app/device";
+import { findInvitation, go, invitation, useInvitation } from "../app/route";
+import type { Invitation } from "../model";
+import { Scanner } from "../parts/Qr";
+import { Sheet } from "../parts/Sheet";
+import { Splash } from "../parts/Splash";
+import { attempt } from "../parts/Toasts";
+
+/** For a browser with no device yet. */
+export function Welcome() {
+  const code = useInvitation();
+  return code ? <Invited key={code} code={code} /> : <Uninvited />;
+}
+
+function Uninvited() {
+  const [scanning, setScanning] = useState(false);
+  const [text, setText] = useState("");
+  const take = (text: string) => findInvitation(text) && invitation.set(findInvitation(text));
+  return (
+    <Splash
+      title="Welcome to Hawser"
+      text="Group messages that only the group can read. To join, you need an invitation."
+    >
+      <button className="primary" onClick={() => setScanning(true)}>
+        <ScanLine size={20} /> Scan a QR code
+      </button>
+      <input
+        aria-label="Invitation"
+        placeholder="Or paste your invitation"
+        autoComplete="off"
+        value={text}
+        onChange={({ target }) => (setText(target.value), take(target.value))}
+      />
+      {text && <p role="alert">That is not an invitation. One has “hawser1.” in it.</p>}
+      <small>Already use Hawser? On your other device, open Devices and link this one.</small>
+      {scanning && (
+        <Sheet title="Point at the QR code" onClose={() => setScanning(false)}>
+          <Scanner onRead={take} />
+        </Sheet>
+      )}
+    </Splash>
+  );
+}
+
+function Invited({ code }: { code: string }) {
+  const [about, setAbout] = useState<Invitation>();
+  const [region, setRegion] = useState(0);
+  useEffect(() => {
+    void attempt(call("describe", { code }).then(setAbout)).then(
+      (ok) => ok || invitation.set(null),
+    );
+  }, []);
+  if (!about) return <Splash busy title="Hawser" />;
+  const join = async () => {
+    // Otherwise a browser that is short of room may throw the keys away.
+    void navigator.storage.persist?.();
+    await attempt(call("enrol", { code, region }));
+    invitation.set(null);
+    go("");
+  };
+  return (
+    <Splash
+      title={`Join ${about.federation}`}
+      text={`You are invited as ${about.person}. Your keys are made on this device, and never leave it.`}
+    >
+      {about.regions.length > 1 && (
+        <label className="field">
+          Nearest region
+          <select value={region} onChange={({ target }) => setRegion(Number(target.value))}>
+            {about.regions.map((name, index) => (
+              <option key={name} value={index}>
+                {name}
+              </option>
+            ))}
+          </select>
+        </label>
+      )}
+      <button className="primary" autoFocus onClick={join}>
+        Join as {about.person}
+      </button>
+    </Splash>
+  );
+}

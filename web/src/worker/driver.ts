@@ -1,0 +1,157 @@
+// Runs the device: gives it what has arrived, saves what it changed, and only then acts for it.
+//
+// All that arrives during one transaction goes into the next, so a busy device syncs no more often
+// than an idle one. If anything fails, the device is dropped, and what is on disk is still whole.
+
+import { Core, describe } from "../../core/core";
+import type { Answer, News, Order } from "../model";
+import { type Action, Links } from "./links";
+import type { Batch, Saved, Store } from "./store";
+
+/** The longest that a run of frames goes unsaved, and so the gap between signs of progress. */
+const ROUND_MS = 150;
+/** A clock that should not jump, but must count the time for which a phone has slept. */
+let offset = Date.now() - performance.now();
+function now(): number {
+  if (Date.now() - performance.now() > offset + 2000) offset = Date.now() - performance.now();
+  return Math.floor(offset + performance.now());
+}
+
+const seed = () => crypto.getRandomValues(new Uint8Array(32));
+
+type Call = Extract<Order, { order: "call" }>;
+
+export class Driver {
+  private core: Core | null = null;
+  private online = navigator.onLine;
+  private orders: Order[] = [];
+  private reports: [link: number, frame: Uint8Array | null][] = [];
+  private links = new Links((link, frame) => {
+    this.reports.push([link, frame]);
+    this.wake();
+  });
+  /** The page's tickets, by those that the core gave for answers from the relay. */
+  private awaited = new Map<string, string[]>();
+  private wake = () => {};
+
+  constructor(
+    private store: Store,
+    private tell: (news: News[]) => void,
+  ) {}
+
+  obey(order: Order) {
+    this.orders.push(order);
+    this.wake();
+  }
+
+  /** Ends only by failing. */
+  async run(saved: Saved | null): Promise<never> {
+    if (saved) {
+      this.core = Core.load(saved.keys, saved.values, saved.notes, seed(), now());
+      this.core.restore(saved.entries);
+      this.core.set_online(this.online, now());
+      saved = null;
+    }
+    this.tell([this.standing()]);
+    try {
+      for (;;) {
+        await this.turn();
+        await this.rest();
+      }
+    } finally {
+      this.links.closeAll();
+    }
+  }
+
+  private async turn() {
+    const news: News[] = [];
+    this.listen();
+    await this.save(news);
+    for (const order of this.orders.splice(0)) {
+      if (order.order === "call") news.push(...(await this.call(order)));
+      if (order.order === "network") this.core?.set_online((this.online = order.online), now());
+    }
+    await this.save(news);
+    if (news.length > 0) this.tell(news);
+  }
+
+  private listen() {
+    const began = performance.now();
+    while (this.reports.length > 0 && performance.now() - began < ROUND_MS) {
+      const [link, frame] = this.reports.shift()!;
+      if (frame) this.core?.handle_frame(link, frame, now());
+      else this.core?.handle_closed(link, now());
+    }
+    // What has come and is still unread must not look like silence.
+    if (this.reports.length === 0 && this.slackMs() <= 0) this.core?.handle_timeout(now());
+  }
+
+  private async save(news: News[]) {
+    const core = this.core;
+    if (!core) return;
+    for (let batch; (batch = core.poll_batch(now()));) {
+      await this.store.save(batch as Batch);
+      core.handle_saved();
+      news.push({ news: "changed" });
+    }
+    for (let action; (action = core.poll_action());) this.links.act(action as Action);
+    for (const item of JSON.parse(core.poll_news()) as News[]) {
+      if (item.news !== "answer") news.push(item);
+      else news.push(...this.forward(item));
+    }
+  }
+
+  private forward(answer: Answer): Answer[] {
+    const tickets = this.awaited.get(answer.ticket) ?? [];
+    this.awaited.delete(answer.ticket);
+    return tickets.map((ticket) => ({ ...answer, ticket }));
+  }
+
+  private async call({ ticket, name, args }: Call): Promise<News[]> {
+    const done: Answer = { news: "answer", ticket };
+    if (name === "erase") {
+      this.links.closeAll();
+      this.core?.free();
+      [this.core, this.reports] = [null, []];
+      await this.store.erase();
+      return [done, this.standing()];
+    }
+    try {
+      const { code, region } = args as { code: string; region: number };
+      if (name === "describe") return [{ ...done, value: JSON.parse(describe(code)) }];
+      if (name === "enrol" && !this.core) {
+        this.core = Core.enrol(code, region, seed(), now());
+        this.core.set_online(this.online, now());
+        return [done, this.standing()];
+      }
+      if (!this.core) throw new Error("this browser has not joined yet");
+      const value = JSON.parse(this.core.call(JSON.stringify({ [name]: args }), now()));
+      if (!value?.ticket) return [{ ...done, value }];
+      this.awaited.set(value.ticket, [...(this.awaited.get(value.ticket) ?? []), ticket]);
+      return [];
+    } catch (error) {
+      // After a panic, nothing in memory can be trusted.
+      if (error instanceof WebAssembly.RuntimeError) throw error;
+      return [{ ...done, error: (error as Error).message }];
+    }
+  }
+
+  private async rest() {
+    if (this.orders.length > 0) return;
+    const waitMs = this.reports.length > 0 ? 0 : Math.min(this.slackMs(), 60_000);
+    let timer;
+    await new Promise<void>((wake) => {
+      this.wake = wake;
+      timer = setTimeout(wake, waitMs);
+    });
+    clearTimeout(timer);
+  }
+
+  private slackMs(): number {
+    return (this.core?.poll_timeout() ?? Infinity) - now();
+  }
+
+  private standing(): News {
+    return { news: "standing", standing: { is: this.core ? "running" : "empty" } };
+  }
+}

@@ -1,0 +1,41 @@
+// The worker that holds the keys. Of all this browser's tabs, only the one with the lock runs it.
+
+import init from "../../core/core";
+import type { News, Order, Standing } from "../model";
+import { Driver } from "./driver";
+import { Displaced, Store } from "./store";
+
+const LOCK = "hawser-device";
+/** A tab that is being reloaded lets go within this. */
+const PATIENCE_MS = 1000;
+
+let driver: Driver | undefined;
+
+const tell = (news: News[]) => postMessage(news);
+const stand = (standing: Standing) => tell([{ news: "standing", standing }]);
+
+onmessage = ({ data: order }: MessageEvent<Order>) => {
+  if (order.order === "start") void start(order.steal);
+  else driver?.obey(order);
+};
+
+async function start(steal: boolean) {
+  const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
+  try {
+    if (!isSecureContext) throw new Error("it must be opened at an https:// address");
+    const loading = init();
+    await navigator.locks.request(LOCK, { steal }, async () => {
+      clearTimeout(waiting);
+      const [[store, saved]] = await Promise.all([Store.open(), loading]);
+      driver = new Driver(store, tell);
+      return driver.run(saved);
+    });
+  } catch (error) {
+    const { name, message } = error as Error;
+    // A stolen lock and an aborted transaction have one name, but only the first leaves a holder.
+    const taken = async () => (await navigator.locks.query()).held?.some((it) => it.name === LOCK);
+    const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
+    stand(displaced ? { is: "elsewhere" } : { is: "broken", why: message || name });
+    close();
+  }
+}

@@ -1,0 +1,101 @@
+// Three real relays, and members who use the command line.
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { appendFileSync, mkdtempSync, openSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { resolve } from "node:path";
+import { promisify } from "node:util";
+import { expect } from "@playwright/test";
+
+export const HAWSER = process.env.HAWSER ?? resolve("../target/debug/hawser");
+export const RELAYS = ["east", "west", "south"];
+
+export class Harbor {
+  readonly dir = mkdtempSync(`${tmpdir()}/hawser-web-`);
+  private relays = new Map<string, ChildProcess>();
+
+  private constructor(readonly port: number) {}
+
+  /** `web` is more for each relay's `[web]` table. */
+  static async start({ host = "127.0.0.1", web = "plain = true" } = {}) {
+    const harbor = new Harbor(await freePorts(9));
+    const nodes = RELAYS.map((name, n) => `--node=${name},${name},${host}:${harbor.port + 3 * n}`);
+    await harbor.run(["init", `${harbor.dir}/harbor`, "--name=Harborline", ...nodes]);
+    for (const name of RELAYS) {
+      appendFileSync(harbor.config(name), `[web]\nroot = "${resolve("dist")}"\n${web}\n`);
+      harbor.launch(name);
+    }
+    for (const name of RELAYS) await harbor.ready(name);
+    return harbor;
+  }
+
+  launch(name: string) {
+    const log = openSync(`${this.dir}/${name}.log`, "a");
+    const relay = spawn(HAWSER, ["relay", "--config", this.config(name)], { stdio: [0, log, log] });
+    this.relays.set(name, relay);
+  }
+
+  async ready(name: string) {
+    const url = `http://127.0.0.1:${this.port + 3 * RELAYS.indexOf(name) + 2}/readyz`;
+    await expect.poll(() => fetch(url).then((it) => it.ok, String)).toBe(true);
+  }
+
+  async kill(name: string) {
+    const relay = this.relays.get(name)!;
+    if (relay.kill("SIGKILL")) await once(relay, "exit");
+  }
+
+  async stop() {
+    await Promise.all(RELAYS.map((name) => this.kill(name)));
+    rmSync(this.dir, { recursive: true });
+  }
+
+  /** A link that opens the app with an invitation. */
+  async invite(person: string, app = `http://127.0.0.1:${this.port}/`) {
+    return (await this.run(["invite", person, "--app", app])).trim();
+  }
+
+  /** Enrols a member, and returns their command line. It yields what `--json` prints. */
+  async member(person: string) {
+    const as = async (args: string[], input = ""): Promise<any[]> => {
+      const output = await this.run(["--home", `${this.dir}/${person}`, "--json", ...args], input);
+      return output
+        .split("\n")
+        .filter(Boolean)
+        .map((line) => JSON.parse(line));
+    };
+    await as(["enrol", (await this.run(["invite", person])).trim()]);
+    return as;
+  }
+
+  private config(name: string) {
+    return `${this.dir}/harbor/nodes/${name}/relay.toml`;
+  }
+
+  private async run(args: string[], input = "") {
+    const env = {
+      HAWSER_FEDERATION: `${this.dir}/harbor`,
+      HAWSER_KEY_FILE: `${this.dir}/key`,
+      HAWSER_TIMEOUT: "90s",
+    };
+    const running = promisify(execFile)(HAWSER, args, { env, maxBuffer: 1 << 28 });
+    if (input) running.child.stdin!.end(input);
+    return (await running).stdout;
+  }
+}
+
+/** The first of a run of free ports, below those that the system hands out. */
+async function freePorts(count: number): Promise<number> {
+  const isFree = (port: number) =>
+    new Promise((answer) => {
+      const server = createServer().on("error", () => answer(false));
+      server.listen(port, () => server.close(() => answer(true)));
+    });
+  for (;;) {
+    const first = 10_000 + 10 * Math.floor(Math.random() * 900);
+    const free = await Promise.all(Array.from({ length: count }, (_, n) => isFree(first + n)));
+    if (free.every(Boolean)) return first;
+  }
+}

@@ -1,0 +1,145 @@
+import { execFileSync, execSync } from "node:child_process";
+import { createHash, X509Certificate } from "node:crypto";
+import { mkdirSync, readFileSync } from "node:fs";
+import { expect } from "@playwright/test";
+import decode from "jsqr";
+import { Harbor } from "./harbor";
+import { Phone, test } from "./phone";
+
+const GROUP = "Night shift";
+
+test("reloads, a second tab and a killed browser neither lose nor repeat a message", async ({
+  harbor,
+  playwright,
+  launchOptions,
+}) => {
+  const launch = () =>
+    playwright.chromium.launchPersistentContext(`${harbor.dir}/profile`, launchOptions);
+  const [chidi, said] = [await harbor.member("chidi"), [] as string[]];
+  let browser = await launch();
+  let ada = await new Phone(await browser.newPage()).join(await harbor.invite("ada"));
+  await chidi(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  const address = ada.page.url();
+  /** Returns as soon as the page shows it, whether as sending or as saved. */
+  const say = async (text: string) => {
+    said.push(text);
+    await ada.say(text);
+    await ada.page.locator(".words", { hasText: text }).waitFor();
+  };
+
+  for (const round of [1, 2, 3]) {
+    await say(`Before reload ${round}`);
+    await ada.page.reload();
+  }
+  await say("In the first tab");
+  const first = ada;
+  ada = new Phone(await browser.newPage());
+  await ada.page.goto(address);
+  await ada.tap("Use it here");
+  await first.sees("open in another tab");
+  await say("In the second tab");
+
+  for (const round of [1, 2]) {
+    const rotating = chidi(["rotate", GROUP]);
+    await say(`Before kill ${round}`);
+    const closed = browser.waitForEvent("close");
+    killAllUsing(`${harbor.dir}/profile`);
+    await Promise.all([closed, rotating]);
+    browser = await launch();
+    ada = new Phone(await browser.newPage());
+    await ada.page.goto(address);
+  }
+  await say("After it all");
+  await ada.reads(said);
+  await expect(ada.page.locator(".alarm")).toHaveCount(0);
+  expect((await chidi(["search", GROUP])).map(({ text }) => text)).toEqual(said);
+  await browser.close();
+});
+
+/** Kills the browser that has this profile, with all the processes in its group. */
+function killAllUsing(profile: string) {
+  const processes = String(execSync("ps -A -ww -o pgid= -o args=", { maxBuffer: 1 << 28 })).split(
+    "\n",
+  );
+  const browser = processes.find((line) => line.includes(`--user-data-dir=${profile}`))!;
+  process.kill(-parseInt(browser), "SIGKILL");
+}
+
+test("a second device joins its person's groups by QR code, and can be revoked", async ({
+  harbor,
+  phone,
+}) => {
+  const chidi = await harbor.member("chidi");
+  const link = await harbor.invite("ada");
+  const [ada, tablet] = [await (await phone()).join(link), await phone()];
+  await chidi(["create", GROUP, "ada"]);
+  await ada.sees(GROUP);
+
+  await tablet.page.goto(link);
+  await tablet.tap("Join as ada");
+  await tablet.sees("That invitation did not work");
+  await tablet.tap("Use another");
+
+  await ada.visit("You and your devices");
+  await ada.tap("Link a device");
+  const { pixels, size } = await ada.page.locator("svg.qr").evaluate(photograph);
+  await tablet.join(
+    decode(Uint8ClampedArray.from(pixels.flatMap((it) => [it, it, it, 255])), size, size)!.data,
+  );
+  await tablet.visit(GROUP);
+  await tablet.say("From the tablet");
+  await tablet.reads(["From the tablet"]);
+  await ada.sees("In all your groups");
+
+  await ada.tap("Revoke");
+  await ada.tap("Revoke for good");
+  await tablet.sees("can no longer connect");
+  await chidi(["send", GROUP, "Not for the tablet"]);
+  await ada.visit(GROUP);
+  await ada.reads(["From the tablet", "Not for the tablet"]);
+  await ada.sees("A device of ada left or was removed");
+  await expect.poll(() => chidi(["show", GROUP])).toMatchObject([{ devices: 2 }]);
+  await tablet.reads(["From the tablet"]);
+});
+
+/** Runs in the page, and gives the picture in shades of grey. */
+function photograph(svg: SVGSVGElement) {
+  const size = 3 * svg.viewBox.baseVal.width;
+  const film = new OffscreenCanvas(size, size).getContext("2d")!;
+  film.scale(3, 3);
+  film.fill(new Path2D(svg.querySelector("path")!.getAttribute("d")!));
+  const ink = film.getImageData(0, 0, size, size).data.filter((_, index) => index % 4 === 3);
+  return { size, pixels: [...ink].map((alpha) => 255 - alpha) };
+}
+
+test("a browser is shown the public certificate, and a terminal the federation's", async ({
+  playwright,
+  launchOptions,
+}, { outputDir }) => {
+  mkdirSync(outputDir, { recursive: true });
+  const [certificate, key] = [`${outputDir}/public.crt`, `${outputDir}/public.key`];
+  const request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost".split(" ");
+  execFileSync("openssl", [...request, "-keyout", key, "-out", certificate], { stdio: "ignore" });
+  const { publicKey } = new X509Certificate(readFileSync(certificate));
+  const pin = createHash("sha256").update(publicKey.export({ type: "spki", format: "der" }));
+  const args = [`--ignore-certificate-errors-spki-list=${pin.digest("base64")}`];
+
+  const web = `certificate = "${certificate}"\nkey = "${key}"`;
+  const harbor = await Harbor.start({ host: "localhost", web });
+  try {
+    const chidi = await harbor.member("chidi");
+    const browser = await playwright.chromium.launchPersistentContext(`${harbor.dir}/profile`, {
+      ...launchOptions,
+      args,
+    });
+    const ada = new Phone(await browser.newPage());
+    await ada.join(await harbor.invite("ada", `https://localhost:${harbor.port}/`));
+    await chidi(["create", GROUP, "ada"]);
+    await ada.sees(GROUP);
+    await expect(fetch(`http://localhost:${harbor.port}/`)).rejects.toThrow();
+    await browser.close();
+  } finally {
+    await harbor.stop();
+  }
+});

@@ -1,0 +1,85 @@
+// A person with a browser, who goes only by what the page shows.
+
+import { test as base, type BrowserContext, expect, type Page } from "@playwright/test";
+import { Harbor } from "./harbor";
+
+export class Phone {
+  constructor(readonly page: Page) {}
+
+  async join(link: string, region?: string) {
+    await this.page.goto(link);
+    if (region) await this.page.getByLabel("Nearest region").selectOption(region);
+    await this.tap(/^Join as/);
+    await expect(this.page.getByRole("heading", { name: "Harborline", exact: true })).toBeVisible();
+    return this;
+  }
+
+  /** Goes to the list of groups, and then follows these links. */
+  async visit(...links: (string | RegExp)[]) {
+    await this.page.evaluate(() => (location.hash = "#/"));
+    for (const name of links) await this.page.getByRole("link", { name }).first().click();
+  }
+
+  /** Goes to a group's details, and then follows these links. */
+  manage(group: string, ...links: (string | RegExp)[]) {
+    return this.visit(group).then(async () => {
+      await this.page.getByTitle("Group details").click();
+      for (const name of links) await this.page.getByRole("link", { name }).click();
+    });
+  }
+
+  tap(name: string | RegExp) {
+    return this.page.getByRole("button", { name, exact: true }).last().click();
+  }
+
+  async say(text: string) {
+    await this.page.getByRole("textbox", { name: "Message" }).fill(text);
+    await this.tap("Send");
+  }
+
+  /** Opens a saved message's actions, and chooses these. */
+  async act(text: string, ...actions: string[]) {
+    await this.saved().filter({ hasText: text }).last().click();
+    for (const action of actions) await this.tap(action);
+  }
+
+  saved() {
+    return this.page.locator("[data-position] .words");
+  }
+
+  /** Waits until the open group shows just these messages, in this order. */
+  reads(texts: string[]) {
+    return expect(this.saved()).toHaveText(texts);
+  }
+
+  sees(text: string | RegExp) {
+    return expect(this.page.getByText(text).filter({ visible: true }).first()).toBeVisible();
+  }
+}
+
+/** Any script error or breach of the content security policy, on any page, fails the test. */
+export function watch(context: BrowserContext, faults: string[]) {
+  context.on("weberror", (error) => faults.push(String(error.error())));
+  context.on("console", (line) => {
+    if (line.text().includes("Content Security Policy")) faults.push(line.text());
+  });
+}
+
+export const test = base.extend<{ harbor: Harbor; phone: () => Promise<Phone> }>({
+  harbor: async ({}, use) => {
+    const harbor = await Harbor.start();
+    await use(harbor);
+    await harbor.stop();
+  },
+  phone: async ({ browser }, use) => {
+    const [contexts, faults] = [[] as BrowserContext[], [] as string[]];
+    await use(async () => {
+      const context = await browser.newContext();
+      contexts.push(context);
+      watch(context, faults);
+      return new Phone(await context.newPage());
+    });
+    await Promise.all(contexts.map((context) => context.close()));
+    expect(faults).toEqual([]);
+  },
+});

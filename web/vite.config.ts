@@ -1,0 +1,34 @@
+import { createHash } from "node:crypto";
+import { readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
+import { gzipSync } from "node:zlib";
+import { defineConfig, type Plugin } from "vite";
+
+/** Gives the service worker its list of files, and puts a compressed copy beside each. */
+const finish: Plugin = {
+  name: "finish",
+  writeBundle() {
+    const files = readdirSync("dist", { recursive: true, encoding: "utf8" })
+      .filter((file) => statSync(`dist/${file}`).isFile() && file !== "offline.js")
+      .sort();
+    const hash = createHash("sha256");
+    for (const file of files) {
+      const bytes = readFileSync(`dist/${file}`);
+      hash.update(bytes);
+      writeFileSync(`dist/${file}.gz`, gzipSync(bytes, { level: 9 }));
+    }
+    const build = JSON.stringify({ version: hash.digest("hex").slice(0, 16), files });
+    writeFileSync("dist/offline.js", `const BUILD = ${build};\n${readFileSync("src/offline.js")}`);
+  },
+};
+
+export default defineConfig({
+  base: "./",
+  logLevel: "warn",
+  plugins: [finish],
+  worker: { format: "es" },
+  build: {
+    assetsInlineLimit: 0,
+    modulePreload: false,
+    rolldownOptions: { checks: { moduleLevelDirective: false } },
+  },
+});
