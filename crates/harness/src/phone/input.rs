@@ -26,6 +26,8 @@ const PATIENCE: u32 = 50;
 /// not queue for it at all, so it must not hold up what the same phones get from smaller groups.
 const THRONG: usize = 2000;
 const THRONG_PATIENCE: Duration = Duration::from_millis(250);
+/// Backlogs yield to other work, and go in order of return: taking turns would make all late.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(15);
 
 pub(crate) enum Input {
     /// Set-up: take up the dealt groups that others will register, and connect.
@@ -64,9 +66,14 @@ impl Load {
         Self { work: self.work + other.work, pressing: self.pressing || other.pressing }
     }
 
-    /// How long later work may overtake this.
-    pub(super) fn patience(self) -> Duration {
-        self.work * PATIENCE + if self.pressing { Duration::ZERO } else { THRONG_PATIENCE }
+    /// Until when later work may overtake this, for a phone that may have been catching up since
+    /// it `returned`.
+    pub(super) fn due(self, returned: Option<Instant>) -> Instant {
+        match returned {
+            Some(returned) if self.work > LONG => returned + BACKLOG_PATIENCE,
+            _ if self.pressing => Instant::now() + self.work * PATIENCE,
+            _ => Instant::now() + self.work * PATIENCE + THRONG_PATIENCE,
+        }
     }
 }
 

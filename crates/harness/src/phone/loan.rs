@@ -1,6 +1,7 @@
 //! A phone that has left its event loop, to do some long work in a pool.
 
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use super::handset::Phone;
 use super::input::{Input, LONG, Load};
@@ -19,13 +20,14 @@ impl Loan {
         phone: Box<Phone>,
         inbox: Vec<Input>,
         load: Load,
+        due: Instant,
         around: &Surroundings,
         done: impl FnOnce(Box<Phone>) + Send + 'static,
     ) -> Self {
         let loan = Self { parcel: Arc::new(Mutex::new(Some((phone, inbox)))), load };
         let parcel = loan.parcel.clone();
         let pool = if load.pressing && load.work <= LONG { &around.brisk } else { &around.slow };
-        pool.run(load.patience(), move || {
+        pool.run(due, move || {
             if let Some((mut phone, inbox)) = take(&parcel) {
                 phone.handle(inbox);
                 done(phone);

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::{Arc, Condvar, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, thread};
 
 use slab::Slab;
@@ -38,12 +38,12 @@ impl Pool {
         Ok(pool)
     }
 
-    /// The job may be overtaken for as long as its `patience`.
-    pub(super) fn run(&self, patience: Duration, job: impl FnOnce() + Send + 'static) {
+    /// The job is overtaken by those that are `due` earlier.
+    pub(super) fn run(&self, due: Instant, job: impl FnOnce() + Send + 'static) {
         let (queue, stirred) = &*self.0;
         let mut queue = queue.lock().expect("a panic ends the process");
         let key = queue.jobs.insert(Box::new(job));
-        queue.order.push(Reverse((Instant::now() + patience, key)));
+        queue.order.push(Reverse((due, key)));
         drop(queue);
         stirred.notify_one();
     }

@@ -82,6 +82,8 @@ struct Station {
     loan: Option<Loan>,
     /// Whether its user is waiting for something, when all that it gets is pressing.
     expectant: bool,
+    /// When it came online, until it has caught up.
+    returned: Option<Instant>,
     region: Region,
     lines: Vec<Line>,
     inbox: Vec<Input>,
@@ -125,6 +127,7 @@ impl Switchboard {
             load: Load::default(),
             loan: None,
             expectant: false,
+            returned: None,
             stalled: false,
             wake_at: None,
         };
@@ -334,6 +337,9 @@ impl Switchboard {
         }
         station.load = station.load.and(input.load(&self.around));
         station.load.pressing |= station.expectant;
+        if matches!(input, Input::Online) {
+            station.returned = Some(Instant::now());
+        }
         station.inbox.push(input);
         if let Some(loan) = &station.loan
             && station.load.pressing
@@ -358,7 +364,8 @@ impl Switchboard {
         }
         let handle = self.handle.clone();
         let done = move |phone| handle.send(Order::Return(place, phone));
-        station.loan = Some(Loan::new(phone, inbox, load, &self.around, done));
+        station.loan =
+            Some(Loan::new(phone, inbox, load, load.due(station.returned), &self.around, done));
     }
 
     /// Carries out what the phone has decided.
@@ -387,6 +394,7 @@ impl Switchboard {
             self.timers.set(at, (place, Due::Wake));
         }
         phone.testify(&mut self.recorder);
+        station.returned.take_if(|_| phone.is_settled());
         station.expectant = phone.has_errands();
         (station.phone, station.loan) = (Some(phone), None);
     }
