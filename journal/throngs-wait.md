@@ -30,3 +30,10 @@ One run each of `storm.toml`, cut to 75 s, before and after `3ed817e`:
 
 This gain is the measuring tool's, and says nothing new of the relay. We had expected to have to change the
 gateway's lane for large records as well, and did not.
+
+## Backlogs go in order of return
+
+`catch-up.toml` asks for about 200 CPU-seconds of its phones in ten seconds. When the machine could not give
+that, they took turns, and all were late: a median of 8.1 s. Over one in a hundred then went offline before
+finishing, which made p99 76 s. Since `333e386` the earliest to return goes first. The next run had 4.3 s and 6.6 s,
+but it also had a newer relay and other neighbours on the machine, so not all of that is this change's.
