@@ -1,6 +1,7 @@
 //! A disk in memory, for simulators.
 //!
-//! Its faults: a restart loses every scratch file; a byte of any file can be flipped; writes can be
+//! Its faults: a restart loses every scratch file; a power cut undoes removals;
+//! a byte of any file can be flipped; writes can be
 //! made to fail. Clone it for a backup to roll back to, and take a new one for a wipe. A write is
 //! atomic, as on the real disk, so a crash during one is a job that never ran or was never
 //! handed back.
@@ -23,6 +24,8 @@ pub struct SimDisk(Mutex<State>);
 #[derive(Clone, Debug, Default)]
 struct State {
     files: BTreeMap<String, (Bytes, Durability)>,
+    /// What has been removed since the last sync.
+    removed: Vec<(String, (Bytes, Durability))>,
     full: bool,
 }
 
@@ -30,6 +33,12 @@ impl SimDisk {
     /// Does what a crash and reopening would.
     pub fn restart(&self) {
         self.state().files.retain(|_, (_, durability)| *durability == Durability::Synced);
+    }
+
+    /// Brings back the files removed since the last sync, as a power cut may. Returns how many.
+    pub fn undo_removals(&self) -> usize {
+        let State { files, removed, .. } = &mut *self.state();
+        removed.drain(..).map(|(path, file)| _ = files.entry(path).or_insert(file)).count()
     }
 
     /// Makes every write fail, or work again.
@@ -79,6 +88,9 @@ impl Disk for SimDisk {
         if state.full {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        if durability == Durability::Synced {
+            state.removed.clear();
+        }
         state.files.insert(path.to_owned(), (Bytes::copy_from_slice(content), durability));
         Ok(())
     }
@@ -103,9 +115,9 @@ impl Disk for SimDisk {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        let mut state = self.state();
-        state.files.remove(path);
-        state.files.extract_if(below(path), |_, _| true).for_each(drop);
+        let State { files, removed, .. } = &mut *self.state();
+        removed.extend(files.remove_entry(path));
+        removed.extend(files.extract_if(below(path), |_, _| true));
         Ok(())
     }
 }

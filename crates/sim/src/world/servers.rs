@@ -159,6 +159,10 @@ impl World {
         }
         let Some(process) = process else { return };
         self.narrate(format_args!("node {server} ends: {end:?}"));
+        if end == End::PowerCut {
+            let files = self.servers[server].files.undo_removals();
+            self.coverage.add("fault: a power cut brings back a removed file", files as u64);
+        }
         self.count(&process);
         self.orphan_links(server, end);
         if self.shape.plant == Some(Plant::VoteUnderOldId) {

@@ -1,0 +1,53 @@
+# Simulate the whole system, and judge it only by what devices saw
+
+**Problem.** The log, the archive and the client each had a simulation or scenario tests, and each passed. But
+each stood on ideal versions of the others: the client on a relay that answers at once, the archive on a perfect
+log. Runs of real processes join them, but strike a few faults a minute and cannot be replayed.
+
+**Choice.** `hawser-sim` runs the production `Node`, `Gateway` and `Device` cores on one virtual clock. It borrows
+the cluster's simulated disks and links and the archive's `SimDisk`. [`docs/reliability.md`](../docs/reliability.md)
+has the fault model and the counts.
+
+- **Real MLS, tiny groups.** Stubbing the cryptography would make seeds cheaper, but the worst bug below was in
+  how keys are kept, and a stub would have hidden it.
+- **Its own checker.** `hawser-checker` reads a plan and a record on disk, and has no notion of a crash that undoes
+  a command. The simulator's works in memory, and asks no core what it thinks.
+- **Sizes drawn small.** Segments of 1 KiB, a snapshot after every seal, no caches, 1 KiB of credit. A few hundred
+  messages then reach every path of storage.
+- **Ambushes.** A fault may wait for a seal, a trim, a repair or a change of voters, and strike that node at that step.
+- **The operator believes the status.** A wiped node counts against the minority only until the cluster says that
+  history is safe again. A status that said so too early would end in lost data.
+
+## Bugs found
+Each has a regression test of its own, since any change to a core changes what a seed does.
+
+| Where | What happened | Fix |
+|---|---|---|
+| client | **Acknowledged messages were lost (P9).** After a commit, new messages are encrypted for the new epoch. If those before them then have to be encrypted again, they take later generations, yet are logged first. Receivers kept skipped keys for only 32 generations. | They keep them for 512, which follows from the 128 messages in flight. |
+| relay | **One slow clock changed answers.** With one of three nodes down, the agreed time is the lower of two clocks. A device then stocked key packages that had expired years ago, and could not be added. | The agreed time is never below the logs' latest, plus the time since. |
+| client | A Welcome kept past its thirty days, whose key the device had dropped, was reported as a member's bad commit. | It is a gap of expiry. |
+| sequencer | If every member had left and that record had expired, a returning member asked to rejoin for ever. | The end is logged again for a member that still asks. |
+| sequencer | A claim repeated two months later got its first key package again, by then expired, and the addition was refused. | A claim is remembered only while its package may be handed out. |
+| client | The same refusal, from a package held through a long absence, or from a clock left behind by sleeping on an unread Ready. | An expired package is claimed again, and a package's start corrects the clock. |
+| client | A silent link to the only living relay was never replaced, as that relay was never dialled again. | It is dialled after the others. |
+| client | After an outage, each dead relay in the list cost an idle device up to 24 s. | Only a living relay's refusal earns the long wait. |
+| cluster | A shard whose last change of voters was cut short elected nobody, but its status named no missing node. | The status follows the same rule as the cold start. |
+| relay | With the page cache off and little credit, each kilobyte cost a whole read of history. | The latest four pages always stay. |
+| sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
+
+No seed forked a log or lost a record on the relay. Those layers had been simulated alone; the bugs were between layers.
+
+## Where the simulator was wrong
+Its first rules failed runs that were right, and were changed:
+- The last member is refused a leave, for a stated reason.
+- A removal of two devices is done even if another member has added back the first.
+- A seat that began and ended over thirty days ago is owed nothing, and nor is one whose end no device saw.
+- A cluster must not be shrunk to the one node whose clock is wrong.
+- The operator went on adding a node that it was declaring dead, and waited on a removed node's status.
+
+## Wrong guesses
+- I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.
+- Capping an idle device's wait between dials at 6 s doubled its dials in a long outage, 58 against a limit of 30.
+- I expected random faults to expose a vote under an old id. In 200 seeds, 31 tripped an assertion in Raft, when a
+  living leader reached the impostor first, and none forked. It took a fault made for the purpose: a node helps one
+  side of a cut to commit, and comes back on the other side from a backup.
