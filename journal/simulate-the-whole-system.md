@@ -24,6 +24,7 @@ Each has a regression test of its own, since any change to a core changes what a
 | Where | What happened | Fix |
 |---|---|---|
 | client | **Acknowledged messages were lost (P9).** After a commit, new messages are encrypted for the new epoch. If those before them then have to be encrypted again, they take later generations, yet are logged first. Receivers kept skipped keys for only 32 generations. | They keep them for 512, which follows from the 128 messages in flight. |
+| client | **A new member missed messages (P9).** It was asking to rejoin an expired seat when it was added again, and took the late answer, which has no Welcome, for an unreadable one. | That answer is passed over. |
 | relay | **One slow clock changed answers.** With one of three nodes down, the agreed time is the lower of two clocks. A device then stocked key packages that had expired years ago, and could not be added. | The agreed time is never below the logs' latest, plus the time since. |
 | client | A Welcome kept past its thirty days, whose key the device had dropped, was reported as a member's bad commit. | It is a gap of expiry. |
 | sequencer | If every member had left and that record had expired, a returning member asked to rejoin for ever. | The end is logged again for a member that still asks. |
@@ -42,7 +43,10 @@ Its first rules failed runs that were right, and were changed:
 - The last member is refused a leave, for a stated reason.
 - A removal of two devices is done even if another member has added back the first.
 - A seat that began and ended over thirty days ago is owed nothing, and nor is one whose end no device saw.
-- A cluster must not be shrunk to the one node whose clock is wrong.
+- An addition is moot if a commit that no member saw has made it. A message acknowledged inside a gap may have been
+  logged under an earlier epoch than its sender last used.
+- The promise is for one wrong clock. The cluster must not be shrunk to that node, and two nodes' clocks must not go
+  wrong 96 ms apart, as a third then sees both. Either way the logs' time jumps ahead, and it never comes back.
 - The operator went on adding a node that it was declaring dead, and waited on a removed node's status.
 
 ## Wrong guesses

@@ -57,7 +57,7 @@ pub enum GroupEvent {
     Saved {
         /// Which.
         id: MessageId,
-        /// The epoch that it was encrypted for.
+        /// The epoch that it was encrypted for; without a `record`, the last of perhaps several.
         epoch: u64,
         /// Its place in the log. `None` if that lies in a [`GroupEvent::Gap`].
         record: Option<u64>,

@@ -1,10 +1,9 @@
 //! A disk in memory, for simulators.
 //!
 //! Its faults: a restart loses every scratch file; a power cut undoes removals;
-//! a byte of any file can be flipped; writes can be
-//! made to fail. Clone it for a backup to roll back to, and take a new one for a wipe. A write is
-//! atomic, as on the real disk, so a crash during one is a job that never ran or was never
-//! handed back.
+//! a byte of any file can be flipped; writes can be made to fail. Clone it for a backup to roll
+//! back to, and take a new one for a wipe. A write is atomic, as on the real disk, so a crash
+//! during one is a job that never ran or was never handed back.
 
 use std::{
     collections::BTreeMap,

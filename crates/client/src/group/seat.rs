@@ -93,7 +93,9 @@ impl Group {
         let lost = matches!(self.standing, Standing::Lost { epoch } if epoch <= entry.epoch);
         let outside = matches!(self.standing, Standing::Invited | Standing::Removed);
         let offered = self.seats.first_key_value() == Some((&entry.record, &entry.epoch));
-        if !(lost || (outside && offered)) {
+        // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
+        let welcomed = !entry.welcome.is_empty() || entry.record == 0;
+        if !(lost || (outside && offered && welcomed)) {
             return;
         }
         let roster = match cx.import(entry) {

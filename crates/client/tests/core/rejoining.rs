@@ -2,7 +2,7 @@
 
 use hawser_client::{Failure, GapCause, GroupEvent, Outcome, Status, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Subject, notice::Kind};
+use hawser_protocol::wire::{Entry, Subject, notice::Kind};
 
 use crate::world::{Crash, DAY_MS, World};
 
@@ -214,4 +214,19 @@ fn a_welcome_that_outlives_its_key_is_blamed_on_nobody() {
     world.go_online(newcomer);
     world.run(5000);
     assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
+}
+
+#[test]
+fn a_late_answer_to_a_rejoin_is_not_taken_for_a_welcome() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.tamper = Box::new(|_, notice| match &notice.kind {
+        Some(Kind::Entry(entry)) => {
+            vec![Entry { welcome: Default::default(), ..entry.clone() }.into(), notice]
+        }
+        _ => vec![notice],
+    });
+    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.verify(group);
 }

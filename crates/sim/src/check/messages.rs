@@ -70,9 +70,10 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
                 );
                 // Whatever one device was shown counts as saved, for all.
                 let (shown, fate) = (Fate::Saved { epoch, record: Some(record) }, fates[index]);
-                let agrees =
-                    [shown, Fate::Pending, Fate::Unknown, Fate::Saved { epoch, record: None }]
-                        .contains(&fate);
+                let agrees = match fate {
+                    Fate::Saved { epoch: last, record: None } => epoch <= last,
+                    _ => [shown, Fate::Pending, Fate::Unknown].contains(&fate),
+                };
                 ensure!(
                     agrees,
                     OneLog,

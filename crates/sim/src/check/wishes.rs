@@ -77,19 +77,25 @@ fn is_just(
 ) -> bool {
     let (diary, Path { removals, gaps, .. }) = (diaries[phone], &epochs.paths[phone]);
     let changes = || epochs.all.values().filter_map(|epoch| epoch.change);
+    // A commit that no member saw may have added anyone.
+    let added_by = |epoch: u64, device| {
+        let earlier = || epochs.all.range(..=epoch);
+        let unseen = earlier()
+            .zip(0..)
+            .any(|((number, it), place)| *number != place || *number > 0 && it.change.is_none());
+        unseen || earlier().any(|(_, it)| it.change.is_some_and(|it| it.added.contains(device)))
+    };
     match outcome {
         Outcome::Done { epoch } => {
             let change = epochs.all.get(epoch).and_then(|epoch| epoch.change);
-            let added_by = |device| {
-                let mut earlier = epochs.all.range(..=epoch).map(|(_, epoch)| epoch);
-                earlier.any(|it| it.change.is_none_or(|change| change.added.contains(device)))
-            };
             let removed_by = |device| {
                 let mut earlier = epochs.all.range(..=epoch).filter_map(|(_, epoch)| epoch.change);
                 earlier.any(|change| change.removed.contains(device))
             };
             match wish {
-                Wish::Add(devices) => devices.iter().all(added_by),
+                Wish::Add(devices) => {
+                    devices.iter().all(|device| epochs.has(0, *device) || added_by(*epoch, device))
+                }
                 // Another member may have added back one that was removed first.
                 Wish::Remove(devices) => {
                     let is_out = |device| !epochs.has(*epoch, device);
@@ -106,9 +112,9 @@ fn is_just(
             let unseated = !removals.is_empty() || !gaps.is_empty() || diary.revoked;
             unseated
                 || match wish {
-                    Wish::Add(devices) => devices.iter().all(|device| {
-                        epochs.has(0, *device) || changes().any(|it| it.added.contains(device))
-                    }),
+                    Wish::Add(devices) => devices
+                        .iter()
+                        .all(|device| epochs.has(0, *device) || added_by(u64::MAX, device)),
                     Wish::Remove(devices) => {
                         devices.iter().all(|device| changes().any(|it| it.removed.contains(device)))
                     }

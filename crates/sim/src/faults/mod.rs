@@ -47,6 +47,8 @@ pub(crate) struct Faults {
     ambush: Option<(Fault, Moment, Instant)>,
     backups: BTreeMap<usize, Image>,
     cuts: BTreeMap<u64, Vec<(usize, usize)>>,
+    /// The one server whose clock goes wrong, and whether it is wrong now.
+    bad_timekeeper: Option<usize>,
     wrong_clock: bool,
 }
 
@@ -63,6 +65,7 @@ impl Faults {
             ambush: None,
             backups: BTreeMap::new(),
             cuts: BTreeMap::new(),
+            bad_timekeeper: None,
             wrong_clock: false,
         }
     }
@@ -222,6 +225,8 @@ impl Faults {
                 crowd.iter().for_each(|server| self.agenda.add(end, Sequel::MendDisks(*server)));
             }
             Fault::WrongClock => {
+                // Peers remember a clock for a while, so two in turn could be two at once.
+                let server = *self.bad_timekeeper.get_or_insert(server);
                 (!self.wrong_clock && operator.survivors().len() > 2)
                     .then(|| self.wrong_clock = true)?;
                 let error_ms =
