@@ -42,15 +42,24 @@ fn fetches(stats: &Stats) -> u64 {
 }
 
 pub(crate) fn forty() {
-    for (rate, bytes) in [(3750, 1_000_000_000), (15, 30_000_000), (1, 2_000_000)] {
-        let mut rig =
-            Rig::new(40, 2, Config { recent_bytes: 0, cache_bytes: 0, ..Config::default() });
+    let (usual, early) = (Config::default().seal_age, Duration::from_secs(300));
+    for (rate, bytes, seal_age) in [
+        (3750, 1_000_000_000, usual),
+        (15, 30_000_000, usual),
+        (1, 10_000_000, usual),
+        (1, 10_000_000, early),
+    ] {
+        let mut rig = Rig::new(
+            40,
+            2,
+            Config { recent_bytes: 0, cache_bytes: 0, seal_age, ..Config::default() },
+        );
         let mut traffic = [Traffic::new(1), Traffic::new(2)];
         let began = Instant::now();
         let loaded = load(&mut rig, &mut traffic, rate, bytes) as f64;
         rig.store_all();
         println!(
-            "{rate}/s a shard: {:.0} MB stored at {:.3} bytes a byte, {:.2} ms a MB a node, {:.0} KB sent",
+            "{rate}/s a shard, sealed by {seal_age:?}: {:.0} MB stored at {:.3} bytes a byte, {:.2} ms a MB a node, {:.0} KB sent",
             loaded / MB,
             rig.disk_bytes() as f64 / loaded,
             began.elapsed().as_secs_f64() * 1e3 / 40.0 / (loaded / MB),
