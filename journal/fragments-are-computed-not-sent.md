@@ -44,3 +44,12 @@ report the history settled.
   is what "any minority" means then. It is recoded when they return or are struck off.
 - Moving a segment to other nodes recodes all of it. Handing over single positions would write a sixteenth
   as much, and is not built. Half the slack is used up first, so replacing three nodes of 40 recodes nothing.
+
+## A quiet shard is sealed hourly
+The 4.51 above had two causes. Sealing every five minutes made 6 KB fragments, and 2 MB was too small a sample to
+outweigh 40 nodes' directories. With 10 MB it is **3.79**, and sealing hourly makes it **2.77**, with 10,080 fetches to
+read it all back in place of 27,088. Waiting costs nothing, as the log keeps the tail safe and size still bounds it, so
+an hour is now the default. A shard much quieter than that still pays a block a node an hour.
+
+On 40 real relays, with no keepers, 232 MB of 1 KB messages took **2.68** bytes of disk a byte of ciphertext, and a
+device read it all from a random 21 in 17 s (`cargo test -p hawser-cli forty -- --ignored`, one run).

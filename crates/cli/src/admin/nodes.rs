@@ -57,7 +57,8 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>) -> Result
     }
     if console.directory.federation != before {
         eprintln!(
-            "Copy federation.toml to every node, which finds the others by it if it loses its disk."
+            "Copy federation.toml to every node, which finds the others by it if it loses its disk.\n\
+             Until then, any with `cluster.may_found` left on could help to found a second cluster."
         );
     }
     Ok(())
