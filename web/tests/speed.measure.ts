@@ -35,7 +35,9 @@ test("a group of 8,000", async ({ harbor, playwright, launchOptions }) => {
   const sam = await new Phone(await browser.newPage()).join(await harbor.invite("sam"));
   const { page } = sam;
   const shown = (text: string) =>
-    page.waitForFunction((it) => document.body.textContent!.includes(it), text, { polling: 20 });
+    page.waitForFunction((it) => document.documentElement.textContent!.includes(it), text, {
+      polling: 20,
+    });
   /** Times a device's return from having missed these orders, until the page shows some text. */
   const miss = async (what: string, orders: string[], text: string) => {
     await browser.setOffline(true);
@@ -45,8 +47,8 @@ test("a group of 8,000", async ({ harbor, playwright, launchOptions }) => {
   };
   await answers.next();
 
-  await miss("joining", ["add sam", "say 1"], "1 unread");
-  await miss("catching up on 500 epochs", ["rotate 500", "say 1"], "2 unread");
+  await miss("joining", ["add sam", "say 1"], "(1) Hawser");
+  await miss("catching up on 500 epochs", ["rotate 500", "say 1"], "(2) Hawser");
   await sam.manage(GROUP);
   await time(page, "listing the members", () =>
     page
@@ -63,7 +65,7 @@ test("a group of 8,000", async ({ harbor, playwright, launchOptions }) => {
   );
 
   await sam.visit();
-  await miss("catching up on 50,000 messages", ["say 50000", "say 1"], "docker-0001: Box 0 is");
+  await miss("catching up on 50,000 messages", ["say 50000"], "(50000) Hawser");
   await time(page, "opening the app", () => page.reload().then(() => shown("999+")));
   await time(page, "searching", () =>
     page

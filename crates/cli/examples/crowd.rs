@@ -1,7 +1,7 @@
 //! A group of 8,000 in which to measure the web app. `web/tests/speed.measure.ts` runs it.
 //!
 //! Usage: `crowd FEDERATION_DIR`, with relays that have `web.plain` set. The group is dealt whole,
-//! and 25 of its members connect. They obey `add PERSON`, `rotate COUNT` and `say COUNT`, one a
+//! and 25 of its members stay connected. They obey `add PERSON`, `rotate COUNT` and `say COUNT`, one a
 //! line, and a line is printed when each is done.
 
 use std::collections::BTreeMap;
@@ -74,20 +74,38 @@ impl Crowd {
         let deal = Deal::new(&order, &authority.trust(), rng)?;
         let config = Config { shared: Some(Shared::new()), persistent: false, ..Config::default() };
         let (mut crowd, federation) = (Self { group, members: Vec::new() }, Arc::new(federation));
+        for batch in identities.chunks(100) {
+            let config = Config { key_packages: None, ..config.clone() };
+            for identity in batch {
+                let (identity, federation) = (identity.clone(), federation.clone());
+                crowd.connect(Device::new(identity, federation, config.clone(), rand::random()));
+            }
+            crowd.settle()?;
+            crowd.members.clear();
+        }
         for leaf in (0..identities.len()).step_by(MEMBERS as usize / AWAKE) {
             let (identity, keys) = (identities[leaf].clone(), deal.member(LeafIndex(leaf as u32)));
             let mut device =
                 Device::new(identity, federation.clone(), config.clone(), rand::random());
             if leaf == 0 { device.found(keys, now_ms()) } else { device.adopt(keys, now_ms()) }?;
-            device.go_online(now_ms());
-            crowd.members.push(Member { device, links: BTreeMap::new() });
-            while !crowd.members.iter().all(|member| member.device.is_settled()) {
-                crowd.turn()?;
-            }
+            crowd.connect(device);
+            crowd.settle()?;
         }
         crowd.members[0].device.rename(group, "All hands", now_ms())?;
         crowd.finish(1)?;
         Ok(crowd)
+    }
+
+    fn connect(&mut self, mut device: Device) {
+        device.go_online(now_ms());
+        self.members.push(Member { device, links: BTreeMap::new() });
+    }
+
+    fn settle(&mut self) -> Result<()> {
+        while !self.members.iter().all(|member| member.device.is_settled()) {
+            self.turn()?;
+        }
+        Ok(())
     }
 
     fn obey(&mut self, order: &str) -> Result<()> {
