@@ -83,7 +83,9 @@ pub use public::{
     ValidatedCommit, ValidatedProposal,
 };
 pub use secrets::{ExternalPsk, KeyPackageSecrets};
-pub use suite::{Digest, SIGNATURE_LEN, SecretBytes, SignaturePublicKey, SigningKey, hash};
+pub use suite::{
+    Deferred, Digest, SIGNATURE_LEN, SecretBytes, SignaturePublicKey, SigningKey, hash,
+};
 pub use tree::MAX_LEAVES;
 pub use wire::{
     ContentType, Epoch, Extension, Extensions, GroupInfo, KeyPackage, KeyPackageRef, LeafIndex,

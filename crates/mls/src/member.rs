@@ -2,7 +2,7 @@
 
 use crate::codec::{Decode, Encode, Reader};
 use crate::error::{Error, Violation};
-use crate::suite::{HpkePublicKey, SignaturePublicKey, SigningKey, hash};
+use crate::suite::{Deferred, HpkePublicKey, SignaturePublicKey, SigningKey, hash};
 use crate::wire::{LeafIndex, LeafNode, UnixTime};
 
 /// The application's stable name for a client. No two leaves of a tree share one.
@@ -23,6 +23,18 @@ pub trait CredentialCheck {
         key: &SignaturePublicKey,
         now: Option<UnixTime>,
     ) -> Option<MemberId>;
+
+    /// The same, for each leaf of a whole tree. The credential's own signatures may be left to
+    /// `deferred`, which takes half the time, and the tree is refused unless they all hold.
+    fn identify_in_tree(
+        &self,
+        credential: &[u8],
+        key: &SignaturePublicKey,
+        now: Option<UnixTime>,
+        _deferred: &mut Deferred,
+    ) -> Option<MemberId> {
+        self.identify(credential, key, now)
+    }
 
     /// Whether `new` may replace `old` in an Update, a commit's path or a resync. Both are already
     /// known to have the same [`MemberId`].

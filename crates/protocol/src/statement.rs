@@ -1,7 +1,7 @@
 //! Everything that Hawser signs outside MLS, in one place so that no two can be confused.
 
 use bytes::Bytes;
-use hawser_mls::{SignaturePublicKey, SigningKey};
+use hawser_mls::{Deferred, SignaturePublicKey, SigningKey};
 
 use crate::wire::{Certificate, Challenge, Grant, GroupId, Removal, Revocation};
 
@@ -52,6 +52,18 @@ impl Statement {
     pub(crate) fn is_signed_by(&self, key: &[u8], signature: &[u8]) -> bool {
         SignaturePublicKey::from_slice(key)
             .is_some_and(|key| key.verify(self.label, &self.content, signature))
+    }
+
+    /// The same, but with `deferred` the answer may still turn out to be no.
+    pub(crate) fn may_be_signed_by(
+        &self,
+        key: &[u8],
+        signature: &[u8],
+        deferred: Option<&mut Deferred>,
+    ) -> bool {
+        let Some(deferred) = deferred else { return self.is_signed_by(key, signature) };
+        SignaturePublicKey::from_slice(key)
+            .is_some_and(|key| deferred.verify(&key, self.label, &self.content, signature))
     }
 
     fn new(label: &'static str) -> Self {

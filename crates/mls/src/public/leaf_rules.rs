@@ -3,7 +3,7 @@
 use crate::codec::Decode;
 use crate::error::{Error, Violation};
 use crate::member::{CredentialCheck, Member, MemberId};
-use crate::suite::{CIPHER_SUITE, Claim, HpkePublicKey, SignaturePublicKey};
+use crate::suite::{CIPHER_SUITE, Claim, Deferred, HpkePublicKey, SignaturePublicKey};
 use crate::tree::Tree;
 use crate::wire::{
     BASIC_CREDENTIAL, Extension, Extensions, ExternalSender, GroupContext, KeyPackage, LeafIndex,
@@ -35,10 +35,13 @@ impl Judge<'_> {
     /// Decodes the tree of a group with this `context`, and judges every leaf.
     pub(super) fn tree(self, bytes: &[u8], context: &GroupContext) -> Result<Tree, Error> {
         let requirements = Requirements::of(&context.extensions)?;
-        let settle = |claims: &mut Vec<Claim>| {
-            Claim::all_hold(&std::mem::take(claims)).then_some(()).ok_or(Violation::LeafSignature)
+        let settle = |claims: &mut Vec<Claim>, credentials: &mut Deferred| {
+            Claim::all_hold(&std::mem::take(claims))
+                .then_some(())
+                .ok_or(Violation::LeafSignature)?;
+            credentials.settle().then_some(()).ok_or(Violation::CredentialRefused)
         };
-        let mut claims = Vec::new();
+        let (mut claims, mut credentials) = (Vec::new(), Deferred::default());
         let tree = Tree::import(bytes, |leaf, node| {
             requirements.check(&node)?;
             if let LeafSource::KeyPackage(lifetime) = node.fields().source {
@@ -47,11 +50,13 @@ impl Judge<'_> {
             let key = self.check_size_and_form(&node)?;
             claims.push(node.claim(&key, &context.group_id, leaf).ok_or(Violation::LeafSignature)?);
             if claims.len() == SIGNATURE_BATCH {
-                settle(&mut claims)?;
+                settle(&mut claims, &mut credentials)?;
             }
-            Ok(Member::new(leaf, self.identify(node.credential(), &key)?, node)?)
+            let id =
+                self.check.identify_in_tree(node.credential(), &key, self.now, &mut credentials);
+            Ok(Member::new(leaf, id.ok_or(Violation::CredentialRefused)?, node)?)
         })?;
-        settle(&mut claims)?;
+        settle(&mut claims, &mut credentials)?;
         Ok(tree)
     }
 

@@ -15,7 +15,7 @@ mod signature;
 
 pub use hash::{Digest, hash};
 pub use secret::SecretBytes;
-pub use signature::{SIGNATURE_LEN, SignaturePublicKey, SigningKey};
+pub use signature::{Deferred, SIGNATURE_LEN, SignaturePublicKey, SigningKey};
 
 pub(crate) use aead::{AeadKey, TAG_LEN};
 pub(crate) use claim::Claim;

@@ -82,6 +82,30 @@ impl SignaturePublicKey {
     }
 }
 
+/// Signatures that are still to be checked, together. See
+/// [`CredentialCheck::identify_in_tree`](crate::CredentialCheck::identify_in_tree).
+#[derive(Default)]
+pub struct Deferred(Vec<Claim>);
+
+impl Deferred {
+    /// Puts off [`SignaturePublicKey::verify`]. Returns `false` if that would fail at a glance.
+    #[must_use]
+    pub fn verify(
+        &mut self,
+        key: &SignaturePublicKey,
+        label: &str,
+        content: &[u8],
+        signature: &[u8],
+    ) -> bool {
+        Claim::new(&key.0, label, content, signature).map(|claim| self.0.push(claim)).is_some()
+    }
+
+    /// Whether all that were put off since the last call hold.
+    pub(crate) fn settle(&mut self) -> bool {
+        Claim::all_hold(&std::mem::take(&mut self.0))
+    }
+}
+
 impl fmt::Debug for SignaturePublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
