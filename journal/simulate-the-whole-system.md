@@ -29,7 +29,7 @@ Each has a regression test of its own, since any change to a core changes what a
 | client | A Welcome kept past its thirty days, whose key the device had dropped, was reported as a member's bad commit. | It is a gap of expiry. |
 | sequencer | If every member had left and that record had expired, a returning member asked to rejoin for ever. | The end is logged again for a member that still asks. |
 | sequencer | A claim repeated two months later got its first key package again, by then expired, and the addition was refused. | A claim is remembered only while its package may be handed out. |
-| client | The same refusal, from a package held through a long absence, or from a clock left behind by sleeping on an unread Ready. | An expired package is claimed again, and a package's start corrects the clock. |
+| client | The same refusal, from a package held or left unread through a long absence, or from a clock left behind by sleeping on an unread Ready. | An expired package is claimed again, and a package's start corrects the clock. |
 | client | A silent link to the only living relay was never replaced, as that relay was never dialled again. | It is dialled after the others. |
 | client | After an outage, each dead relay in the list cost an idle device up to 24 s. | Only a living relay's refusal earns the long wait. |
 | cluster | A shard whose last change of voters was cut short elected nobody, but its status named no missing node. | The status follows the same rule as the cold start. |
@@ -37,6 +37,12 @@ Each has a regression test of its own, since any change to a core changes what a
 | sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
 
 No seed forked a log or lost a record on the relay. Those layers had been simulated alone; the bugs were between layers.
+
+## Still open
+Thirty days are counted from a record's time, which is set before it is committed. If the whole cluster stops for a month
+with a message in flight, that message is acknowledged afterwards and expires at once, and a device that missed it raises
+an alarm. One seed has shown this, and the check still fails it. Counting from the commit needs a time that replicas agree
+on, and a stopped cluster cannot be told from a leap of its clocks.
 
 ## Where the simulator was wrong
 Its first rules failed runs that were right, and were changed:

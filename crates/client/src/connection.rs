@@ -157,6 +157,7 @@ impl Connection {
         }
         self.close_all();
         self.current = Some(winner);
+        self.search.iter_mut().for_each(Search::found_alive);
         self.pulse.restart(now_ms.saturating_sub(winner.dialled_ms), now_ms);
     }
 
@@ -200,7 +201,7 @@ impl Connection {
         now_ms: u64,
     ) {
         self.abandon(link, wait_ms, chance, now_ms);
-        self.search.iter_mut().for_each(Search::rebuffed);
+        self.search.iter_mut().for_each(Search::found_alive);
     }
 
     /// Gives up the current link.

@@ -24,7 +24,7 @@ pub(super) struct Search {
     searched_ms: u64,
     /// When the last dial began. `None` if the next need not wait for it.
     dialled_ms: Option<u64>,
-    /// How many dials there have been since a relay was last found alive, though not serving.
+    /// How many dials there have been since a relay was last found alive.
     unanswered: Option<usize>,
     /// Stretches the gap after the last dial, in hundredths.
     stretch: u64,
@@ -48,7 +48,7 @@ impl Search {
         let extra = self.tried.len().saturating_sub(BRISK_DIALS.max(relays / 3));
         let doublings = (extra / (relays / 8).max(1)).min(MOST_DOUBLINGS);
         // Backing off spares the living. While some are, the dead between them are passed briskly.
-        let passing = self.unanswered.is_some_and(|dials| (1..relays).contains(&dials));
+        let passing = self.unanswered.is_some_and(|dials| (1..2 * relays).contains(&dials));
         let doublings = if passing { 0 } else { doublings };
         let gap_ms = (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings);
         let after = |dialled_ms| dialled_ms + gap_ms * self.stretch / 100;
@@ -67,8 +67,8 @@ impl Search {
         self.stretch = stretch;
     }
 
-    /// A relay has turned the device away.
-    pub(super) fn rebuffed(&mut self) {
+    /// A relay has spoken, if only to turn the device away.
+    pub(super) fn found_alive(&mut self) {
         self.unanswered = Some(0);
     }
 

@@ -28,6 +28,8 @@ pub(super) struct Claims {
     /// By the id of its request.
     open: BTreeMap<u64, Question>,
     packages: BTreeMap<DeviceId, KeyPackage>,
+    /// Devices of which an expired package has come.
+    excused: BTreeSet<DeviceId>,
     /// Whether the open questions have been put on this connection.
     sent: bool,
     pub(super) repeat: Repeat,
@@ -81,6 +83,11 @@ impl Claims {
 
     pub(super) fn hold(&mut self, device: DeviceId, package: KeyPackage) {
         self.packages.insert(device, package);
+    }
+
+    /// Notes an expired package, and returns whether it is this device's first.
+    pub(super) fn excuse(&mut self, device: DeviceId) -> bool {
+        self.excused.insert(device)
     }
 
     /// These devices' packages may have been used, so they must not be used again.

@@ -29,6 +29,8 @@ impl Group {
         let Some(Question::Package(device)) = self.claims.answered(claimed.id) else { return };
         match self.check_package(device, &claimed.key_package, cx) {
             Ok(package) => self.claims.hold(device, package),
+            // The device may have slept on the answer, so it claims once more.
+            Err(denial) if denial.reason == Reason::Expired && self.claims.excuse(device) => {}
             Err(denial) => self.wishes.give_up(device, &denial, cx),
         }
     }

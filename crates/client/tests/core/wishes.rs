@@ -300,3 +300,24 @@ fn the_last_member_can_leave() {
     assert!(matches!(world.grant(0, group, Wish::Leave), Outcome::Done { .. }));
     assert_eq!(world.view(0, group).status(), Status::Removed);
 }
+
+#[test]
+fn a_key_package_that_arrives_expired_is_claimed_once_more() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    let mut stocks = world.requests.iter().filter_map(|(phone, request)| match &request.kind {
+        Some(Kind::Stock(stock)) if *phone == newcomer => Some(stock.one_time[0].clone()),
+        _ => None,
+    });
+    let mut stale = stocks.next_back();
+    world.skip_days(65);
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Claimed(claimed)) = &mut notice.kind {
+            claimed.key_package = stale.take().unwrap_or(claimed.key_package.clone());
+        }
+        vec![notice]
+    });
+    let outcome = world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    assert!(matches!(outcome, Outcome::Done { .. }), "{outcome:?}");
+}

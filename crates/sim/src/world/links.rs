@@ -42,6 +42,7 @@ impl World {
             Action::Dial { link: id, to, .. } => {
                 let server = self.federation.relays.iter().position(|it| it.name == to.name);
                 let server = server.expect("a device dials only relays that exist");
+                tracing::trace!(target: "sim", "{:.3?} phone {phone} dials node {server}", self.elapsed());
                 // TCP, TLS and the upgrade take two round trips before the server hears of it.
                 let (up, down) = (self.now() + 4 * self.one_way(phone, server), self.now());
                 self.links_made += 1;
