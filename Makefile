@@ -1,4 +1,4 @@
-.PHONY: demo web test-web bench-web setup wasm-check test lint soak bench fuzz audit
+.PHONY: demo web test-web bench-web setup wasm-check test lint soak bench fuzz deny audit
 
 # Where `make setup` puts Rust, if it has to.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -41,6 +41,11 @@ bench-web: web
 	cargo build --locked -p hawser-cli --bin hawser --example crowd
 	@export MEASURE=1; $(BROWSER_TESTS)
 
+## audit: faults under load, checked from outside (BIN=DIR uses binaries already built; SEED=N repeats a seed)
+audit: $(if $(BIN),,setup)
+	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
+	python3 audit/run.py $(or $(BIN),$(or $(CARGO_TARGET_DIR),target)/release) $(if $(SEED),--seed $(SEED))
+
 SEEDS ?= 10000
 # Optimised, but with every assertion and overflow check on.
 SOAK := --profile soak --locked
@@ -81,8 +86,8 @@ $(CARGO_FUZZ):
 
 CARGO_DENY := target/tools/bin/cargo-deny
 
-## audit: the dependencies' licences, sources and advisories (it fetches the RustSec database)
-audit: $(CARGO_DENY)
+## deny: the dependencies' licences, sources and advisories (it fetches the RustSec database)
+deny: $(CARGO_DENY)
 	$(CARGO_DENY) check licenses sources advisories
 
 $(CARGO_DENY):
