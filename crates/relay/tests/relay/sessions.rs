@@ -81,7 +81,7 @@ fn a_hello_that_the_node_has_not_answered_is_repeated() {
     assert_eq!(rig.gateway.poll_command(rig.now).as_ref(), Some(first));
     let busy = About::subject(Subject::Hello).refuse(Overloaded.because("busy"));
     rig.gateway.handle_update(rig.now, Update::Notify(*caller, Box::new(busy)));
-    rig.wait(Duration::from_secs(2));
+    rig.wait(Duration::from_secs(1));
     assert_eq!(rig.gateway.poll_command(rig.now).as_ref(), Some(first));
 }
 
@@ -178,6 +178,10 @@ fn a_device_that_asks_without_reading_cannot_pile_up_answers() {
     assert_eq!(rig.refusals(caller.session), [(Subject::Enter, Overloaded); 2]);
     rig.updates.extend(vec![Update::Notify(caller, Box::new(Retry {}.into())); 40_000]);
     assert_dismissed(&mut rig, caller.session, Subject::Connection, Overloaded);
+
+    let pinger = greeted(&mut rig).session;
+    (0..40_000).for_each(|_| rig.send(pinger, Ping {}));
+    assert_dismissed(&mut rig, pinger, Subject::Connection, Overloaded);
 }
 
 #[test]
