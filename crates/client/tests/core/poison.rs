@@ -119,3 +119,19 @@ fn lone_reports_cause_one_reseat_and_cost_the_others_nothing() {
         assert_eq!(world.phones[phone].heard(group), ["0", "1", "2", "3"]);
     }
 }
+
+#[test]
+fn members_that_were_reseated_replace_their_last_resort_keys_within_hours() {
+    let mut world = World::new(1);
+    world.config.rotate_every_ms = Some(7 * crate::world::DAY_MS);
+    let group = world.form_group(2, Default::default());
+    poison_for(&mut world, 1, group);
+    assert_eq!(reseats(&world, group), 1);
+    let key =
+        |world: &World| world.view(0, group).keys().unwrap().own_member().encryption_key().to_vec();
+    let reseated = key(&world);
+    world.run(2 * 3_600_000);
+    assert_eq!(key(&world), reseated);
+    world.run(4 * 3_600_000);
+    assert_ne!(key(&world), reseated);
+}

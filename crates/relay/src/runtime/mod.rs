@@ -7,6 +7,7 @@
 //! ```
 
 mod admin;
+mod backlog;
 pub(crate) mod devices;
 mod error;
 mod listener;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hawser_cluster::Driver;
 
+use super::backlog::Backlog;
 use super::error::RelayError;
 use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
@@ -26,7 +27,7 @@ pub(super) fn run(
     rest: Duration,
     shared: &Shared,
 ) -> Result<(), RelayError> {
-    let mut mail = Vec::new();
+    let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let mut leaving_since = None;
     let mut began = Instant::now();
@@ -35,7 +36,8 @@ pub(super) fn run(
         driver.flush(node.cluster_mut());
         let rested = node.deadline().min(began + rest);
         std::thread::sleep(rested.saturating_duration_since(Instant::now()));
-        let deadline = if shared.node.may_sleep() { node.deadline() } else { Instant::now() };
+        let idle = backlog.is_empty() && shared.node.may_sleep();
+        let deadline = if idle { node.deadline() } else { Instant::now() };
         driver.turn(node.cluster_mut(), Some(deadline))?;
 
         let now = now();
@@ -44,10 +46,7 @@ pub(super) fn run(
         shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {
-                NodeMail::Command(command) => {
-                    shared.obey(&command);
-                    node.handle_command(command);
-                }
+                NodeMail::Command(command) => backlog.push(began, command, &mut node, shared),
                 NodeMail::Done(done) => node.handle_done(*done),
                 NodeMail::Visit(visit) => visit(&mut node),
                 NodeMail::Renew(tls) => driver.renew_tls(*tls)?,
@@ -58,6 +57,7 @@ pub(super) fn run(
                 }
             }
         }
+        backlog.serve(began, &mut node, shared);
         node.advance()?;
 
         sort_updates(&mut node, &mut batches);
@@ -69,6 +69,7 @@ pub(super) fn run(
         while let Some(job) = node.poll_job() {
             workers.submit(job);
         }
+        backlog.judge(began, &node, shared);
     }
     Ok(())
 }

@@ -23,6 +23,8 @@ pub(super) struct Shared {
     pub(super) gateways: Vec<GatewayPost>,
     /// The weight of the commands that the node has not finished with.
     commanded: AtomicUsize,
+    /// Whether they have been waiting too long.
+    late: AtomicBool,
     /// Set when every thread should return.
     stopped: AtomicBool,
 }
@@ -67,6 +69,7 @@ impl Shared {
             node,
             gateways: gateways.into_iter().map(post).collect(),
             commanded: 0.into(),
+            late: false.into(),
             stopped: false.into(),
         }
     }
@@ -77,7 +80,11 @@ impl Shared {
             self.commanded.fetch_add(commands.iter().map(weight).sum(), Ordering::Relaxed);
             self.node.post(commands.drain(..).map(NodeMail::Command));
         }
-        self.commanded.load(Ordering::Relaxed) > CONGESTION
+        self.commanded.load(Ordering::Relaxed) > CONGESTION || self.late.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn set_late(&self, late: bool) {
+        self.late.store(late, Ordering::Relaxed);
     }
 
     /// The node is carrying out a command.

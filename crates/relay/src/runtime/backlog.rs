@@ -1,0 +1,81 @@
+//! Requests that the node's thread had no time for in their round.
+//!
+//! A round that took them all could outlast an election timeout, and the node's peers would give it
+//! up just when it is needed most. So rounds are bounded, and only what shuts a device out, or
+//! lets one read, is never kept waiting.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use super::shared::Shared;
+use crate::link::Command;
+use crate::node::Node;
+use crate::overload::is_removal;
+
+/// The time in each round for requests that can wait.
+const SHARE: Duration = Duration::from_millis(20);
+/// While requests wait longer than this, gateways refuse new ones.
+const PATIENCE: Duration = Duration::from_millis(300);
+/// So they do after two rounds in a row this long. Passing a request on is cheap, and it is
+/// applying everyone's that fills a node's time.
+const LONG_ROUND: Duration = Duration::from_millis(80);
+/// How many requests are taken between looks at the clock, and so the fewest in a round.
+const RUN: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    waiting: VecDeque<(Instant, Command)>,
+    /// How many rounds in a row have been long.
+    long_rounds: u32,
+    /// How many records the node had applied after the last.
+    records: u64,
+}
+
+impl Backlog {
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub(super) fn push(
+        &mut self,
+        now: Instant,
+        command: Command,
+        node: &mut Node,
+        shared: &Shared,
+    ) {
+        if matches!(&command, Command::Request(_, request) if !is_removal(request)) {
+            return self.waiting.push_back((now, command));
+        }
+        // Unless there is a crowd, it keeps its place.
+        if self.waiting.len() <= RUN {
+            self.run(node, shared);
+        }
+        shared.obey(&command);
+        node.handle_command(command);
+    }
+
+    /// Gives the node one round's share.
+    pub(super) fn serve(&mut self, began: Instant, node: &mut Node, shared: &Shared) {
+        self.run(node, shared);
+        while !self.is_empty() && began.elapsed() < SHARE {
+            self.run(node, shared);
+        }
+    }
+
+    /// Tells gateways, at the end of a round, whether the node has fallen behind.
+    pub(super) fn judge(&mut self, began: Instant, node: &Node, shared: &Shared) {
+        let before = std::mem::replace(&mut self.records, node.stats().records);
+        // A long round with little in it was held up by something that refusals would not help.
+        let long = began.elapsed() > LONG_ROUND && self.records - before >= RUN as u64;
+        self.long_rounds = if long { self.long_rounds.saturating_add(1) } else { 0 };
+        let late = self.waiting.front().is_some_and(|(since, _)| began - *since > PATIENCE);
+        shared.set_late(late || self.long_rounds > 1);
+    }
+
+    fn run(&mut self, node: &mut Node, shared: &Shared) {
+        for (_, command) in self.waiting.drain(..self.waiting.len().min(RUN)) {
+            shared.obey(&command);
+            node.handle_command(command);
+        }
+    }
+}
