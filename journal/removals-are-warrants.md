@@ -26,8 +26,8 @@ is logged, and the gate shuts until somebody has, so a removal takes effect even
 Two details took thought:
 
 - A warrant outlives its epoch, so it could be replayed against a device that has since been added
-  again. It names the asker's epoch, and the relay refuses it for a later seat. Members cannot make
-  that check, as a joiner does not know when the others came; a relay that skips it can only get a
-  member removed, which it could also do in effect by not serving it.
+  again. It names the asker's epoch, and the relay refuses it for a later seat. A member checks that
+  too, but only for seats that it saw begin, as a joiner does not know when the others came. A relay that
+  skips it can only get a member removed, which it could also do in effect by not serving it.
 - Of two members that ask to remove each other, the first to be heard stays. Carrying out both
   would leave a group of two with nobody to commit.

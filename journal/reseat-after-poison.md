@@ -9,7 +9,7 @@ and those offline miss every message until they come back and do the same.
 
 ## Options
 
-*Only the first and last were built. The costs are calculated; `docs/performance.md` has what was measured.*
+*Only the first and last were built. The costs are calculated; `SECURITY.md` has what was measured.*
 
 | | Commits | Offline members | New trust |
 |---|---|---|---|
@@ -32,7 +32,7 @@ group, name the same epoch, its author may not commit for an hour, which leaves 
 - The record is about 750 bytes for each member, and every member downloads it: 6 MB at 8,000. The tree
   comes out blank and needs repair. That is why reports are rationed.
 - It uses last-resort key packages, which the leader has at hand, so until members next rotate, their
-  leaves are only as fresh as those.
+  leaves are only as fresh as those. They rotate within about four hours.
 - The rationing is the leader's soft state. A failover forgets it.
 
 ## A hole found on the way
