@@ -27,6 +27,7 @@ Each has a regression test of its own, since any change to a core changes what a
 | client | **A new member missed messages (P9).** It was asking to rejoin an expired seat when it was added again, and took the late answer, which has no Welcome, for an unreadable one. | That answer is passed over. |
 | relay | **One slow clock changed answers.** With one of three nodes down, the agreed time is the lower of two clocks. A device then stocked key packages that had expired years ago, and could not be added. | The agreed time is never below the logs' latest, plus the time since. |
 | client | A Welcome kept past its thirty days, whose key the device had dropped, was reported as a member's bad commit. | It is a gap of expiry. |
+| client | A seat that expired between its offer and its Entry ended the device's messages and wishes with no word of why. | It reports a gap, and its removal. |
 | sequencer | If every member had left and that record had expired, a returning member asked to rejoin for ever. | The end is logged again for a member that still asks. |
 | sequencer | A claim repeated two months later got its first key package again, by then expired, and the addition was refused. | A claim is remembered only while its package may be handed out. |
 | client | The same refusal, from a package held or left unread through a long absence, or from a clock left behind by sleeping on an unread Ready. | An expired package is claimed again, and a package's start corrects the clock. |
@@ -36,13 +37,16 @@ Each has a regression test of its own, since any change to a core changes what a
 | relay | With the page cache off and little credit, each kilobyte cost a whole read of history. | The latest four pages always stay. |
 | sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
 
-No seed forked a log or lost a record on the relay. Those layers had been simulated alone; the bugs were between layers.
+No seed forked a log, and no fault destroyed a record on the relay. Those layers had been simulated alone; the bugs were between layers.
 
 ## Still open
 Thirty days are counted from a record's time, which is set before it is committed. If the whole cluster stops for a month
 with a message in flight, that message is acknowledged afterwards and expires at once, and a device that missed it raises
-an alarm. One seed has shown this, and the check still fails it. Counting from the commit needs a time that replicas agree
+an alarm. Two seeds in 15,000 showed this, and the check still fails them. Counting from the commit needs a time that replicas agree
 on, and a stopped cluster cannot be told from a leap of its clocks.
+
+One seed in 15,000 did not drain in 90 s. With 1 KiB segments and 4 KiB fetched at a time, each seat that a returning device
+entered took 12 s or more. It was still making progress, and the cause has not been confirmed.
 
 ## Where the simulator was wrong
 Its first rules failed runs that were right, and were changed:

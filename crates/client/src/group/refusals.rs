@@ -13,7 +13,7 @@ use super::claims::{Claims, Question, has_expired};
 use super::{Group, Standing};
 use crate::context::Scope;
 use crate::directory;
-use crate::event::{Failure, GroupEvent, Lie};
+use crate::event::{Failure, GapCause, GroupEvent, Lie};
 use crate::roster::Roster;
 
 /// A node that denies a seat may only be behind, but not for this many repeats.
@@ -124,10 +124,12 @@ impl Group {
                 self.unseat(epoch + 1, None, cx)
             }
             (Subject::Enter, Standing::Invited | Standing::Removed) if denied => {
-                self.seats.pop_first();
+                let offered = self.seats.pop_first();
                 self.knocked = false;
-                if self.seats.is_empty() {
-                    self.close(refusal.number, &Failure::Moot, cx);
+                // The seat has ended and been forgotten since it was offered.
+                if let Some((from, epoch)) = offered.filter(|_| self.seats.is_empty()) {
+                    cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
+                    self.unseat(epoch.saturating_add(1), None, cx);
                 }
             }
             (Subject::Enter, Standing::Invited | Standing::Removed)

@@ -2,7 +2,7 @@
 
 use hawser_client::{Failure, GapCause, GroupEvent, Outcome, Status, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Entry, Subject, notice::Kind};
+use hawser_protocol::wire::{Entry, Reason, Subject, notice::Kind};
 
 use crate::world::{Crash, DAY_MS, World};
 
@@ -229,4 +229,19 @@ fn a_late_answer_to_a_rejoin_is_not_taken_for_a_welcome() {
     });
     world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
     world.verify(group);
+}
+
+#[test]
+fn a_device_is_told_when_a_seat_that_it_never_entered_has_expired() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.intercept = Box::new(|request| {
+        let forgotten = request.about().refusal(Reason::NotAMember.because("no seat"));
+        (request.about().subject == Subject::Enter).then(|| vec![forgotten.into()])
+    });
+    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
+    let last = world.phones[newcomer].events(group).last();
+    assert!(matches!(last, Some(GroupEvent::Removed { by: None, .. })), "{last:?}");
 }
