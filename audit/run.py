@@ -40,7 +40,7 @@ def play_workload(binaries, folder, seed, workload):
     struck = sum(bool(fault["nodes"]) for fault in report["faults"])
     if not struck:
         problems.append("no fault struck")
-    return f"{verdict.summary()}, {struck} faults", problems
+    return f"{verdict.summary()}, {struck} of {len(report['faults'])} faults struck", problems
 
 
 def play_blackbox(binaries, folder, seed):
