@@ -25,8 +25,8 @@ several times oversubscribed, the relays used 2.8 cores: 1.6 in gateways, 0.8 in
 - Nearly 60% of a gateway's time is in `writev`, loopback's receiving side included. Encryption is
   about 4%, so a record layer of our own would gain little.
 - A connection gets about five records a second, so gathering for a few milliseconds merges few
-  writes. What `gather_us` saves is wake-ups, of which the gateways had 21,700 a second.
+  writes. What gathering saves is wake-ups, of which the gateways had 21,700 a second.
 
 Runs with 1, 2 and 4 gateways, and with 0, 1 and 4 ms of gathering, decided nothing: the other work
-moved excess p99 between 32 ms and 15 s. **The defaults, up to four gateways and 1 ms, are reasoned
-and not yet measured.**
+moved excess p99 between 32 ms and 15 s. A quiet machine [settled it later](one-wait-on-a-pulse.md): leaders now gather for
+everyone, and a gateway rests only when its rounds come less than a millisecond apart.

@@ -33,3 +33,5 @@ Beyond 4 ms little CPU is left to save, and 10 ms would spend most of the budget
 2 ms apart; I did not vary that. At 40 nodes frames cost about four times as much, which is why the default is not 2 ms.
 
 Forwarding inside regions was not built.
+
+Relays have since moved the gathering to [a pulse at the leader](one-wait-on-a-pulse.md), and run with a tick of 0.5 ms.
