@@ -61,7 +61,6 @@ fn once_a_revocation_is_confirmed_no_group_takes_a_message_that_the_lost_phone_c
     let stolen = |group| quay.handsets[lost].device.group(group).unwrap().keys().unwrap().clone();
     let (stolen, device) = (groups.map(stolen), quay.id(lost));
     let mut thief = quay.line(lost);
-    let mut senders = [1, 2].map(|at| quay.line(at));
     // No member is there to commit the removal, and two senders still hold the old keys.
     (1..=lost).for_each(|at| quay.set_online(at, false));
     quay.handsets[0].passes =
@@ -72,14 +71,12 @@ fn once_a_revocation_is_confirmed_no_group_takes_a_message_that_the_lost_phone_c
     quay.handsets[0].device.revoke(device, now_ms());
     let confirmed = Event::Revoked { device, result: Ok(()) };
     quay.run_until("confirmation", |quay| quay.handsets[0].events.contains(&confirmed));
-    for (group, (at, line)) in
-        groups.into_iter().flat_map(|group| [(group, (1, 0)), (group, (2, 1))])
-    {
+    for (group, at) in groups.into_iter().flat_map(|group| [(group, 1), (group, 2)]) {
         let mut keys = quay.handsets[at].device.group(group).unwrap().keys().unwrap().clone();
         let ciphertext =
             keys.encrypt(b"\x01hi", &sequence_data(1), Padding::None, &mut rand::rng());
         let post = Post { group, ciphertext: ciphertext.unwrap().into() };
-        assert_eq!(super::quay::refusal(&mut senders[line], post.into()).reason(), Reason::Halted);
+        assert_eq!(quay.refusal(at, post).reason(), Reason::Halted);
     }
     let (reason, elapsed) = hung_up.join().unwrap();
     println!("cut off after {elapsed:?}");

@@ -10,7 +10,8 @@ use hawser_client::{
 use hawser_mls::{CommitRequest, Group};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{
-    Commit, DeviceFrame, Message, Notice, Policy, Refusal, RelayFrame, Request, notice::Kind,
+    Commit, DeviceFrame, Message, Notice, Policy, Reason, Refusal, RelayFrame, Request,
+    notice::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity};
 
@@ -232,9 +233,18 @@ impl Quay {
         })
     }
 
-    /// The refusal of a request that is made in a handset's name.
+    /// The refusal of a request that is made in a handset's name, passing over a node that is only
+    /// between leaders.
     pub(super) fn refusal(&self, at: usize, request: impl Into<Request>) -> Refusal {
-        refusal(&mut self.line(at), request.into())
+        let request = request.into();
+        eventually("a refusal", || {
+            let mut line = self.line(at);
+            line.send(vec![request.clone()]);
+            let mut notices = std::iter::from_fn(|| line.next().ok());
+            let refusal =
+                notices.find_map(|it| if let Kind::Refusal(it) = it { Some(it) } else { None });
+            refusal.filter(|it| it.reason() != Reason::Unavailable)
+        })
     }
 }
 
@@ -304,17 +314,6 @@ impl Handset {
             Action::Close { link } => drop(self.lines.remove(&link)),
         }
     }
-}
-
-/// Repeats a request until it is refused, by a node that is not merely between leaders.
-pub(super) fn refusal(line: &mut Line, request: Request) -> Refusal {
-    eventually("a refusal", || {
-        line.send(vec![request.clone()]);
-        let mut notices = std::iter::from_fn(|| line.next().ok());
-        let refusal =
-            notices.find_map(|it| if let Kind::Refusal(it) = it { Some(it) } else { None });
-        refusal.filter(|it| it.reason() != hawser_protocol::wire::Reason::Unavailable)
-    })
 }
 
 pub(super) fn now_ms() -> u64 {
