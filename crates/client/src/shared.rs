@@ -19,7 +19,7 @@ use memo::Memo;
 /// Roughly the most memory in each cache. Commits are kept for devices that are far behind.
 const COMMIT_BYTES: usize = 4 << 30;
 const ROSTER_BYTES: usize = 1 << 30;
-const SIGNATURES: usize = 1 << 20;
+const SIGNATURES: usize = 1 << 24;
 /// Roughly what an epoch adds to the tree that it shares with the one before.
 const EPOCH_BYTES: usize = 8 << 10;
 

@@ -30,6 +30,9 @@ use crate::script::Zero;
 
 /// How many phones may be enrolling at once.
 const ENROLLING: u64 = 400;
+/// The pace at which all crowds together register groups. Every tree goes to every relay, and this
+/// is about 40 MB of them a second.
+const FOUNDING_A_SEAT: Duration = Duration::from_micros(14);
 /// Switchboards are given the plan in slices this long, each a slice or more ahead of its time.
 const LOOKAHEAD: Duration = Duration::from_millis(100);
 
@@ -178,7 +181,12 @@ impl Crowd {
     }
 
     fn found(&mut self) -> Answer {
+        let mut due = Instant::now();
         for group in self.around.plan.groups() {
+            // Time lost in waiting for other parts is not made up.
+            due =
+                due.max(Instant::now() - LOOKAHEAD) + FOUNDING_A_SEAT * group.founders.len() as u32;
+            thread::sleep(due.saturating_duration_since(Instant::now()));
             self.begun += u64::from(self.seating.give(group.founders[0], Input::Found));
             self.wait_for_all_but(ENROLLING / 4);
         }

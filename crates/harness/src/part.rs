@@ -85,7 +85,8 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         thread::sleep(zero.until(plan.start() - REST - left));
         Ok(())
     })?;
-    ensure!(Instant::now() < start, "set-up ended {:.0?} after --start", start.elapsed());
+    // One part that gave up would waste all the others, and warm-up is not measured.
+    ensure!(Instant::now() < zero.0, "set-up ended {:.0?} after --start", start.elapsed());
     performance::watch("Waiting for the start", zero, plan.start() - REST / 3, || {});
     conductor.cue(&Cue::Present)?;
     conductor.cue(&Cue::Play(zero.0.into()))?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use hawser_protocol::wire::{Federation, Relay};
 use hawser_protocol::{PATH, limits};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use rustix::io::Errno;
 use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -77,6 +78,12 @@ impl Link {
         let name = ServerName::try_from(relay.name.clone()).map_err(io::Error::other)?;
         let mut socket = match TcpStream::connect(directory.address(relay)?) {
             Err(error) if is_the_networks_fault(&error) => return Ok(Self::Down),
+            // When relays falter, every phone races several dials. One that is lost is tried again.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
+                static WARN: Once = Once::new();
+                WARN.call_once(|| eprintln!("Out of descriptors: some of the phones' dials fail."));
+                return Ok(Self::Down);
+            }
             socket => socket?,
         };
         socket.set_nodelay(true)?;
