@@ -11,6 +11,8 @@ use crate::violation::Violation;
 pub struct Observations {
     /// The workload's name, for headings.
     pub name: String,
+    /// Whether the system under test has no keys, so that its epochs only say who is a member.
+    pub keyless: bool,
     /// The faults that struck, in order of time.
     pub faults: Vec<Struck>,
     /// What the relay's nodes used.

@@ -55,6 +55,16 @@ impl Conductor {
     /// Shares out the devices of `casting.part`, and waits until their phones are made.
     pub(crate) fn start(plan: &Plan, casting: &Casting, cores: &Cores) -> anyhow::Result<Self> {
         let _phase = Phase::begin("Dealing keys");
+        Self::start_as("crowd", plan, casting, cores)
+    }
+
+    /// Likewise, with crowds that run this subcommand.
+    pub(crate) fn start_as(
+        role: &str,
+        plan: &Plan,
+        casting: &Casting,
+        cores: &Cores,
+    ) -> anyhow::Result<Self> {
         Record::clear(&casting.out)?;
         let _ = fs::remove_dir_all(casting.out.join("wire"));
         fs::create_dir_all(casting.out.join("wire"))?;
@@ -71,7 +81,7 @@ impl Conductor {
             Self { crowds: Vec::new(), answers, commits: Default::default(), patience };
         for crowd in 0..count {
             let mut command = Command::new("/proc/self/exe");
-            command.arg("crowd").stdin(Stdio::piped()).stdout(Stdio::piped());
+            command.arg(role).stdin(Stdio::piped()).stdout(Stdio::piped());
             let mut process = Process::spawn(command, cores).context("starting a crowd")?;
             let mut cues = process.child.stdin.take().expect("it is piped");
             let mut words = BufReader::new(process.child.stdout.take().expect("it is piped"));

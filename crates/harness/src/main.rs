@@ -14,6 +14,7 @@ mod cue;
 mod lag;
 mod part;
 mod past;
+mod peer;
 mod performance;
 mod phone;
 mod process;
@@ -64,6 +65,9 @@ enum Command {
     /// Play a share of the phones for the process that started this one
     #[command(hide = true)]
     Crowd,
+    /// Likewise, as clients of a peer
+    #[command(hide = true)]
+    PeerCrowd,
 }
 
 fn main() -> ExitCode {
@@ -81,11 +85,15 @@ fn main() -> ExitCode {
 
 fn perform(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Run(options) if options.peer.is_some() => {
+            return peer::run(&options).map(pronounce);
+        }
         Command::Run(options) => return run::run(&options).map(pronounce),
         Command::Merge { summaries, out } => return part::merge(&summaries, &out).map(pronounce),
         Command::Play(options) => part::play(&options)?,
         Command::History { dir } => hawser_checker::history(&dir, BufWriter::new(stdout().lock()))?,
         Command::Crowd => crowd::serve()?,
+        Command::PeerCrowd => peer::serve()?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -18,23 +18,37 @@ use crate::stage::{Director, Stage, StageOptions};
 use crate::{past, performance};
 
 /// Between the last cue and the first action, for the crowds to start on their plans.
-const LEAD_IN: Duration = Duration::from_millis(700);
+pub(crate) const LEAD_IN: Duration = Duration::from_millis(700);
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
     #[command(flatten)]
-    script: Script,
+    pub(crate) script: Script,
     /// Where the report, the record and the relays' logs go
     #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    pub(crate) out: PathBuf,
     #[command(flatten)]
-    stage: StageOptions,
+    pub(crate) stage: StageOptions,
     /// Confine the phones to these cores, as in 8-31
     #[arg(long, value_name = "LIST")]
-    client_cores: Option<Cores>,
+    pub(crate) client_cores: Option<Cores>,
     /// Poison a commit to the largest group after this many seconds, and time the recovery
     #[arg(long, value_name = "SECONDS")]
     poison: Option<u64>,
+    /// Play the workload's messages through another system, for comparison
+    #[arg(long, conflicts_with_all = ["poison", "relay_toml"])]
+    pub(crate) peer: Option<Peer>,
+    /// How many of the peer's streams each region leads
+    #[arg(long, value_name = "N", requires = "peer", default_value_t = 24)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) peer_streams: u32,
+}
+
+/// A system to compare Hawser with.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum Peer {
+    /// NATS JetStream: three replicas, synced, over TLS
+    Nats,
 }
 
 pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use hawser_workload::{Plan, Time, Workload};
+use hawser_workload::{ChangeKind, Plan, Time, Workload};
 use serde::{Deserialize, Serialize};
 
 /// All that fixes a plan.
@@ -30,6 +30,13 @@ impl Script {
             }
         };
         Ok(Plan::new(load().with_context(|| self.workload.display().to_string())?))
+    }
+
+    /// The same, but that `[churn]` changes no keys.
+    pub(crate) fn without_key_churn(&self) -> Self {
+        let mut script = self.clone();
+        script.set.extend(ChangeKind::ALL.map(|kind| format!("churn.{}=0", kind.name())));
+        script
     }
 
     pub(crate) fn name(&self) -> String {

@@ -137,6 +137,9 @@ impl Figures {
         let broken = self.promises.iter().filter(|standing| standing.broken > 0);
         let broken: Vec<String> = broken.map(|standing| standing.promise.to_string()).collect();
         match (broken.is_empty(), self.partial) {
+            (true, false) if self.observed.keyless => {
+                "Every message arrived, once and in order".into()
+            }
             (true, false) => "Every promise held".into(),
             (true, true) => "Nothing broke within this part; merge all parts for a verdict".into(),
             (false, _) => format!("Broken: {}", broken.join(", ")),

@@ -63,6 +63,7 @@ pub(super) fn evidence(summary: &Summary, promise: Promise) -> Option<String> {
             &format!("of {} nodes lost for good", summary.run.nodes),
         ),
         Promise::OneCommit => some(counts.commits, "commits"),
+        Promise::SameSequence | Promise::SameSecrets if observations.keyless => None,
         Promise::SameSequence => some(counts.entries, "entries into epochs"),
         Promise::SameSecrets => some(counts.entries, "exported hashes"),
         Promise::RemovedCannotRead => {

@@ -25,23 +25,23 @@ use crate::progress::Phase;
 
 const REGIONS: [&str; 3] = ["r0", "r1", "r2"];
 /// Below the range that the kernel hands out, so nothing takes a node's port while it is down.
-const PORTS: std::ops::Range<u16> = 20_000..32_000;
+pub(crate) const PORTS: std::ops::Range<u16> = 20_000..32_000;
 const STARTING: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub(crate) struct StageOptions {
     /// The relay to test [default: the `hawser` beside this program]
     #[arg(long, value_name = "PATH")]
-    relay_binary: Option<PathBuf>,
+    pub(crate) relay_binary: Option<PathBuf>,
     /// Add these lines to every relay's configuration
     #[arg(long, value_name = "TOML")]
     relay_toml: Vec<String>,
     /// Confine the relays to these cores, as in 0-7
     #[arg(long, value_name = "LIST")]
-    relay_cores: Option<Cores>,
+    pub(crate) relay_cores: Option<Cores>,
     /// Leave the relays' data in DIR/relays
     #[arg(long)]
-    keep_disks: bool,
+    pub(crate) keep_disks: bool,
 }
 
 impl StageOptions {
@@ -164,7 +164,7 @@ impl Stage {
     }
 
     pub(crate) fn start_delays(&self) {
-        self.network.weather().start_delays();
+        self.network.start_delays();
     }
 
     /// The node that orders a group's commits, according to the first `sound` one that knows.

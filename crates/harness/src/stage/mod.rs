@@ -14,4 +14,5 @@ mod shim;
 mod status;
 
 pub(crate) use faults::Director;
-pub(crate) use local::{Stage, StageOptions};
+pub(crate) use local::{PORTS, Stage, StageOptions};
+pub(crate) use network::Network;

@@ -17,7 +17,7 @@ use super::proxy::{Proxy, Route, Weather};
 const ROUTES_PER_THREAD: usize = 160;
 
 /// All the proxies. They stop with the process.
-pub(super) struct Network {
+pub(crate) struct Network {
     weather: Arc<Weather>,
     addresses: Vec<Vec<SocketAddr>>,
 }
@@ -25,7 +25,7 @@ pub(super) struct Network {
 impl Network {
     /// Listens on `host` for every link between `nodes` for which `delay` gives a one-way time.
     /// Other links are direct. Delays start switched off.
-    pub(super) fn start(
+    pub(crate) fn start(
         host: IpAddr,
         nodes: &[SocketAddr],
         delay: impl Fn(usize, usize) -> Option<Duration>,
@@ -58,8 +58,12 @@ impl Network {
     }
 
     /// What `from` dials to reach `to`.
-    pub(super) fn address(&self, from: usize, to: usize) -> SocketAddr {
+    pub(crate) fn address(&self, from: usize, to: usize) -> SocketAddr {
         self.addresses[from][to]
+    }
+
+    pub(crate) fn start_delays(&self) {
+        self.weather.start_delays();
     }
 
     pub(super) fn weather(&self) -> &Weather {
