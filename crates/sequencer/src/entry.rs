@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub(crate) time_ms: u64,
+    /// Whether its leader cannot vouch that the entries before it were committed in good time.
+    pub(crate) after_delay: bool,
     pub(crate) action: Action,
 }
 

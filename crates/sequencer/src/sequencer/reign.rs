@@ -10,6 +10,7 @@ use crate::desk::Desk;
 use crate::job::DeviceRequest;
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
+use crate::state::STOP_MS;
 
 #[derive(Default)]
 pub(super) struct Reign {
@@ -21,6 +22,8 @@ pub(super) struct Reign {
     /// How many entries have been proposed and applied since it began.
     pub(super) proposed: u64,
     pub(super) applied: u64,
+    /// Since the last proposal, an entry may have been committed long after its time.
+    pub(super) delayed: bool,
     /// Requests to answer once so many entries are applied.
     pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
     /// The time of the latest sweep, proposed or applied.
@@ -42,6 +45,7 @@ impl Sequencer {
             number: self.reigns_begun,
             time_ms: state.time_ms,
             swept_ms: state.swept_ms,
+            delayed: now.wall_ms.saturating_sub(state.time_ms) > STOP_MS,
             ..Reign::default()
         });
         halted.into_iter().for_each(|group| self.schedule(group));

@@ -5,7 +5,6 @@ use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Certificate, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
@@ -49,6 +48,9 @@ impl State {
     ) -> Result<Applied, Denial> {
         let state = &mut self.shards[usize::from(shard)];
         let time_ms = entry.time_ms.max(state.time_ms);
+        if entry.after_delay && !state.groups.is_empty() {
+            state.retention.note_delay(state.time_ms, time_ms);
+        }
         state.time_ms = time_ms;
         let mut effects = Effects { shard, time_ms, out };
         match entry.action {
@@ -143,7 +145,7 @@ impl State {
         let Effects { shard, time_ms, out } = effects;
         let state = &mut self.shards[usize::from(shard)];
         state.swept_ms = time_ms;
-        let retained_ms = time_ms.saturating_sub(RETENTION_MS);
+        let retained_ms = state.retention.advance(time_ms);
         let mut before_ms = retained_ms;
         let mut gone = Vec::new();
         for (id, group) in &mut state.groups {

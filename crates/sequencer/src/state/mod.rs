@@ -4,6 +4,7 @@ mod apply;
 mod checkpoints;
 mod device;
 mod group;
+mod retention;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::apply::Applied;
 pub(crate) use self::device::Device;
 pub(crate) use self::group::{Group, stranger};
+use self::retention::Retention;
+pub(crate) use self::retention::STOP_MS;
 use crate::format::{self, Unreadable};
 use crate::layout::{Layout, ShardId};
 
@@ -51,6 +54,7 @@ pub(crate) struct Shard {
     /// The time of the latest entry.
     pub(crate) time_ms: u64,
     pub(crate) swept_ms: u64,
+    retention: Retention,
     #[serde(serialize_with = "crate::format::sorted")]
     groups: HashMap<GroupId, Arc<Group>>,
     #[serde(serialize_with = "crate::format::sorted")]

@@ -45,3 +45,17 @@ fn history_is_freed_after_30_days_but_a_silent_group_still_works() {
     dock.commit(0, vec![]);
     assert_eq!(dock.post(1, 1), None);
 }
+
+#[test]
+fn thirty_days_run_from_the_acknowledgement_of_a_message_that_a_long_stop_held_up() {
+    let mut dock = Dock::open(2);
+    let kept = |dock: &Dock| dock.node.history[&Stream::Records(GROUP)].contains_key(&2);
+    dock.node.stalled = true;
+    dock.post(1, 1);
+    dock.node.skip_days(40.0);
+    dock.node.resume();
+    dock.node.skip_days(29.9);
+    assert!(kept(&dock));
+    dock.node.skip_days(1.1);
+    assert!(!kept(&dock));
+}

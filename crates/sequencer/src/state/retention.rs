@@ -1,0 +1,34 @@
+//! How far back a shard's history is kept.
+//!
+//! Thirty days run from a record's acknowledgement, but its time is set before that. The two differ
+//! only if the shard stops with records in flight, so what was logged just before a long stop is
+//! kept for thirty days from the restart.
+
+use hawser_protocol::limits::RETENTION_MS;
+use serde::{Deserialize, Serialize};
+
+/// A pause this long is a stop. A shard that is running logs at least a sweep in half this time.
+pub(crate) const STOP_MS: u64 = 2 * 60 * 60 * 1000;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Retention {
+    /// When each stop began and ended, the earliest first.
+    stops: Vec<(u64, u64)>,
+}
+
+impl Retention {
+    /// Entries up to the first of these times may not have been committed until the second.
+    pub(super) fn note_delay(&mut self, from_ms: u64, until_ms: u64) {
+        if until_ms - from_ms > STOP_MS {
+            self.stops.push((from_ms, until_ms));
+        }
+    }
+
+    /// The time of the oldest records that must still be kept.
+    pub(super) fn advance(&mut self, time_ms: u64) -> u64 {
+        let retained_ms = time_ms.saturating_sub(RETENTION_MS);
+        self.stops.retain(|(_, ended_ms)| *ended_ms >= retained_ms);
+        let in_flight_ms = self.stops.first().map(|(began_ms, _)| began_ms.saturating_sub(STOP_MS));
+        retained_ms.min(in_flight_ms.unwrap_or(u64::MAX))
+    }
+}
