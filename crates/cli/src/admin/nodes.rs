@@ -113,8 +113,9 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                 let voters = members.iter().filter(|node| node.standing != Standing::Joining);
                 let dying = voters.clone().filter(|node| goal_of(&node.name).is_some()).count();
                 // A cold start cannot have recorded earlier deaths, so all whom it lacks count.
-                let absent =
-                    voters.clone().filter(|node| !node.live || view.awaited.contains(&node.name));
+                // One that has just answered us is not gone, whatever its peers have yet heard.
+                let absent = (voters.clone().filter(|node| survey.of(&node.name).is_none()))
+                    .filter(|node| !node.live || view.awaited.contains(&node.name));
                 let lost = if view.spare_nodes < 0 { absent.count().max(dying) } else { dying };
                 ensure!(
                     *accept_loss || 2 * lost < voters.count(),
