@@ -35,22 +35,18 @@ Each has a regression test of its own, since any change to a core changes what a
 | client | After an outage, each dead relay in the list cost an idle device up to 24 s. | Only a living relay's refusal earns the long wait. |
 | cluster | A shard whose last change of voters was cut short elected nobody, but its status named no missing node. | The status follows the same rule as the cold start. |
 | relay | With the page cache off and little credit, each kilobyte cost a whole read of history. | The latest four pages always stay. |
+| sequencer | A message in flight when the cluster stopped for a month was acknowledged, and expired at once. | [It is kept for thirty days from the restart](thirty-days-from-the-acknowledgement.md). |
 | sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
 
 No seed forked a log, and no fault destroyed a record on the relay. Those layers had been simulated alone; the bugs were between layers.
 
 ## Still open
-Thirty days are counted from a record's time, which is set before it is committed. If the whole cluster stops for a month
-with a message in flight, that message is acknowledged afterwards and expires at once, and a device that missed it raises
-an alarm. Two seeds in 15,000 showed this, and the check still fails them. Counting from the commit needs a time that replicas agree
-on, and a stopped cluster cannot be told from a leap of its clocks.
-
 One seed in 15,000 did not drain in 90 s. With 1 KiB segments and 4 KiB fetched at a time, each seat that a returning device
 entered took 12 s or more. It was still making progress, and the cause has not been confirmed.
 
 ## Where the simulator was wrong
 Its first rules failed runs that were right, and were changed:
-- The last member is refused a leave, for a stated reason.
+- The last member was refused a leave, for a stated reason. It can leave now, and that allowance is gone.
 - A removal of two devices is done even if another member has added back the first.
 - A seat that began and ended over thirty days ago is owed nothing, and nor is one whose end no device saw.
 - An addition is moot if a commit that no member saw has made it. A message acknowledged inside a gap may have been

@@ -1,0 +1,87 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
+guesses. Each was written at the time, so where one differs from `docs/`, believe `docs/`.
+
+## Keys
+
+- [We wrote the MLS engine, on a persistent tree](own-mls-engine.md)
+- [Members share a commit's validation, and save only what changed](members-share-commits.md)
+- [Signatures have one rule, with faster checks in front of it](one-rule-for-signatures.md)
+- [Test the MLS engine's refusals with a second implementation that validates nothing](forge-with-a-second-model.md)
+
+## The protocol
+
+- [A group is one log, and the log is the only acknowledgement](one-log-per-group.md)
+- [The relay validates commits, and so sees the roster](public-handshakes.md)
+- [The gate runs before the append, on the leader's own tip](gate-before-append.md)
+- [The gate takes messages from the last few epochs](a-short-window.md)
+- [A removal is a signed request, not an MLS proposal](removals-are-warrants.md)
+- [The authority stays offline: an invitation is a one-time key](offline-authority.md)
+- [Every client speaks protobuf over WebSocket over TLS](one-protocol-for-every-client.md)
+- [Public trees live in history, not in the replicated state](trees-in-history.md)
+
+## Storms and decay
+
+- [A storm is folded and then repaired, and a device asks before it builds](fold-rather-than-race.md)
+- [A crowd is folded a subtree at a time, by one of its own](fold-by-subtree.md)
+- [A device that wastes a turn sits out for a while](wasted-turns-are-benched.md)
+
+## The cluster
+
+- [Every node votes in every shard, on an unmodified Raft whose clock we keep](every-node-votes.md)
+- [A replica's id lives only in memory](every-restart-is-suspect.md)
+- [A cold start is an election that must be unanimous](cold-starts-are-unanimous.md)
+- [Replicas compare logs before anyone stands](candidates-stand-in-turn.md)
+- [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
+- [Devices connect elsewhere before a relay lets them go](devices-move-before-a-relay-goes.md)
+- [An operator proves itself with a certificate of its own](operators-have-a-certificate.md)
+
+## History
+
+- [Every node computes its own fragment, and the log holds only seals and manifests](fragments-are-computed-not-sent.md)
+- [A stream's runs are indexed by a tree stored in the archive itself](streams-are-trees-in-the-archive.md)
+- [A keeper holds whole segments as plain files, not runs in fjall](keepers-are-plain-files.md)
+- [Small codes evaluate the erasure locator directly](small-decodes-skip-the-whole-field.md)
+- [After a long stop, what was in flight is kept for thirty days more](thirty-days-from-the-acknowledgement.md)
+
+## Speed
+
+- [The baseline is the first commit that worked, untuned](baseline.md)
+- [A device that cannot keep up falls behind, and is served from history](one-path-for-live-and-catch-up.md)
+- [A gateway works in rounds: all live traffic, then a share for whatever can wait](gateway-rounds.md)
+- [One frame a peer a tick, on two connections](one-frame-a-tick.md)
+- [A message waits once, for a pulse that all nodes share](one-wait-on-a-pulse.md)
+- [The leader sends to every node itself, and every node votes](leaders-send-to-everyone.md)
+- [Huge pages stay on: a relay's memory is mostly data](what-a-relays-memory-holds.md)
+
+## Devices
+
+- [A device saves before it speaks, and retries by forgetting](device-saves-then-speaks.md)
+- [A refused message keeps its number, and a blank fills it](numbers-never-move.md)
+- [Suspect a relay early, and leave it only when another answers](suspect-early-switch-late.md)
+- [A used key is erased by overwriting its seed, in a row that never moves](seeds-that-never-move.md)
+- [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
+- [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
+- [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)
+- [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
+
+## Attack and overload
+
+- [After a poisoned commit, reseat the group instead of resetting it](reseat-after-poison.md)
+- [A store that has been copied changes keys before it sends](copies-change-keys-first.md)
+- [Costly work is rationed by the person, and refused rather than queued](work-is-rationed-by-the-person.md)
+- [A node judges overload by how long its rounds take](overload-is-judged-by-time.md)
+
+## Proof and measurement
+
+- [Simulate the whole system, and judge it only by what devices saw](simulate-the-whole-system.md)
+- [Simulate the cluster with few kinds of fault a run, and demand that it recovers](what-the-cluster-simulator-found.md)
+- [The archive's simulation really loses a minority, at random instants](archive-is-tested-by-losing-a-minority.md)
+- [Power loss is an undo journal in a preloaded library](power-loss-by-undo-journal.md)
+- [The plan keeps seats and connections, and streams messages](plan-streams-its-messages.md)
+- [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
+- [The record is sharded by group as it is written](record-is-sharded-by-group.md)
+- [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
+- [In the load generator, a great group's records wait for everything else](throngs-wait.md)
