@@ -118,6 +118,10 @@ impl Sequencer {
 
     fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
         if let Some(backer) = request.backer() {
+            // It may be in another shard, which may be behind.
+            if self.state.device(backer).is_none() {
+                return Err(Reason::Unavailable.because(format!("{backer} is not enrolled yet")));
+            }
             let person = self.state.active(backer)?.parsed().grant.person;
             let enrolling = matches!(request, DeviceRequest::Enrol(_));
             if enrolling && self.state.devices_of(&person).count() >= PERSON_DEVICES {
