@@ -286,7 +286,11 @@ impl Archive {
 
     /// How safe the shard's history is under the present node list, if its leader has said lately.
     pub fn health(&self, shard: ShardId) -> Option<Health> {
-        self.survey.health(shard, &self.context)
+        let health = self.survey.health(shard, &self.context)?;
+        // The verdict may rest on what this node reported before it lost its disk.
+        let whole =
+            self.audit.audited(shard).is_some() && self.audit.lacking(shard).next().is_none();
+        Some(Health { settled: health.settled && whole, ..health })
     }
 
     /// How much of a shard only its log keeps safe. Stop appending if this grows without end.
