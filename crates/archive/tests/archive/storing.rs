@@ -93,6 +93,21 @@ fn wiping_every_node_in_turn_loses_nothing() {
 }
 
 #[test]
+fn a_node_that_lacks_fragments_never_calls_history_settled() {
+    let config = hawser_archive::Config { repair_bytes_per_s: 75_000, ..uncached() };
+    let mut world = World::new(3, 1, config, 7);
+    world.fill(30);
+    world.run_until("history is settled", |world| world.is_settled());
+    world.swap_disk(NodeId(1), SimDisk::default());
+    for _ in 0..100 {
+        world.cluster.run_for(seconds(1) / 10);
+        let archive = world.cluster.archive(NodeId(1));
+        assert!(archive.health(SHARD).is_none_or(|health| !health.settled));
+    }
+    assert!(world.total(|it| it.lacking_fragments) > 0);
+}
+
+#[test]
 fn repair_keeps_to_its_rate() {
     let config = hawser_archive::Config { repair_bytes_per_s: 75_000, ..uncached() };
     let mut world = World::new(5, 1, config, 7);
