@@ -54,6 +54,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A message waits once, for a pulse that all nodes share](one-wait-on-a-pulse.md)
 - [The leader sends to every node itself, and every node votes](leaders-send-to-everyone.md)
 - [Huge pages stay on: a relay's memory is mostly data](what-a-relays-memory-holds.md)
+- [Play two million devices from a few large machines, in shifts](forty-machines.md)
 
 ## Devices
 

@@ -36,11 +36,16 @@ Each has a regression test of its own, since any change to a core changes what a
 | cluster | A shard whose last change of voters was cut short elected nobody, but its status named no missing node. | The status follows the same rule as the cold start. |
 | relay | With the page cache off and little credit, each kilobyte cost a whole read of history. | The latest four pages always stay. |
 | sequencer | A message in flight when the cluster stopped for a month was acknowledged, and expired at once. | [It is kept for thirty days from the restart](thirty-days-from-the-acknowledgement.md). |
+| archive | A node that was emptied and back within a second was covered by its old report for a few more, so history was called safe. Emptying a second node then lost a segment, as the third had had a full disk. | A node that lacks its own fragments never calls history settled. |
+| sequencer | A leader that had not yet applied a sponsor's or revoker's enrolment refused for good. | It says to wait. |
 | sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
 
-No seed forked a log, and no fault destroyed a record on the relay. Those layers had been simulated alone; the bugs were between layers.
+No seed forked a log. The first 15,000 destroyed no record on the relay either, and we concluded too soon that none would: it took
+100,000 to find the two that did. The layers had been simulated alone, and the bugs were between them.
 
 ## Still open
+Eleven seeds in 100,000 fail; [docs/reliability.md](../docs/reliability.md) lists them.
+
 One seed in 15,000 did not drain in 90 s. With 1 KiB segments and 4 KiB fetched at a time, each seat that a returning device
 entered took 12 s or more. It was still making progress, and the cause has not been confirmed.
 
