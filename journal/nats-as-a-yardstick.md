@@ -49,5 +49,5 @@ range. NATS's CPU for each delivery was lowest when it was starved, presumably b
   by more. Now it asks ever more rarely, until a live message shows where the group stands. The two runs on a swamped
   machine had the first client.
 - **That Hawser would be plainly ahead on waits.** NATS writes to a device at once, and its median excess is 4 to 7 ms
-  against our 11 to 14. Hawser [gathers a device's frames](one-frame-a-tick.md), which we take to be the cause both of
+  against our 11 to 14. Hawser gathers what it writes, [to devices](gateway-rounds.md) and [to nodes](one-frame-a-tick.md), which we take to be the cause both of
   that and of much of its lead in CPU. At p99 the ranges overlap, and a quiet machine is needed to settle it.
