@@ -55,6 +55,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The leader sends to every node itself, and every node votes](leaders-send-to-everyone.md)
 - [Huge pages stay on: a relay's memory is mostly data](what-a-relays-memory-holds.md)
 - [Play two million devices from a few large machines, in shifts](forty-machines.md)
+- [NATS is measured with republish and direct gets, and with no consumers](nats-as-a-yardstick.md)
 
 ## Devices
 
