@@ -44,20 +44,22 @@ pub(crate) fn run(args: Args) -> Result<()> {
         valid_until_ms: after(args.valid_for),
     };
     let code = authority.invite(federation.for_devices(), terms, &mut rand::rng())?.to_code();
-    let Some(app) = args.app else {
-        println!("{code}");
-        return Ok(());
-    };
+    println!("{}", present(&code, args.app.as_deref()));
+    Ok(())
+}
+
+/// An invitation as it is passed on: bare, or as a link to the app, on a terminal under a QR code.
+pub(crate) fn present(code: &str, app: Option<&str>) -> String {
+    let Some(app) = app else { return code.into() };
     // A browser sends no server what follows the `#`.
     let link = format!("{app}#{code}");
-    if stdout().is_terminal() {
-        match QrCode::with_error_correction_level(&link, EcLevel::L) {
-            Ok(qr) => println!("{}", on_white(&qr.render::<Dense1x2>().build())),
-            Err(_) => eprintln!("This federation's invitations are too long for a QR code."),
-        }
+    if !stdout().is_terminal() {
+        return link;
     }
-    println!("{link}");
-    Ok(())
+    match QrCode::with_error_correction_level(&link, EcLevel::L) {
+        Ok(qr) => format!("{}\n{link}", on_white(&qr.render::<Dense1x2>().build())),
+        Err(_) => format!("This federation's invitations are too long for a QR code.\n{link}"),
+    }
 }
 
 /// Cameras want dark on light, whatever the terminal's colours.

@@ -5,6 +5,7 @@ mod chat;
 mod devices;
 mod enrol;
 mod groups;
+mod habits;
 mod json;
 mod messages;
 mod options;
@@ -45,6 +46,15 @@ pub(crate) enum Enrolled {
     Edit(messages::Edit),
     /// Take back one of your messages, and have every member erase it
     Delete(messages::Target),
+    Disappear(habits::Disappear),
+    /// Stay connected, and print a line and ring the bell for each unread message in any group
+    ///
+    /// It begins with those that it has not told of before. A muted group tells only of mentions.
+    Notify,
+    /// Be told of a group's messages only when they mention you
+    Mute(groups::Which),
+    /// Be told of all of a group's messages again
+    Unmute(groups::Which),
     /// Add people to a group, with all their devices
     ///
     /// They can read what is sent from then on, even if they are offline now, and nothing earlier.
@@ -97,6 +107,10 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::React(args) => messages::react(args, session).await,
         Enrolled::Edit(args) => messages::edit(args, session).await,
         Enrolled::Delete(target) => messages::delete(target, session).await,
+        Enrolled::Disappear(args) => habits::disappear(args, session).await,
+        Enrolled::Notify => habits::notify(session).await,
+        Enrolled::Mute(which) => habits::mute(which.find(session).await?, true, session).await,
+        Enrolled::Unmute(which) => habits::mute(which.find(session).await?, false, session).await,
         Enrolled::Add(targets) => changes::add(targets, session).await,
         Enrolled::Remove(targets) => changes::remove(targets, session).await,
         Enrolled::Leave(which) => changes::leave(which.find(session).await?, session).await,

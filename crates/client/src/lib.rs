@@ -7,7 +7,8 @@
 //!
 //! Most programs want [`native::Client`], which is such a driver on tokio and SQLite. It is behind
 //! the default feature `native`. What a person is shown of the events is in [`timeline`], and
-//! [`conversation`] applies the edits, reactions and deletions in that.
+//! [`conversation`] applies the edits, reactions and deletions in that. [`habits`] says what is
+//! unread, and what is worth a notification.
 //!
 //! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
 //! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
@@ -23,6 +24,7 @@ mod directory;
 mod error;
 mod event;
 mod group;
+pub mod habits;
 mod label;
 #[cfg(feature = "native")]
 pub mod native;

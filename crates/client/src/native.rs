@@ -31,9 +31,11 @@
 //! Waiting for the relay has no time limit. Every future here is safe to drop, so wrap it in
 //! [`tokio::time::timeout`].
 
+mod alerts;
 mod client;
 mod driver;
 mod error;
+mod habits;
 mod handle;
 mod links;
 mod lock;
@@ -43,8 +45,10 @@ mod state;
 mod store;
 mod tenure;
 
+pub use alerts::Alerts;
 pub use client::{Client, Ticket};
 pub use error::Error;
+pub use habits::Habit;
 pub use reader::Reader;
 pub use seal::Secret;
 pub use state::State;

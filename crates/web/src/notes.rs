@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_client::timeline::Position;
+use hawser_client::habits::Habits;
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -16,16 +16,6 @@ pub(crate) struct Notes {
     pub(crate) enrolled: bool,
     pub(crate) linking: Option<Linking>,
     pub(crate) groups: BTreeMap<String, Habits>,
-}
-
-/// How this person uses one group.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub(crate) struct Habits {
-    pub(crate) read: Position,
-    pub(crate) muted: bool,
-    /// How long the messages that they send there last, or 0 for good.
-    pub(crate) lifetime_s: u32,
 }
 
 impl Notes {

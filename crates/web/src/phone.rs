@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_client::conversation::{Conversation, Item};
+use hawser_client::conversation::Conversation;
 use hawser_client::timeline::{Entry, Position, Scribe};
 use hawser_client::{CommandError, Device, Event, GroupEvent, LoadError};
 use hawser_protocol::GroupId;
@@ -85,17 +85,16 @@ impl Phone {
         let batch = self.device.poll_batch();
         self.saving_device = batch.is_some();
         let batch = batch.unwrap_or_default();
-        let mut entries = Vec::new();
+        let (mut entries, told) = (Vec::new(), self.newest);
         for entry in self.scribe.write(&self.device, &batch.events, now_ms) {
-            if self.append(entry.clone()) {
-                self.alert(entry.group);
-            }
+            self.append(entry.clone());
             entries.push((self.newest, entry));
         }
         for conversation in self.conversations.values_mut() {
             conversation.expire(now_ms);
             entries.extend(conversation.take_erasures());
         }
+        self.alert(told);
         let notes = json!(self.notes).to_string();
         let changed = self.saving_device || !entries.is_empty() || notes != self.saved_notes;
         self.saved_notes.clone_from(&notes);
@@ -117,31 +116,29 @@ impl Phone {
         news
     }
 
-    /// Returns whether it adds something to show.
-    fn append(&mut self, entry: Entry) -> bool {
+    fn append(&mut self, entry: Entry) {
         self.newest += 1;
         let conversation = self.conversations.entry(entry.group);
         let conversation = conversation.or_insert_with_key(|group| Conversation::new(*group));
-        conversation.push(self.newest, entry).is_some()
+        conversation.push(self.newest, entry);
     }
 
-    /// A mention is told of even in a muted group. Words that are to disappear are left out, as
-    /// the system keeps notifications for as long as it likes.
-    fn alert(&mut self, group: GroupId) -> Option<()> {
-        let (me, name) = (self.device.person(), self.device.group(group)?.name());
-        let said = self.conversations.get(&group)?.items().last().and_then(Item::said)?;
-        let text = if said.expires_ms.is_some() { "A disappearing message" } else { said.text()? };
-        if said.sender.person != me && (!self.notes.habits(group).muted || said.mentions(me)) {
-            let alert = json!({
-                "news": "message",
-                "group": group.to_string(),
-                "name": name,
-                "from": said.sender.person,
-                "text": rows::excerpt(text),
-            });
-            self.alerts.insert(group, alert);
+    /// Notes each group's latest message after a position that is worth a notification.
+    fn alert(&mut self, after: Position) {
+        for group in self.device.groups() {
+            let (id, me) = (group.id(), self.device.person());
+            let Some(conversation) = self.conversations.get(&id) else { continue };
+            if let Some(alert) = self.notes.habits(id).alerts(conversation, after, me).next_back() {
+                let news = json!({
+                    "news": "message",
+                    "group": id.to_string(),
+                    "name": group.name(),
+                    "from": alert.from,
+                    "text": alert.text,
+                });
+                self.alerts.insert(id, news);
+            }
         }
-        Some(())
     }
 
     fn notice(&mut self, event: Event) -> Option<Value> {

@@ -39,7 +39,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
 fn summary(phone: &Phone, group: GroupView) -> Value {
     let (me, habits) = (phone.device.person(), phone.notes.habits(group.id()));
     let conversation = phone.conversations.get(&group.id());
-    let unread = || conversation.into_iter().flat_map(|it| it.unread(habits.read, me));
+    let unread = conversation.map(|it| habits.unread(it, me)).unwrap_or_default();
     json!({
         "id": group.id().to_string(),
         "name": group.name(),
@@ -51,8 +51,8 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
             Status::Removed => "removed",
         },
         "muted": habits.muted,
-        "unread": unread().count(),
-        "mentioned": unread().any(|said| said.mentions(me)),
+        "unread": unread.count,
+        "mentioned": unread.mentioned,
         "backlog": phone.backlogs.get(&group.id()),
         "last": conversation.and_then(|it| Some(rows::row(it, it.items().last()?, me))),
     })

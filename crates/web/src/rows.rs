@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
+use hawser_client::habits::excerpt;
 use hawser_client::timeline::{Cause, Kind};
 use hawser_client::{Label, Listing, Peer};
 use hawser_protocol::wire::{Payload, Policy, Who};
@@ -10,7 +11,6 @@ use serde_json::{Value, json};
 
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
-const EXCERPT_CHARS: usize = 140;
 
 pub(crate) fn row(conversation: &Conversation, item: &Item, me: &str) -> Value {
     let mut row = match &item.body {
@@ -19,10 +19,6 @@ pub(crate) fn row(conversation: &Conversation, item: &Item, me: &str) -> Value {
     };
     (row["position"], row["timeMs"]) = (item.position.into(), item.time_ms.into());
     row
-}
-
-pub(crate) fn excerpt(text: &str) -> String {
-    text.chars().take(EXCERPT_CHARS).collect()
 }
 
 pub(crate) fn policy(policy: &Policy) -> Value {

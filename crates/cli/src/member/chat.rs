@@ -5,17 +5,17 @@
 use std::io::{IsTerminal, Write, stdin, stdout};
 
 use anyhow::Result;
-use hawser_client::native::{Error, State};
-use hawser_client::timeline::{Entry, Errand, Kind};
+use hawser_client::native::{Error, Habit, State};
+use hawser_client::timeline::{Entry, Errand, Kind, Position};
 use hawser_client::{CommandError, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::Payload;
+use hawser_protocol::wire::Text;
 use rustyline_async::{Readline, ReadlineEvent, SharedWriter};
 
 use super::groups::{Which, describe};
 use super::session::{Session, progress};
 use super::text::{self, ALERT, BOLD, DIM};
-use super::{changes, read, verify};
+use super::{changes, habits, read, verify};
 use crate::exit::usage;
 
 const HISTORY: usize = 30;
@@ -25,10 +25,12 @@ const HELP: &str = "\
 /verify            the code to read to another member
 /rotate            replace this device's key
 /rename NAME
+/mute              /unmute
 /quit              or Ctrl-D. To begin a message with a slash, type two";
 
 /// Talk in a group
 ///
+/// Messages in your other groups are told of too, unless those are muted.
 /// Other hawser commands can be used on the same device meanwhile.
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -55,6 +57,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     };
     client.conversation(group).await?;
     let mut reader = client.follow(Some(group), read::back(client, group, HISTORY).await?);
+    let latest = client.entries_before(None, Position::MAX, 1).await?;
+    let mut alerts = client.alerts(latest.first().map_or(0, |(position, _)| *position)).await?;
     let (name, pending) = session.view(group, look).await?;
     session.options.say_aside(format!("{BOLD}{name}{BOLD:#}  {DIM}/help lists commands{DIM:#}"))?;
     let (mut editor, screen) = Readline::new("> ".into())?;
@@ -77,7 +81,17 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                 let (position, entry) = next?;
                 chat.hear(&entry)?;
                 if !reader.has_more() {
-                    read::mark_read(client, group, position).await?;
+                    client.set_habit(group, Habit::Read(position)).await?;
+                }
+            }
+            next = alerts.next() => {
+                let (there, alert) = next?;
+                if there != group {
+                    let name = session.view(there, |it| it.name().to_owned()).await?;
+                    chat.show(format!("      {}", habits::line(&name, &alert)))?;
+                }
+                if there != group || alert.mention {
+                    habits::ring();
                 }
             }
             Ok(()) = state.changed() => {}
@@ -102,7 +116,9 @@ impl Chat<'_> {
         let Some(command) = line.strip_prefix('/').filter(|rest| !rest.starts_with('/')) else {
             let words = line.strip_prefix('/').unwrap_or(line);
             if !words.is_empty() {
-                self.pending.push((client.send(group, &Payload::text(words)).await?.errand, ""));
+                let lifetime_s = client.habits(group).await?.lifetime_s;
+                let text = Text { body: words.into(), lifetime_s, ..Text::default() };
+                self.pending.push((client.send(group, &text.into()).await?.errand, ""));
             }
             return Ok(());
         };
@@ -115,6 +131,10 @@ impl Chat<'_> {
                 let current = session.view(group, verify::current).await?;
                 let (epoch, agreement) = current.ok_or(Error::Command(CommandError::NotAMember))?;
                 return self.show(format!("The code for {}\n", verify::display(epoch, &agreement)));
+            }
+            ("mute" | "unmute", true) => {
+                client.set_habit(group, Habit::Muted(verb == "mute")).await?;
+                return self.show(habits::muting(verb == "mute"));
             }
             ("add", false) => (client.wish(group, Wish::AddPeople(people)).await?, ""),
             ("remove", false) => {

@@ -37,6 +37,9 @@ enum Command {
         /// Only print the invitation; run `hawser devices share` once it has been used
         #[arg(long)]
         no_wait: bool,
+        /// Print a link to the web app at this address, and on a terminal its QR code too
+        #[arg(long, value_name = "URL", env = "HAWSER_APP")]
+        app: Option<String>,
     },
     /// Add one of your devices to every group that this one is in
     Share {
@@ -66,7 +69,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             }
             session.options.say_aside(table(["DEVICE", ""], &rows))
         }
-        Command::Link { expires_in, no_wait } => link(&me, expires_in, !no_wait, session).await,
+        Command::Link { expires_in, no_wait, app } => {
+            link(&me, expires_in, !no_wait, app, session).await
+        }
         Command::Share { device } => share(other(&me, &device, session).await?, session).await,
         Command::Revoke { device } => {
             let device = other(&me, &device, session).await?;
@@ -113,13 +118,21 @@ async fn other(me: &Peer, start: &str, session: &Session) -> Result<DeviceId> {
     }
 }
 
-async fn link(me: &Peer, within: Duration, wait: bool, session: &Session) -> Result<()> {
+async fn link(
+    me: &Peer,
+    within: Duration,
+    wait: bool,
+    app: Option<String>,
+    session: &Session,
+) -> Result<()> {
     // Connecting also tells the device the relays' time, by which the invitation expires.
     own(me, session).await?;
     let (invitation, began) = (session.client.sponsor(within).await?, Instant::now());
     let (code, device) = (invitation.to_code(), invitation.grant.device());
-    eprintln!("On the new device, run `hawser enrol` and paste this. Whoever has it can be you.");
-    session.say(json!({ "code": code, "device": device.to_string() }), &code)?;
+    let how = if app.is_some() { "open" } else { "run `hawser enrol` and paste" };
+    eprintln!("On the new device, {how} this. Whoever has it can be you.");
+    let shown = crate::invite::present(&code, app.as_deref());
+    session.say(json!({ "code": code, "device": device.to_string() }), shown)?;
     if !wait {
         eprintln!("Then, on this one: hawser devices share {}", short(device));
         return Ok(());

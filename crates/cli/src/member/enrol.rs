@@ -17,7 +17,7 @@ use crate::exit::{Stop, usage};
 #[derive(clap::Args)]
 #[command(alias = "enroll")]
 pub(crate) struct Args {
-    /// The invitation. Leave it out to paste it, which keeps it from the shell's history
+    /// The invitation, or a link with one. Leave it out to paste it, which keeps it from the shell's history
     code: Option<String>,
     /// The region whose relays to prefer [default: the federation's first]
     #[arg(long)]
@@ -29,6 +29,8 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     let code = args.code.map_or_else(paste, Ok)?;
+    // A link to the web app has the code after its `#`.
+    let code = code.rsplit('#').next().unwrap_or_default();
     let invitation: Invitation = code.parse().map_err(|why| usage(format!("{why}")))?;
     let regions = &invitation.federation.regions;
     let region = args.region.map_or(Some(0), |name| regions.iter().position(|it| *it == name));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use hawser_client::habits::Unread;
 use hawser_client::{Device, GroupView, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who};
@@ -12,9 +13,6 @@ use super::json as shape;
 use super::session::Session;
 use super::text::{self, BOLD, count, line, names, short, table};
 use crate::exit::usage;
-
-/// Unread messages are counted among this many entries.
-const UNREAD: usize = 1000;
 
 #[derive(clap::Args)]
 pub(crate) struct Which {
@@ -109,13 +107,13 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     groups.sort_by(|one, two| one.0.cmp(&two.0));
     let mut rows = Vec::new();
     for ([name, id, status, devices, epoch], group, mut object) in groups {
-        let seen = session.client.bookmark(&group.to_string()).await?;
-        let entries = session.client.entries_after(Some(group), seen, UNREAD).await?;
-        let unread = entries.iter().filter_map(|(_, entry)| entry.incoming()).count();
-        object["unread"] = json!(unread);
+        let Unread { count, mentioned } = session.client.unread(group).await?;
+        let muted = session.client.habits(group).await?.muted;
+        (object["unread"], object["mentioned"]) = (json!(count), json!(mentioned));
+        object["muted"] = json!(muted);
         session.say(object, "")?;
-        let more = if entries.len() == UNREAD { "+" } else { "" };
-        rows.push([name, id, status, devices, epoch, format!("{unread}{more}")]);
+        let (at, hush) = (if mentioned { " @" } else { "" }, if muted { " (muted)" } else { "" });
+        rows.push([name, id, status, devices, epoch, format!("{count}{at}{hush}")]);
     }
     session.options.say_aside(match rows.is_empty() {
         true => "You are in no group yet. To make one: hawser create NAME PERSON...".into(),

@@ -1,7 +1,7 @@
 //! `hawser read`.
 
 use anyhow::Result;
-use hawser_client::native::Client;
+use hawser_client::native::{Client, Habit};
 use hawser_client::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 
@@ -43,7 +43,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     client.conversation(group).await?;
     let mut position = match args {
         Args { all: true, .. } => 0,
-        Args { new: true, .. } => client.bookmark(&group.to_string()).await?,
+        Args { new: true, .. } => client.habits(group).await?.read,
         Args { after: Some(position), .. } => position,
         Args { last, .. } => back(client, group, last).await?,
     };
@@ -56,7 +56,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             let (position, entry) = reader.next().await?;
             print(position, &entry)?;
             if !reader.has_more() {
-                mark_read(client, group, position).await?;
+                client.set_habit(group, Habit::Read(position)).await?;
             }
         }
     }
@@ -65,7 +65,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         let Some((last, _)) = page.last() else { break };
         page.iter().try_for_each(|(position, entry)| print(*position, entry))?;
         position = *last;
-        mark_read(client, group, position).await?;
+        client.set_habit(group, Habit::Read(position)).await?;
     }
     unsent(session, group).await?.iter().try_for_each(|line| session.options.say_aside(line))
 }
@@ -84,14 +84,6 @@ pub(super) async fn back(client: &Client, group: GroupId, mut lines: usize) -> R
         }
         before = *first;
     }
-}
-
-pub(super) async fn mark_read(client: &Client, group: GroupId, position: Position) -> Result<()> {
-    let name = group.to_string();
-    if client.bookmark(&name).await? < position {
-        client.set_bookmark(&name, position).await?;
-    }
-    Ok(())
 }
 
 pub(super) async fn unsent(session: &Session, group: GroupId) -> Result<Vec<String>> {

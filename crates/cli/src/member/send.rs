@@ -1,7 +1,6 @@
 //! `hawser send`.
 
 use std::io::{IsTerminal, stdin};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_client::timeline::Kind;
@@ -10,6 +9,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::groups::Which;
+use super::habits::lifetime_s;
 use super::session::Session;
 use super::text::count;
 
@@ -29,8 +29,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "NUMBER")]
     reply_to: Option<u64>,
     /// Have every member erase it after this long
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    disappear: Option<Duration>,
+    #[arg(long, value_name = "TIME", value_parser = lifetime_s)]
+    disappear: Option<u32>,
     /// Make the command safe to repeat: a repeat with the same key sends nothing twice
     #[arg(long, value_name = "KEY")]
     once: Option<String>,
@@ -42,8 +42,8 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find(session).await?, &session.client);
     let (mut lines, mut tickets) = (lines(args.text), Vec::new());
-    let seconds = |time: Duration| time.as_secs().max(1).try_into().unwrap_or(u32::MAX);
-    let (reply_to, lifetime_s) = (args.reply_to.unwrap_or(0), args.disappear.map_or(0, seconds));
+    let lifetime_s = args.disappear.unwrap_or(client.habits(group).await?.lifetime_s);
+    let reply_to = args.reply_to.unwrap_or(0);
     let payload = |body| Text { body, reply_to, lifetime_s }.into();
     let mut batch = Vec::new();
     while lines.recv_many(&mut batch, BATCH).await > 0 {

@@ -59,6 +59,39 @@ fn a_group_lives_out_its_life_on_one_relay() {
 }
 
 #[test]
+fn a_muted_group_tells_only_of_mentions_and_nothing_is_told_that_was_read_or_taken_back() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.ok(&["create", "Canteen", "bram"]);
+    ada.ok(&["send", "Quay", "read already"]);
+    bram.expect("Quay", &["ada: read already"]);
+    bram.ok(&["mute", "Canteen"]);
+    bram.ok(&["send", "Quay", "his own"]);
+    let oops = ada.ok(&["send", "Quay", "oops"])[0]["record"].to_string();
+    ada.ok(&["react", "Quay", &oops, "👍"]);
+    ada.ok(&["delete", "Quay", &oops]);
+    ada.ok(&["send", "Canteen", "soup"]);
+    bram.ok(&["status"]);
+
+    let told = bram.spawn(&["notify"]);
+    let hear = |group, words, expected: &str| {
+        ada.ok(&["send", group, words]);
+        let alert = told.next();
+        assert_eq!([text(&alert["name"]), text(&alert["text"])], [group, expected]);
+    };
+    hear("Canteen", "soup, @bram", "soup, @bram");
+    bram.ok(&["unmute", "Canteen"]);
+    hear("Canteen", "pie", "pie");
+    ada.ok(&["disappear", "Quay", "1h"]);
+    hear("Quay", "the code is 7291", "A disappearing message");
+    bram.ok(&["mute", "Quay"]);
+    let standing = |it: &serde_json::Value| json!([it["unread"], it["mentioned"], it["muted"]]);
+    let groups: Vec<_> = bram.ok(&["groups"]).iter().map(standing).collect();
+    assert_eq!(groups, [json!([3, true, false]), json!([1, false, true])]);
+}
+
+#[test]
 fn a_name_that_fits_two_groups_picks_neither() {
     let fleet = Fleet::start(1, "");
     let [ada, mallory] = ["ada", "mallory"].map(|name| Member::enrol(&fleet, name, 0));
@@ -87,7 +120,8 @@ fn enrolling_says_what_is_wrong_and_can_be_tried_again() {
     let status = |args: &[&str], words| {
         thief.command(args).env("HAWSER_PASSPHRASE", words).output().unwrap().status.code()
     };
-    assert_eq!(status(&["enrol", &other, "--passphrase"], "bollard"), Some(0));
+    let link = format!("https://chat.example/#{other}");
+    assert_eq!(status(&["enrol", &link, "--passphrase"], "bollard"), Some(0));
     assert_eq!(status(&["status"], "capstan"), Some(6));
     assert_eq!(status(&["status"], "bollard"), Some(0));
     assert_eq!(

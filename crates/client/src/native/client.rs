@@ -11,8 +11,9 @@ use super::driver::Opening;
 use super::handle::Handle;
 use super::store::{End, Store};
 use super::tenure::{Question, Tenure};
-use super::{Error, Reader, Secret, State};
+use super::{Alerts, Error, Habit, Reader, Secret, State, habits};
 use crate::conversation::Conversation;
+use crate::habits::{Habits, Unread};
 use crate::timeline::{Entry, Errand, Kind, Position};
 use crate::{CommandError, Device, Listing, Wish};
 
@@ -215,20 +216,31 @@ impl Client {
     /// A group's whole timeline as it now reads. This is also what erases from the disk the
     /// messages that have been deleted or have disappeared.
     pub async fn conversation(&self, group: GroupId) -> Result<Conversation, Error> {
-        let (mut conversation, mut after) = (Conversation::new(group), 0);
-        loop {
-            let page = self.entries_after(Some(group), after, PAGE).await?;
-            let Some((last, _)) = page.last() else { break };
-            after = *last;
-            for (position, entry) in page {
-                conversation.push(position, entry);
-            }
-        }
-        conversation
-            .expire(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let mut conversation = self.fold(group, 0).await?;
         let erasures = conversation.take_erasures();
         self.handle.read(move |store| store.replace(&erasures)).await?;
         Ok(conversation)
+    }
+
+    /// How a group is used on this device.
+    pub async fn habits(&self, group: GroupId) -> Result<Habits, Error> {
+        self.handle.read(move |store| habits::load(store, group)).await
+    }
+
+    /// Changes that.
+    pub async fn set_habit(&self, group: GroupId, habit: Habit) -> Result<(), Error> {
+        self.handle.read(move |store| habits::save(store, group, habit)).await
+    }
+
+    /// What waits to be read in a group.
+    pub async fn unread(&self, group: GroupId) -> Result<Unread, Error> {
+        let (habits, me) = (self.habits(group).await?, self.person().await?);
+        Ok(habits.unread(&self.fold(group, habits.read).await?, &me))
+    }
+
+    /// Follows all groups from just after a position, for what is worth a notification.
+    pub async fn alerts(&self, after: Position) -> Result<Alerts, Error> {
+        Ok(Alerts::new(self.handle.clone(), self.person().await?, after))
     }
 
     /// Where the bookmark of this name was last set, or 0.
@@ -241,6 +253,25 @@ impl Client {
     pub async fn set_bookmark(&self, name: &str, position: Position) -> Result<(), Error> {
         let note = format!("bookmark/{name}");
         self.handle.read(move |store| store.set_note(&note, position)).await
+    }
+
+    async fn person(&self) -> Result<String, Error> {
+        self.inspect(|device| device.person().to_owned()).await
+    }
+
+    async fn fold(&self, group: GroupId, mut after: Position) -> Result<Conversation, Error> {
+        let mut conversation = Conversation::new(group);
+        loop {
+            let page = self.entries_after(Some(group), after, PAGE).await?;
+            let Some((last, _)) = page.last() else { break };
+            after = *last;
+            for (position, entry) in page {
+                conversation.push(position, entry);
+            }
+        }
+        conversation
+            .expire(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        Ok(conversation)
     }
 
     async fn send_one(

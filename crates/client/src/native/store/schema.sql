@@ -21,6 +21,6 @@ CREATE INDEX IF NOT EXISTS timeline_by_group ON timeline (group_id);
 CREATE INDEX IF NOT EXISTS timeline_by_errand ON timeline (group_id, errand)
     WHERE errand IS NOT NULL;
 
--- Numbers that are no secret: the region, bookmarks, and the messages sent under each key.
+-- Numbers that are no secret: the region, bookmarks, habits, and the messages sent under each key.
 CREATE TABLE IF NOT EXISTS notes (name TEXT PRIMARY KEY, number INTEGER NOT NULL)
     STRICT, WITHOUT ROWID;

@@ -1,0 +1,78 @@
+//! How a person uses a group on one device, and so what they are told of.
+//!
+//! Habits are the driver's to keep. They never reach a relay, or another device.
+
+use serde::{Deserialize, Serialize};
+
+use crate::conversation::{Conversation, Words};
+use crate::timeline::Position;
+
+const EXCERPT_CHARS: usize = 140;
+
+/// One group's settings on one device.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Habits {
+    /// All up to here has been read.
+    pub read: Position,
+    /// Whether only mentions are worth an [`Alert`].
+    pub muted: bool,
+    /// How long the messages sent from here last, or 0 for good.
+    pub lifetime_s: u32,
+}
+
+/// What waits to be read in a group.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Unread {
+    /// Other people's messages. Reactions and edits do not count.
+    pub count: usize,
+    /// Whether any of them mentions this person.
+    pub mentioned: bool,
+}
+
+/// A message that is worth a notification.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Alert {
+    /// Where it is in the timeline.
+    pub position: Position,
+    /// Who sent it.
+    pub from: String,
+    /// How it begins. Words that are to disappear are left out, as a system keeps notifications
+    /// for as long as it likes.
+    pub text: String,
+    /// Whether it mentions this person.
+    pub mention: bool,
+}
+
+impl Habits {
+    /// What `me` has not read.
+    pub fn unread(&self, conversation: &Conversation, me: &str) -> Unread {
+        let unread = || conversation.unread(self.read, me);
+        Unread { count: unread().count(), mentioned: unread().any(|said| said.mentions(me)) }
+    }
+
+    /// What to tell `me` of the messages after a position, as they now read, oldest first.
+    pub fn alerts<'a>(
+        self,
+        conversation: &'a Conversation,
+        after: Position,
+        me: &'a str,
+    ) -> impl DoubleEndedIterator<Item = Alert> + 'a {
+        conversation.after(after.max(self.read)).iter().filter_map(move |item| {
+            let said = item.said().filter(|it| it.sender.person != me)?;
+            let mention = said.mentions(me);
+            let text = match (&said.words, said.expires_ms) {
+                (Words::Deleted, _) => return None,
+                _ if self.muted && !mention => return None,
+                (_, Some(_)) => "A disappearing message".into(),
+                _ => excerpt(said.text()?),
+            };
+            Some(Alert { position: item.position, from: said.sender.person.clone(), text, mention })
+        })
+    }
+}
+
+/// As much of a message as fits in a notification or a quotation.
+pub fn excerpt(text: &str) -> String {
+    text.chars().take(EXCERPT_CHARS).collect()
+}
