@@ -36,7 +36,7 @@ function Gate() {
           title="Hawser is open in another tab"
           text="Only one tab can hold your keys at a time."
         >
-          <button className="primary" onClick={() => start(true)}>
+          <button className="primary" onClick={() => start("steal")}>
             Use it here
           </button>
         </Splash>
@@ -45,11 +45,20 @@ function Gate() {
       return (
         <Splash
           title="Hawser had to stop"
-          text={`${sentence(standing.why)} What was saved is safe.`}
+          text={`${sentence(standing.why)} Nothing has been deleted.`}
         >
           <button className="primary" onClick={() => start()}>
             Start again
           </button>
+          <Confirm
+            className="quiet danger"
+            title="Erase this device?"
+            text="Do this only if starting again never works. Its keys and messages are deleted for good, and you will need a new invitation."
+            verb="Erase"
+            onConfirm={() => start("erase")}
+          >
+            Erase this device
+          </Confirm>
         </Splash>
       );
     case "empty":
@@ -73,7 +82,7 @@ function Enrolled() {
 
   if (!me) return <Splash busy title="Hawser" />;
   if (me.enrolled) return <Shell me={me} />;
-  const startOver = () => call("erase", {});
+  const startOver = () => start("erase");
   if (me.rejection) {
     const text = `${sentence(me.rejection)} An invitation works once, so ask for a new one.`;
     return (
@@ -108,7 +117,7 @@ function Shell({ me }: { me: Overview }) {
   const [screen, id, part, at] = useRoute();
   return (
     <div className={screen ? "shell deep" : "shell"}>
-      <Groups me={me} current={id} />
+      <Groups me={me} current={id} alone={!screen} />
       <main>
         {screen === "group" ? (
           <InGroup key={id} {...{ me, id, part, at }} />

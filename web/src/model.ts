@@ -139,7 +139,6 @@ export interface Queries {
 /** Each is on disk by the time that it answers. */
 export interface Commands {
   enrol(_: { code: string; region: number }): void;
-  erase(_: object): void;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
   send(_: In<{ text: string; replyTo?: number | null }>): void;
   react(_: In<{ record: number; emoji: string }>): void;
@@ -183,7 +182,10 @@ export interface Answer {
 
 export type News = Alert | Answer | { news: "changed" } | { news: "standing"; standing: Standing };
 
+/** To wait for any other tab that has the device, to take it from one, or to take it and wipe it. */
+export type Start = "wait" | "steal" | "erase";
+
 export type Order =
-  | { order: "start"; steal: boolean }
+  | { order: "start"; how: Start }
   | { order: "network"; online: boolean }
   | { order: "call"; ticket: string; name: keyof Calls; args: object };

@@ -1,6 +1,12 @@
 // A person with a browser, who goes only by what the page shows.
 
-import { test as base, type BrowserContext, expect, type Page } from "@playwright/test";
+import {
+  test as base,
+  type BrowserContext,
+  type BrowserContextOptions,
+  expect,
+  type Page,
+} from "@playwright/test";
 import { Harbor } from "./harbor";
 
 export class Phone {
@@ -58,14 +64,36 @@ export class Phone {
 }
 
 /** Any script error or breach of the content security policy, on any page, fails the test. */
-export function watch(context: BrowserContext, faults: string[]) {
+function watch(context: BrowserContext, faults: string[]) {
   context.on("weberror", (error) => faults.push(String(error.error())));
   context.on("console", (line) => {
     if (line.text().includes("Content Security Policy")) faults.push(line.text());
   });
 }
 
-export const test = base.extend<{ harbor: Harbor; phone: () => Promise<Phone> }>({
+interface Fixtures {
+  harbor: Harbor;
+  phone: (options?: BrowserContextOptions) => Promise<Phone>;
+  /** A browser of its own, with these arguments, whose profile is `${harbor.dir}/profile`. */
+  installed: (...args: string[]) => Promise<Phone>;
+}
+
+export const test = base.extend<Fixtures>({
+  installed: async ({ harbor, playwright, launchOptions }, use) => {
+    const [contexts, faults] = [[] as BrowserContext[], [] as string[]];
+    await use(async (...args) => {
+      const options = { ...launchOptions, args };
+      const context = await playwright.chromium.launchPersistentContext(
+        `${harbor.dir}/profile`,
+        options,
+      );
+      contexts.push(context);
+      watch(context, faults);
+      return new Phone(await context.newPage());
+    });
+    await Promise.all(contexts.map((context) => context.close()));
+    expect(faults).toEqual([]);
+  },
   harbor: async ({}, use) => {
     const harbor = await Harbor.start();
     await use(harbor);
@@ -73,8 +101,8 @@ export const test = base.extend<{ harbor: Harbor; phone: () => Promise<Phone> }>
   },
   phone: async ({ browser }, use) => {
     const [contexts, faults] = [[] as BrowserContext[], [] as string[]];
-    await use(async () => {
-      const context = await browser.newContext();
+    await use(async (options) => {
+      const context = await browser.newContext(options);
       contexts.push(context);
       watch(context, faults);
       return new Phone(await context.newPage());

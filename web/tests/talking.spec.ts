@@ -1,4 +1,5 @@
 import { expect } from "@playwright/test";
+import { opened } from "./burglar";
 import { Phone, test } from "./phone";
 
 const GROUP = "Night shift";
@@ -123,7 +124,7 @@ test("replies, reactions, edits, deletions and rules read alike in a browser and
   await chidi(["send", GROUP, "--disappear=1h", "For now"]);
   await ada.reads(["Berth 5", "Coming", "For now"]);
   expect(JSON.stringify(await chidi(["read", GROUP, "--all"]))).not.toContain("The code is");
-  const stored = await ada.page.evaluate(storedTimeline);
+  const stored = (await opened(ada.page)).map(({ value }) => value).join();
   expect([stored.includes("For now"), stored.includes("The code is")]).toEqual([true, false]);
 
   await test.step("what is written offline, and forbidden meanwhile, fails", async () => {
@@ -206,14 +207,3 @@ test("people are added and removed from a file, and a muted group tells only of 
   await chidi(["send", GROUP, "Over here, @ada"]);
   await expect.poll(() => told).toEqual(["chidi: Loud", "chidi: Over here, @ada"]);
 });
-
-/** Runs in the page. */
-function storedTimeline() {
-  return new Promise<string>((answer) => {
-    const opening = indexedDB.open("hawser");
-    opening.onsuccess = () => {
-      const all = opening.result.transaction("timeline").objectStore("timeline").getAll();
-      all.onsuccess = () => answer(all.result.map((it) => new TextDecoder().decode(it)).join());
-    };
-  });
-}

@@ -1,7 +1,7 @@
 // The page's line to the worker. The page holds no keys, and only the data that it is showing.
 
 import { useEffect, useState, useSyncExternalStore } from "react";
-import type { Alert, Answer, Calls, News, Order, Queries, Standing } from "../model";
+import type { Alert, Answer, Calls, News, Order, Queries, Standing, Start } from "../model";
 import { Signal } from "./signal";
 
 type Args<Name extends keyof Calls> = Parameters<Calls[Name]>[0];
@@ -16,8 +16,8 @@ let tickets = 0;
 
 const post = (order: Order) => worker?.postMessage(order);
 
-/** Starts the worker afresh. With `steal`, it takes the device from any other tab. */
-export function start(steal = false) {
+/** Starts the worker afresh. */
+export function start(how: Start = "wait") {
   worker?.terminate();
   stand({ is: "starting" });
   worker = new Worker(new URL("../worker/main.ts", import.meta.url), { type: "module" });
@@ -30,7 +30,7 @@ export function start(steal = false) {
     }
     if (data.some(({ news }) => news === "changed")) changes.set(changes.get() + 1);
   };
-  post({ order: "start", steal });
+  post({ order: "start", how });
 }
 
 function stand(now: Standing) {

@@ -1,6 +1,6 @@
 import { Copy, Plus, Smartphone, Trash2 } from "lucide-react";
 import { useEffect, useState } from "react";
-import { call, useQuery } from "../app/device";
+import { call, start, useQuery } from "../app/device";
 import { permission } from "../app/notifications";
 import { linkTo } from "../app/route";
 import { count } from "../app/words";
@@ -73,7 +73,7 @@ export function Devices({ me }: { me: Overview }) {
           title="Erase this device?"
           text="Its keys and messages are deleted for good, and you will need a new invitation. Revoke it from another device too."
           verb="Erase"
-          onConfirm={() => attempt(call("erase", {}))}
+          onConfirm={() => start("erase")}
         >
           <Trash2 /> Erase this device
         </Confirm>

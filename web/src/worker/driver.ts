@@ -109,13 +109,6 @@ export class Driver {
 
   private async call({ ticket, name, args }: Call): Promise<News[]> {
     const done: Answer = { news: "answer", ticket };
-    if (name === "erase") {
-      this.links.closeAll();
-      this.core?.free();
-      [this.core, this.reports] = [null, []];
-      await this.store.erase();
-      return [done, this.standing()];
-    }
     try {
       const { code, region } = args as { code: string; region: number };
       if (name === "describe") return [{ ...done, value: JSON.parse(describe(code)) }];

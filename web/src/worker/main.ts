@@ -1,9 +1,11 @@
 // The worker that holds the keys. Of all this browser's tabs, only the one with the lock runs it.
 
 import init from "../../core/core";
-import type { News, Order, Standing } from "../model";
+import type { News, Order, Standing, Start } from "../model";
 import { Driver } from "./driver";
-import { Displaced, Store } from "./store";
+import { Displaced } from "./seeds";
+import { Store } from "./store";
+import { Vault } from "./vault";
 
 const LOCK = "hawser-device";
 /** A tab that is being reloaded lets go within this. */
@@ -15,18 +17,19 @@ const tell = (news: News[]) => postMessage(news);
 const stand = (standing: Standing) => tell([{ news: "standing", standing }]);
 
 onmessage = ({ data: order }: MessageEvent<Order>) => {
-  if (order.order === "start") void start(order.steal);
+  if (order.order === "start") void start(order.how);
   else driver?.obey(order);
 };
 
-async function start(steal: boolean) {
+async function start(how: Start) {
   const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
   try {
     if (!isSecureContext) throw new Error("it must be opened at an https:// address");
     const loading = init();
-    await navigator.locks.request(LOCK, { steal }, async () => {
+    await navigator.locks.request(LOCK, { steal: how !== "wait" }, async () => {
       clearTimeout(waiting);
-      const [[store, saved]] = await Promise.all([Store.open(), loading]);
+      const store = new Store(await Vault.open(how === "erase"));
+      const [saved] = await Promise.all([store.load(), loading]);
       driver = new Driver(store, tell);
       return driver.run(saved);
     });

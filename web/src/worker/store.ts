@@ -1,87 +1,92 @@
-// The device's database. A batch is saved whole and durably, or not at all.
+// A device's pairs, timeline and notes, as values in the vault.
 //
-// Opening it takes a new tenure, and a save under an older one fails. So even a tab that wakes
-// from being frozen, and believes that it still holds the lock, cannot write. As a device says
-// nothing that it has not saved, that tab cannot use a key twice either.
+// Entries are sealed a page at a time, as opening each of 50,000 alone would take seconds.
 
-import { type IDBPDatabase, openDB, unwrap } from "idb";
+import type { Bytes, Vault } from "./vault";
 
-const STORES = ["pairs", "timeline", "meta"];
-const STRICT = { durability: "strict" } as const;
+const PAGE_ENTRIES = 32;
+const [PAIR, PAGE, NOTES] = ["pair/", "page/", "notes"];
 
 export type Batch = [
-  changes: [key: Uint8Array<ArrayBuffer>, value: Uint8Array | null][],
-  entries: [position: number, entry: Uint8Array][],
+  changes: [key: Bytes, value: Bytes | null][],
+  entries: [position: number, entry: Bytes][],
   notes: string,
 ];
 
 export interface Saved {
-  keys: Uint8Array[];
-  values: Uint8Array[];
-  entries: Uint8Array[];
+  keys: Bytes[];
+  values: Bytes[];
+  entries: Bytes[];
   notes: string;
 }
 
-/** Another tab has the device now. */
-export class Displaced extends Error {}
-
 export class Store {
-  private constructor(
-    private db: IDBPDatabase,
-    private tenure: string,
-  ) {}
+  private notes = "";
+  /** The pages that the last entries went into, as the next are likely to go there too. */
+  private recent = new Map<string, Bytes[]>();
+  private newest = 0;
 
-  static async open(): Promise<[Store, Saved | null]> {
-    const upgrade = (db: IDBPDatabase) => STORES.forEach((name) => db.createObjectStore(name));
-    const store = new Store(await openDB("hawser", 1, { upgrade }), crypto.randomUUID());
-    const tx = store.db.transaction(STORES, "readwrite", STRICT);
-    const [keys, values, entries, notes] = await Promise.all([
-      tx.objectStore("pairs").getAllKeys(),
-      tx.objectStore("pairs").getAll(),
-      tx.objectStore("timeline").getAll(),
-      tx.objectStore("meta").get("notes"),
-      tx.objectStore("meta").put(store.tenure, "tenure"),
-      tx.done,
-    ]);
-    const saved = {
-      keys: keys.map((key) => new Uint8Array(key as ArrayBuffer)),
-      values,
+  constructor(private vault: Vault) {}
+
+  async load(): Promise<Saved | null> {
+    const [pairs, pages, notes] = await Promise.all(
+      [PAIR, PAGE, NOTES].map((start) => this.vault.read(start)),
+    );
+    if (pairs.length === 0) return null;
+    const entries = pages.flatMap(([, page]) => split(page));
+    [this.notes, this.newest] = [new TextDecoder().decode(notes[0][1]), entries.length];
+    return {
+      keys: pairs.map(([name]) =>
+        Uint8Array.from(name.slice(PAIR.length), (it) => it.charCodeAt(0)),
+      ),
+      values: pairs.map(([, value]) => value),
       entries,
-      notes,
+      notes: this.notes,
     };
-    return [store, keys.length > 0 ? saved : null];
   }
 
-  save([changes, entries, notes]: Batch): Promise<void> {
-    return this.write((tx) => {
-      const [pairs, timeline, meta] = STORES.map((name) => tx.objectStore(name));
-      for (const [key, value] of changes) {
-        if (value) pairs.put(value, key);
-        else pairs.delete(key);
-      }
-      for (const [position, entry] of entries) timeline.put(entry, position);
-      meta.put(notes, "notes");
-    });
-  }
-
-  erase(): Promise<void> {
-    return this.write((tx) => {
-      tx.objectStore("pairs").clear();
-      tx.objectStore("timeline").clear();
-      tx.objectStore("meta").delete("notes");
-    });
-  }
-
-  private async write(change: (tx: IDBTransaction) => void): Promise<void> {
-    const tx = this.db.transaction(STORES, "readwrite", STRICT);
-    if ((await tx.objectStore("meta").get("tenure")) !== this.tenure) throw new Displaced();
-    try {
-      change(unwrap(tx));
-    } catch (error) {
-      // Left alone, it would commit the part that was done.
-      tx.abort();
-      throw error;
+  async save([pairs, entries, notes]: Batch): Promise<void> {
+    const changes = new Map(
+      pairs.map(([key, value]) => [PAIR + String.fromCharCode(...key), value]),
+    );
+    const pages = new Map<string, Bytes[]>();
+    for (const [position, entry] of entries) {
+      const name = PAGE + String(Math.floor((position - 1) / PAGE_ENTRIES)).padStart(10, "0");
+      const index = (position - 1) % PAGE_ENTRIES;
+      if (!pages.has(name))
+        pages.set(name, position - index > this.newest ? [] : await this.page(name));
+      pages.get(name)![index] = entry;
     }
-    await tx.done;
+    pages.forEach((page, name) => changes.set(name, join(page)));
+    if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
+    await this.vault.save(changes);
+    this.notes = notes;
+    this.newest = entries.reduce((most, [position]) => Math.max(most, position), this.newest);
+    if (pages.size > 0) this.recent = pages;
   }
+
+  private async page(name: string): Promise<Bytes[]> {
+    return this.recent.get(name) ?? split((await this.vault.read(name))[0][1]);
+  }
+}
+
+/** Each entry follows its length. */
+function join(entries: Bytes[]): Bytes {
+  const page = new Uint8Array(entries.reduce((sum, entry) => sum + 4 + entry.length, 0));
+  let at = 0;
+  for (const entry of entries) {
+    new DataView(page.buffer).setUint32(at, entry.length);
+    page.set(entry, at + 4);
+    at += 4 + entry.length;
+  }
+  return page;
+}
+
+function split(page: Bytes): Bytes[] {
+  const [entries, lengths] = [[] as Bytes[], new DataView(page.buffer)];
+  for (let at = 0, end; at < page.length; at = end) {
+    end = at + 4 + lengths.getUint32(at);
+    entries.push(page.subarray(at + 4, end));
+  }
+  return entries;
 }
