@@ -1,6 +1,7 @@
 import { Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
 import { type KeyboardEvent, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
+import { hasKeyboard } from "../app/focus";
 import { LIFETIMES } from "../app/words";
 import type { Group, Message } from "../model";
 import { Avatar } from "../parts/Avatar";
@@ -20,7 +21,6 @@ interface Props {
 }
 
 const MENTION = /(?<=^|\s)@(\S*)$/;
-const hasKeyboard = matchMedia("(pointer: fine)").matches;
 /** What was typed in each group and not sent, while the app is open. */
 const drafts = new Map<string, string>();
 

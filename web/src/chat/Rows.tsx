@@ -1,7 +1,7 @@
 // What others wrote reaches the page only as text nodes, so it cannot be markup.
 
 import { Check, Clock, Ellipsis, Timer, TriangleAlert } from "lucide-react";
-import { type MouseEvent, useState } from "react";
+import { type MouseEvent, useId, useState } from "react";
 import { call } from "../app/device";
 import { count, notice as wording, time } from "../app/words";
 import type { Message, Notice, Stretch } from "../model";
@@ -26,6 +26,7 @@ interface Props {
 
 export function Bubble({ group, message, opens, posting, onChoose, onJump }: Props) {
   const { from, mine, text, quote } = message;
+  const id = useId();
   const tap = ({ target }: MouseEvent) => {
     const busy = (target as Element).closest("a, button") || String(getSelection());
     if (!busy && text !== null) onChoose(message);
@@ -35,7 +36,7 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
     <article className={classes.filter(Boolean).join(" ")} aria-label={mine ? "You" : from}>
       {!mine && opens && <Avatar name={from} kind="small" />}
       <div className="stack">
-        <div className="bubble" onClick={tap}>
+        <div className="bubble" id={id} onClick={tap}>
           {!mine && opens && <bdi className={`from ${hue(from)}`}>{from}</bdi>}
           {quote ? (
             <button className="quote" onClick={() => onJump(quote.position)}>
@@ -83,7 +84,9 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
       {text !== null && (
         <button
           className="icon more"
-          aria-label="Message actions"
+          aria-label={`Actions for a message from ${mine ? "you" : from}`}
+          aria-describedby={id}
+          tabIndex={-1}
           onClick={() => onChoose(message)}
         >
           <Ellipsis size={18} />

@@ -3,9 +3,11 @@
 
 import { ArrowDown } from "lucide-react";
 import { Fragment, useEffect, useLayoutEffect, useRef, useState } from "react";
-import { alerts, call, useQuery } from "../app/device";
+import { call, useQuery } from "../app/device";
+import { step } from "../app/focus";
 import { day, sameDay } from "../app/words";
 import type { Group, Message, Row } from "../model";
+import { Announcer } from "./Announcer";
 import { Bubble, Remark, Unsent } from "./Rows";
 
 /** How near an end of the stretch counts as at it, and how near calls for the next. */
@@ -98,6 +100,8 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
         tabIndex={0}
         role="region"
         aria-label="Messages"
+        aria-description="The arrow keys move between messages"
+        onKeyDown={(event) => step(event, ".more")}
       >
         <div className="rows">
           {stretch?.rows.map((row, index) => {
@@ -142,7 +146,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
           )}
         </button>
       )}
-      <Announcer group={group.id} />
+      <Announcer last={group.last} />
     </div>
   );
 }
@@ -166,25 +170,4 @@ function useMarkingRead({ id, read }: Group, position = 0) {
     document.addEventListener("visibilitychange", mark);
     return () => document.removeEventListener("visibilitychange", mark);
   }, [id, read, position]);
-}
-
-/** Has a screen reader say what arrives. Were the rows live, it would also say all that scrolls in. */
-function Announcer({ group }: { group: string }) {
-  const [words, setWords] = useState("");
-  useEffect(() => {
-    let timer: number | undefined;
-    const unsubscribe = alerts.subscribe(() => {
-      const alert = alerts.get()!;
-      if (alert.group !== group) return;
-      setWords(`${alert.from}: ${alert.text}`);
-      clearTimeout(timer);
-      timer = window.setTimeout(() => setWords(""), 3000);
-    });
-    return () => (unsubscribe(), clearTimeout(timer));
-  }, [group]);
-  return (
-    <p className="unseen" aria-live="polite">
-      {words}
-    </p>
-  );
 }

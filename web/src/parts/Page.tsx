@@ -1,5 +1,6 @@
 import { ChevronLeft, Search } from "lucide-react";
-import { type ReactNode, useEffect, useRef } from "react";
+import type { ReactNode } from "react";
+import { useArrival } from "../app/focus";
 
 interface Props {
   title: string;
@@ -8,19 +9,15 @@ interface Props {
   children: ReactNode;
 }
 
-/** A screen with a title and a way back. It takes the focus, so that a screen reader follows. */
+/** A screen with a title and a way back. */
 export function Page({ title, back, footer, children }: Props) {
-  const heading = useRef<HTMLHeadingElement>(null);
-  useEffect(() => heading.current!.focus(), []);
   return (
     <>
       <header className="bar">
         <a className="icon" href={`#/${back}`} aria-label="Back">
           <ChevronLeft />
         </a>
-        <h1 ref={heading} tabIndex={-1}>
-          {title}
-        </h1>
+        <h1 {...useArrival()}>{title}</h1>
       </header>
       <div className="scroll">
         <div className="page">{children}</div>

@@ -5,7 +5,12 @@ import { type ReactNode, useEffect, useRef, useState } from "react";
 export function Sheet(props: { title: string; onClose: () => void; children: ReactNode }) {
   const dialog = useRef<HTMLDialogElement>(null);
   const close = () => dialog.current!.close();
-  useEffect(() => dialog.current!.showModal(), []);
+  useEffect(() => {
+    const opener = document.activeElement as HTMLElement | null;
+    dialog.current!.showModal();
+    // A dialog gives the focus back if it is closed, but not if it is taken away.
+    return () => opener?.focus({ preventScroll: true });
+  }, []);
   return (
     <dialog
       ref={dialog}

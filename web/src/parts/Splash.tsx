@@ -1,5 +1,6 @@
 import type { LucideIcon } from "lucide-react";
 import type { ReactNode } from "react";
+import { useArrival } from "../app/focus";
 
 interface Props {
   title: string;
@@ -12,7 +13,7 @@ export function Splash({ title, text, busy, children }: Props & { busy?: boolean
   return (
     <main className="splash">
       <img src="icon.svg" alt="" width={84} height={84} />
-      <h1>{title}</h1>
+      <h1 {...useArrival(title)}>{title}</h1>
       {text && <p>{text}</p>}
       {busy && <progress aria-label="Working" />}
       {children}

@@ -1,6 +1,7 @@
 import { AtSign, BellOff, SearchX, SquarePen, Users } from "lucide-react";
 import { useState } from "react";
 import { useQuery } from "../app/device";
+import { useArrival } from "../app/focus";
 import { preview, when } from "../app/words";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
@@ -8,7 +9,14 @@ import { Connection } from "../parts/Connection";
 import { SearchBox } from "../parts/Page";
 import { Empty } from "../parts/Splash";
 
-export function Groups({ me, current }: { me: Overview; current?: string }) {
+interface Props {
+  me: Overview;
+  current?: string;
+  /** Whether no other screen is open. */
+  alone: boolean;
+}
+
+export function Groups({ me, current, alone }: Props) {
   const [words, setWords] = useState("");
   return (
     <nav aria-label="Groups">
@@ -16,7 +24,7 @@ export function Groups({ me, current }: { me: Overview; current?: string }) {
         <a className="icon" href="#/devices" aria-label="You and your devices">
           <Avatar name={me.person} kind="small" />
         </a>
-        <h1>{me.federation}</h1>
+        <h1 {...useArrival(alone)}>{me.federation}</h1>
         <a className="icon" href="#/new" aria-label="New group">
           <SquarePen />
         </a>

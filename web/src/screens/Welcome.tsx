@@ -77,7 +77,7 @@ function Invited({ code }: { code: string }) {
           </select>
         </label>
       )}
-      <button className="primary" autoFocus onClick={join}>
+      <button className="primary" onClick={join}>
         Join as {about.person}
       </button>
     </Splash>

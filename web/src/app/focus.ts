@@ -1,0 +1,27 @@
+// Keeping the focus somewhere useful, for keyboards and screen readers.
+
+import { type KeyboardEvent, useEffect, useRef } from "react";
+
+export const hasKeyboard = matchMedia("(pointer: fine)").matches;
+
+/** For the heading of a screen that has just replaced another, so that a screen reader follows. */
+export function useArrival(when: unknown = true) {
+  const heading = useRef<HTMLHeadingElement>(null);
+  useEffect(() => void (when && heading.current!.focus()), [when]);
+  return { ref: heading, tabIndex: -1 };
+}
+
+/** Has the arrow keys step through stops that Tab skips, beginning with the last one in view. */
+export function step(event: KeyboardEvent<HTMLElement>, selector: string) {
+  const by = { ArrowUp: -1, ArrowDown: 1 }[event.key];
+  if (!by) return;
+  const stops = [...event.currentTarget.querySelectorAll<HTMLElement>(selector)];
+  const { bottom } = event.currentTarget.getBoundingClientRect();
+  const here = stops.findIndex((stop) => stop.parentElement!.contains(event.target as Node));
+  const next =
+    here < 0 ? stops.findLast((it) => it.getBoundingClientRect().top < bottom) : stops[here + by];
+  if (!next) return;
+  event.preventDefault();
+  next.focus({ preventScroll: true });
+  next.scrollIntoView({ block: "nearest" });
+}
