@@ -38,6 +38,9 @@ Each has a regression test of its own, since any change to a core changes what a
 | sequencer | A message in flight when the cluster stopped for a month was acknowledged, and expired at once. | [It is kept for thirty days from the restart](thirty-days-from-the-acknowledgement.md). |
 | archive | A node that was emptied and back within a second was covered by its old report for a few more, so history was called safe. Emptying a second node then lost a segment, as the third had had a full disk. | A node that lacks its own fragments never calls history settled. |
 | sequencer | A leader that had not yet applied a sponsor's or revoker's enrolment refused for good. | It says to wait. |
+| client | A wish was half done, and the rest was done inside a gap, or while a lookup was on its way. It ended as done at the epoch of the first half. | It names the epoch in which the device saw all of it done. |
+| client | A message that was encrypted twice, and logged inside a gap, was reported under the second epoch, though the first copy had won. | It is reported with no epoch. The relay could keep each seat's late epochs, but every message would pay for that. |
+| client | A key package claimed before the policy forbade its addition spoiled three commits for each wish, 20 s in all, and took the allowed additions down with it. | A new policy has the packages claimed and judged again. |
 | sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
 
 No seed forked a log. The first 15,000 destroyed no record on the relay either, and we concluded too soon that none would: it took
@@ -56,6 +59,9 @@ Its first rules failed runs that were right, and were changed:
 - A seat that began and ended over thirty days ago is owed nothing, and nor is one whose end no device saw.
 - An addition is moot if a commit that no member saw has made it. A message acknowledged inside a gap may have been
   logged under an earlier epoch than its sender last used.
+- Those two allowances guessed at what lay in a gap, and the first still failed a seat whose end was committed while no node
+  served. The checker now has every record that any node applied. It looks up when a seat ended, and the record and epoch of
+  each message saved in a gap, so it is stricter than before.
 - The promise is for one wrong clock. The cluster must not be shrunk to that node, and two nodes' clocks must not go
   wrong 96 ms apart, as a third then sees both. Either way the logs' time jumps ahead, and it never comes back.
 - The operator went on adding a node that it was declaring dead, and waited on a removed node's status.

@@ -57,8 +57,9 @@ pub enum GroupEvent {
     Saved {
         /// Which.
         id: MessageId,
-        /// The epoch that it was encrypted for; without a `record`, the last of perhaps several.
-        epoch: u64,
+        /// The epoch that it was logged for. `None` if it has no `record` and was encrypted more
+        /// than once, as nothing is left to say which copy was taken.
+        epoch: Option<u64>,
         /// Its place in the log. `None` if that lies in a [`GroupEvent::Gap`].
         record: Option<u64>,
         /// The log's time.

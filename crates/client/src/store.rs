@@ -11,7 +11,7 @@ use crate::event::{Event, MessageId};
 use crate::wish::WishId;
 
 /// Changes whenever the meaning of a stored value does.
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 
 /// Changes to save in one transaction.
 #[derive(Default)]

@@ -115,8 +115,8 @@ pub struct Message {
     pub sender: Peer,
     /// Its place in the log, the same for every member. `None` if that lies in a gap.
     pub record: Option<u64>,
-    /// The epoch that it was encrypted for.
-    pub epoch: u64,
+    /// The epoch that it was encrypted for. A gap may have hidden that too.
+    pub epoch: Option<u64>,
     /// An encoded [`Payload`], kept as it came so that a later version can read more of it.
     pub payload: Bytes,
 }

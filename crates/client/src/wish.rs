@@ -34,7 +34,7 @@ pub enum Wish {
 pub enum Outcome {
     /// The group is as wished, by this device's commit or another's.
     Done {
-        /// The first epoch in which it is so.
+        /// The first epoch in which this device knew it to be so.
         epoch: u64,
     },
     /// There was nothing to do, or this device lost its seat first.

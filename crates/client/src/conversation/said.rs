@@ -12,8 +12,8 @@ pub struct Said {
     pub sender: Peer,
     /// Its place in the log, by which others name it. `None` if that lies in a gap.
     pub record: Option<u64>,
-    /// The epoch that it was encrypted for.
-    pub epoch: u64,
+    /// The epoch that it was encrypted for. A gap may have hidden that too.
+    pub epoch: Option<u64>,
     /// What it says now.
     pub words: Words,
     /// The record of the message that it answers.

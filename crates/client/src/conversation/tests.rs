@@ -11,7 +11,7 @@ fn timeline<const N: usize>(messages: [(&str, Payload); N]) -> Vec<Entry> {
     let entry = |(record, (person, payload)): (u64, (&str, Payload))| {
         let sender = Peer { device: DeviceId::default(), person: person.into() };
         let message =
-            Message { sender, record: Some(record), epoch: 0, payload: payload.to_bytes() };
+            Message { sender, record: Some(record), epoch: Some(0), payload: payload.to_bytes() };
         Entry { group: GROUP, time_ms: 1000 * record, ends: None, kind: Kind::Message(message) }
     };
     (1..).zip(messages).map(entry).collect()

@@ -115,6 +115,10 @@ impl Group {
             return self.unseat(epoch, Some(change.committer), cx);
         }
         self.claims.spend(&change.added);
+        if change.policy.is_some() {
+            // Whom this device may add was judged when each package came.
+            self.claims = super::Claims::default();
+        }
         self.departing.retain(|device| verdict.next.contains(*device));
         match &mut self.standing {
             _ if change.reseated.binary_search(&me).is_ok() => {

@@ -151,7 +151,7 @@ impl Outbox {
         if index > 0 && self.counters.taken + 1 + index as u64 == message.sequence {
             self.taken_unseen(message.sequence - 1, record.time_ms, cx);
         }
-        let (id, epoch) = (letter.id, message.epoch);
+        let (id, epoch) = (letter.id, Some(message.epoch));
         let (event, content) = match letter.refused.filter(|_| blank) {
             Some(denial) => {
                 (GroupEvent::Failed { id, failure: Failure::Refused(denial) }, Content::Blank)
@@ -179,7 +179,8 @@ impl Outbox {
             let Some(letter) = self.letters.pop_front_if(|letter| letter.sealed.is_some()) else {
                 return self.renumber(taken, cx);
             };
-            let (id, epoch) = (letter.id, letter.epoch().unwrap_or_default());
+            let (id, epoch) =
+                (letter.id, letter.epoch().filter(|_| letter.fingerprints.len() == 1));
             cx.touch(Part::Letter(id));
             cx.event(match letter.refused {
                 Some(denial) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },

@@ -46,7 +46,7 @@ pub(super) struct Pending {
     after: MessageId,
     /// Set when it begins. A rotation counts only if it leads to a later epoch than this.
     begun: Option<u64>,
-    /// The last epoch that did some of it.
+    /// Once some of it is done, an epoch by which all that has been struck out was.
     done: Option<u64>,
     /// Why some of it cannot be done.
     #[serde(with = "crate::store::denial")]
@@ -179,6 +179,8 @@ impl Wishes {
             if targets.people.remove(person) {
                 let devices = found.iter().flatten().map(|peer| peer.device);
                 targets.devices.extend(devices.filter(|device| !roster.contains(*device)));
+                // Others may have added these while the answer was on its way.
+                wish.done = wish.done.and(Some(roster.epoch()));
                 wish.snag = wish.snag.take().or(found.as_ref().err().cloned());
                 cx.touch(Part::Wish(wish.id));
             }
@@ -226,6 +228,8 @@ impl Pending {
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
         self.begun = Some(keyed_epoch);
         cx.touch(Part::Wish(self.id));
+        // What it did before a gap may not be all, and the rest may have been done inside it.
+        self.done = self.done.and(Some(roster.epoch()));
         match &mut self.aim {
             Aim::Add(targets) => targets.devices.retain(|device| !roster.contains(*device)),
             Aim::Remove(targets) => {

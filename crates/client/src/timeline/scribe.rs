@@ -68,13 +68,13 @@ impl Scribe {
             }) => {
                 time_ms = at;
                 let (sender, payload) = (self.peer(sender), payload.clone());
-                Kind::Message(Message { sender, record: Some(record), epoch, payload })
+                Kind::Message(Message { sender, record: Some(record), epoch: Some(epoch), payload })
             }
             &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
                 (time_ms, ends) = (at, Some(Errand::Message(id)));
                 let sender = self.peer(device.id());
                 let message = |payload| Kind::Message(Message { sender, record, epoch, payload });
-                self.unsent.remove(&(group, id)).map_or(Kind::Done { epoch: Some(epoch) }, message)
+                self.unsent.remove(&(group, id)).map_or(Kind::Done { epoch }, message)
             }
             GroupEvent::Failed { id, failure } => {
                 ends = Some(Errand::Message(*id));

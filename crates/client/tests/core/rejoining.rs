@@ -1,8 +1,8 @@
 //! A device that cannot follow the keys says so, rejoins, and carries on its own numbering.
 
 use hawser_client::{Failure, GapCause, GroupEvent, Outcome, Status, Wish};
-use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Entry, Reason, Subject, notice::Kind};
+use hawser_protocol::{About, GroupId};
 
 use crate::world::{Crash, DAY_MS, World};
 
@@ -244,4 +244,73 @@ fn a_device_is_told_when_a_seat_that_it_never_entered_has_expired() {
     assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
     let last = world.phones[newcomer].events(group).last();
     assert!(matches!(last, Some(GroupEvent::Removed { by: None, .. })), "{last:?}");
+}
+
+#[test]
+fn a_wish_that_a_gap_cut_in_two_is_not_done_before_its_second_half() {
+    let (mut world, group) = World::with_group(2);
+    let [first, second] = ["first", "second"].map(|person| world.enrol(person));
+    world.settle();
+    world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
+    let both = [first, second].map(|phone| world.id(phone));
+    let wish = world.wish(1, group, Wish::Add(both.into()));
+    world.run(100);
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    world.grant(0, group, Wish::Add(vec![both[0]]));
+    world.intercept = Box::new(|request| (request.about().subject == Subject::Ask).then(Vec::new));
+    world.go_online(1);
+    world.run(1000);
+    assert_eq!(world.view(1, group).epoch(), Some(2));
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    assert_eq!(world.grant(0, group, Wish::Add(vec![both[1]])), Outcome::Done { epoch: 3 });
+    world.skip_days(70);
+    assert_whole(&mut world, group);
+    assert_eq!(gaps(&world, 1, group), [GapCause::Expired]);
+    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Done { epoch: 4 }));
+}
+
+#[test]
+fn a_message_saved_in_a_gap_has_an_epoch_only_if_that_is_certain() {
+    let (mut world, group) = World::with_group(2);
+    // Phone 1 sees the next commit, and then no more of the log.
+    world.tamper = Box::new(|phone, notice| match &notice.kind {
+        Some(Kind::Record(record)) if phone == 1 && record.number > 2 => Vec::new(),
+        _ => vec![notice],
+    });
+    // Its first copy of a message is held up until after that commit, and so wins over the second.
+    let mut first_copy = None;
+    world.intercept = Box::new(move |request| match (request.about(), &first_copy) {
+        (About { subject: Subject::Post, .. }, None) => {
+            first_copy = Some(request.clone());
+            Some(Vec::new())
+        }
+        (About { subject: Subject::Post, number: 1, .. }, Some(copy)) => {
+            *request = copy.clone();
+            None
+        }
+        _ => None,
+    });
+    world.send(1, group, "twice");
+    world.wish(0, group, Wish::Rotate);
+    world.run(3000);
+    world.send(1, group, "once");
+    world.run(500);
+    world.go_offline(1);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.intercept = Box::new(|_| None);
+    world.skip_days(70);
+    assert_whole(&mut world, group);
+
+    let logged = world.phones[0].events(group).filter_map(|event| match event {
+        GroupEvent::Received(message) => Some(message.epoch),
+        _ => None,
+    });
+    let reported = world.phones[1].events(group).filter_map(|event| match event {
+        GroupEvent::Saved { epoch, record: None, .. } => Some(*epoch),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(logged), [1, 2, 3]);
+    assert_eq!(Vec::from_iter(reported), [None, Some(2)]);
 }

@@ -321,3 +321,43 @@ fn a_key_package_that_arrives_expired_is_claimed_once_more() {
     let outcome = world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
     assert!(matches!(outcome, Outcome::Done { .. }), "{outcome:?}");
 }
+
+#[test]
+fn a_policy_that_overtakes_an_addition_refuses_only_what_it_forbids() {
+    let mut world = World::new(1);
+    let group = world.form_group(2, Policy { admins: vec!["p0".into()], ..Policy::default() });
+    let [own, other] = ["p1", "other"].map(|person| world.enrol(person));
+    world.settle();
+    world.intercept = Box::new(|request| matches!(request.kind, Some(Kind::Ask(_))).then(Vec::new));
+    let wish = world.wish(1, group, Wish::Add(vec![world.id(own), world.id(other)]));
+    world.run(500);
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    world.grant(0, group, Wish::SetPolicy(strict()));
+    world.go_online(1);
+    world.run(1000);
+    assert_eq!(world.phones[1].outcome(group, wish).and_then(reason), Some(Reason::Forbidden));
+    let is_member = |phone| world.view(0, group).member(world.id(phone)).is_some();
+    assert_eq!([own, other].map(is_member), [true, false]);
+    world.verify(group);
+}
+
+#[test]
+fn an_addition_of_people_is_not_done_before_the_last_of_them_is_in() {
+    let (mut world, group) = World::with_group(2);
+    let [first, second] = ["first", "second"].map(|person| world.enrol(person));
+    world.settle();
+    world.intercept = Box::new(|request| {
+        matches!(&request.kind, Some(Kind::Lookup(lookup)) if lookup.person == "second")
+            .then(Vec::new)
+    });
+    let wish = world.wish(1, group, Wish::AddPeople(vec!["first".into(), "second".into()]));
+    for phone in [first, second] {
+        world.run(500);
+        world.wish(0, group, Wish::Add(vec![world.id(phone)]));
+    }
+    world.run(500);
+    world.intercept = Box::new(|_| None);
+    world.verify(group);
+    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Done { epoch: 3 }));
+}

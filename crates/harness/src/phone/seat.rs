@@ -138,7 +138,11 @@ impl Seat {
     ) {
         match event {
             GroupEvent::Received(message) => self.received(&message, around, notes),
-            GroupEvent::Saved { id, epoch, .. } => {
+            GroupEvent::Saved { epoch: None, .. } => {
+                self.note_failure(notes, "a gap hides the epoch of its message".into());
+                around.counters.finish_one();
+            }
+            GroupEvent::Saved { id, epoch: Some(epoch), .. } => {
                 self.note_end(notes, around, |seat| {
                     Some(Event::Acked { n: take(&mut seat.sends, id)?, epoch })
                 });

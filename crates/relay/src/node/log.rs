@@ -72,9 +72,11 @@ impl Node {
                     self.stats.records += 1;
                     let seated = !added.is_empty() || !removed.is_empty();
                     let seating = seated.then(|| Arc::new(Seating { epoch, added, removed }));
+                    let publication = Publication { group, number, record, seating };
                     if self.serving {
-                        let publication = Publication { group, number, record, seating };
                         self.updates.push_back(Update::Publish(publication));
+                    } else if let Some(unpublished) = &mut self.unpublished {
+                        unpublished.push(publication);
                     }
                 }
                 Output::Notify { to, notice } => self.notify(to, *notice),

@@ -28,7 +28,7 @@ pub use self::job::{Class, Done, Job};
 use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
 pub use self::service::PARTING;
-use crate::link::{Command, Update};
+use crate::link::{Command, Publication, Update};
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -149,6 +149,8 @@ pub struct Node {
     pulse: Pulse,
     next_tick: Instant,
     updates: VecDeque<Update>,
+    /// `None` until somebody asks for them.
+    unpublished: Option<Vec<Publication>>,
     jobs: VecDeque<Job>,
     stats: Stats,
 }
@@ -172,6 +174,7 @@ impl Node {
             pulse: Pulse::new(now, settings.pulse_ms),
             next_tick: now.instant,
             updates: VecDeque::new(),
+            unpublished: None,
             jobs: VecDeque::new(),
             stats: Stats::default(),
             settings,
@@ -199,6 +202,12 @@ impl Node {
     /// Whether the gateways are taking devices.
     pub fn is_serving(&self) -> bool {
         self.serving && self.parting_until.is_none()
+    }
+
+    /// For a checker: the records applied since the last call that no gateway was given, because
+    /// the node was not serving. None are kept before the first call.
+    pub fn take_unpublished(&mut self) -> Vec<Publication> {
+        self.unpublished.replace(Vec::new()).unwrap_or_default()
     }
 
     /// The node's figures.

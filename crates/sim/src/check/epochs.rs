@@ -12,6 +12,7 @@ use crate::violation::{Verdict, broken, ensure};
 
 pub(super) struct Epochs<'a> {
     pub(super) group: GroupId,
+    pub(super) ledger: &'a Ledger,
     pub(super) all: BTreeMap<u64, Epoch<'a>>,
     /// For each phone.
     pub(super) paths: Vec<Path>,
@@ -42,8 +43,12 @@ impl Path {
 }
 
 impl<'a> Epochs<'a> {
-    pub(super) fn gather(group: GroupId, diaries: &[&'a Diary], ledger: &Ledger) -> Verdict<Self> {
-        let mut epochs = Self { group, all: BTreeMap::new(), paths: Vec::new() };
+    pub(super) fn gather(
+        group: GroupId,
+        diaries: &[&'a Diary],
+        ledger: &'a Ledger,
+    ) -> Verdict<Self> {
+        let mut epochs = Self { group, ledger, all: BTreeMap::new(), paths: Vec::new() };
         let mut refused = Vec::new();
         for (phone, diary) in diaries.iter().enumerate() {
             let mut path = Path::default();
@@ -112,13 +117,8 @@ impl<'a> Epochs<'a> {
     }
 
     /// Every member of every epoch entered it, and every removed device was told.
-    pub(super) fn check_complete(
-        &self,
-        diaries: &[&Diary],
-        ledger: &Ledger,
-        now_ms: u64,
-    ) -> Verdict {
-        let group = self.group;
+    pub(super) fn check_complete(&self, diaries: &[&Diary], now_ms: u64) -> Verdict {
+        let Self { group, ledger, .. } = *self;
         for (phone, (diary, path)) in diaries.iter().zip(&self.paths).enumerate() {
             if diary.revoked {
                 continue;
@@ -148,15 +148,11 @@ impl<'a> Epochs<'a> {
                 seated = seated && !removed || change.added.contains(&diary.device);
                 let record = epoch.entered.record;
                 // A seat that began and ended while the device was away is forgotten with its records.
-                let ends =
-                    |it: &&Epoch| it.change.is_some_and(|it| it.removed.contains(&diary.device));
-                let end = self.all.range(number..).map(|(_, epoch)| epoch).find(ends);
-                let excused = path.gaps.iter().any(|gap| gap.contains(&record))
-                    || end.is_some_and(|end| {
-                        ledger.may_have_expired(group, end.entered.record, now_ms)
-                    })
-                    || !path.gaps.is_empty() && ledger.may_have_expired(group, record, now_ms);
+                let end = ledger.next_removal(group, diary.device, record);
                 let entered = epoch.witnesses.contains(&diary.device);
+                let excused = path.gaps.iter().any(|gap| gap.contains(&record))
+                    || end.is_some_and(|end| ledger.may_have_expired(group, end, now_ms))
+                    || !path.gaps.is_empty() && ledger.may_have_expired(group, record, now_ms);
                 ensure!(
                     entered == seated || excused || entered && !path.gaps.is_empty(),
                     SameSequence,

@@ -1,29 +1,27 @@
-//! Every record that any node has published.
+//! Every record that any node has applied.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_protocol::GroupId;
 use hawser_protocol::limits::RETENTION_MS;
-use hawser_protocol::wire::{Message, Record};
+use hawser_protocol::wire::{Message, Record, record::Body};
+use hawser_protocol::{DeviceId, GroupId};
 use hawser_relay::link::Publication;
 
 use crate::violation::{Verdict, ensure};
 
-/// A record that was applied while no node served is missing from it.
 #[derive(Default)]
-pub(crate) struct Ledger(BTreeMap<GroupId, BTreeMap<u64, (Bytes, u64)>>);
+pub(crate) struct Ledger(BTreeMap<GroupId, BTreeMap<u64, (Bytes, Record)>>);
 
 impl Ledger {
     /// Takes a record, at a time no later than `latest_ms` by any sound clock.
     pub(crate) fn note(&mut self, publication: &Publication, latest_ms: u64) -> Verdict {
         let &Publication { group, number, ref record, .. } = publication;
         let same = self.agrees(group, number, record);
-        ensure!(same, OneLog, "two different records {number} of {group} were published");
-        let dated =
-            || (record.clone(), Record::decode(record.clone()).map_or(u64::MAX, |it| it.time_ms));
-        let (_, time_ms) = self.0.entry(group).or_default().entry(number).or_insert_with(dated);
-        let ahead_ms = time_ms.saturating_sub(latest_ms);
+        ensure!(same, OneLog, "two different records {number} of {group} were applied");
+        let decoded = || (record.clone(), Record::decode(record.clone()).expect("a node took it"));
+        let (_, decoded) = self.0.entry(group).or_default().entry(number).or_insert_with(decoded);
+        let ahead_ms = decoded.time_ms.saturating_sub(latest_ms);
         ensure!(
             ahead_ms == 0,
             Retained,
@@ -44,8 +42,36 @@ impl Ledger {
         self.0.get(&group).and_then(|log| log.get(&number)).is_none_or(|(known, _)| known == record)
     }
 
+    /// The number and epoch of a device's next message.
+    pub(super) fn next_message(
+        &self,
+        group: GroupId,
+        sender: DeviceId,
+        from: u64,
+    ) -> Option<(u64, u64)> {
+        self.records(group, from).find_map(|record| match record.body.as_ref()? {
+            Body::Message(message) if message.sender == sender => {
+                Some((record.number, message.epoch))
+            }
+            _ => None,
+        })
+    }
+
+    /// The number of the next commit that removes a device.
+    pub(super) fn next_removal(&self, group: GroupId, device: DeviceId, from: u64) -> Option<u64> {
+        self.records(group, from).find_map(|record| match record.body.as_ref()? {
+            Body::Commit(commit) => commit.removed.contains(&device).then_some(record.number),
+            _ => None,
+        })
+    }
+
+    fn records(&self, group: GroupId, from: u64) -> impl Iterator<Item = &Record> {
+        let kept = self.0.get(&group).into_iter().flat_map(move |log| log.range(from..));
+        kept.map(|(_, (_, record))| record)
+    }
+
     pub(crate) fn may_have_expired(&self, group: GroupId, number: u64, now_ms: u64) -> bool {
         let known = self.0.get(&group).and_then(|log| log.range(..=number).next_back());
-        known.map_or(crate::dice::DAWN_MS, |(_, (_, time_ms))| *time_ms) + RETENTION_MS <= now_ms
+        known.map_or(crate::dice::DAWN_MS, |(_, (_, it))| it.time_ms) + RETENTION_MS <= now_ms
     }
 }

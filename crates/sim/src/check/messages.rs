@@ -23,7 +23,7 @@ pub(super) enum Fate {
     Pending,
     Saved {
         epoch: u64,
-        record: Option<u64>,
+        record: u64,
     },
     NeverSent,
     /// Its sender lost its seat inside a gap.
@@ -69,11 +69,8 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
                     "phone {reader} read record {record} of {group} from outside epoch {epoch}"
                 );
                 // Whatever one device was shown counts as saved, for all.
-                let (shown, fate) = (Fate::Saved { epoch, record: Some(record) }, fates[index]);
-                let agrees = match fate {
-                    Fate::Saved { epoch: last, record: None } => epoch <= last,
-                    _ => [shown, Fate::Pending, Fate::Unknown].contains(&fate),
-                };
+                let (shown, fate) = (Fate::Saved { epoch, record }, fates[index]);
+                let agrees = [shown, Fate::Pending, Fate::Unknown].contains(&fate);
                 ensure!(
                     agrees,
                     OneLog,
@@ -89,7 +86,7 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
             let Fate::Saved { epoch, record } = fate else { continue };
             for (number, later) in epochs.all.range(epoch + 1..) {
                 let removal = later.change.is_some_and(|change| !change.removed.is_empty());
-                let late = removal && record > Some(later.entered.record);
+                let late = removal && record > later.entered.record;
                 ensure!(
                     !late,
                     Immediate,
@@ -101,7 +98,7 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
                 let owed = reader != sender
                     && !listener.revoked
                     && epochs.has(epoch, listener.device)
-                    && !gaps.any(|gap| record.is_none_or(|record| gap.contains(&record)));
+                    && !gaps.any(|gap| gap.contains(&record));
                 let delivered = !owed || heard[reader].contains_key(&index);
                 ensure!(
                     delivered,
@@ -123,9 +120,31 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
     });
     let mut letters: Vec<_> = sent.collect();
     let (mut unended, mut seated) = (letters.iter_mut(), true);
+    // In a gap, the record from which the log has its next message.
+    let mut next = None;
     for (_, event) in diary.seen_in(group) {
         let (id, fate) = match event {
-            &GroupEvent::Saved { id, epoch, record, .. } => (id, Fate::Saved { epoch, record }),
+            &GroupEvent::Gap { from, .. } => {
+                next = next.or(Some(from));
+                continue;
+            }
+            GroupEvent::Entered(_) | GroupEvent::Removed { .. } => {
+                next = None;
+                continue;
+            }
+            &GroupEvent::Saved { id, epoch: Some(epoch), record: Some(record), .. } => {
+                next = next.and(Some(record + 1));
+                (id, Fate::Saved { epoch, record })
+            }
+            &GroupEvent::Saved { id, epoch: told, record, .. } => {
+                let logged = next.and_then(|from| epochs.ledger.next_message(group, device, from));
+                let fits = |(_, epoch): &_| record.is_none() && told.is_none_or(|it| it == *epoch);
+                let Some((record, epoch)) = logged.filter(fits) else {
+                    broken!(OneLog, "in {group}, {device} saw {event:?} of {logged:?} in the log");
+                };
+                next = Some(record + 1);
+                (id, Fate::Saved { epoch, record })
+            }
             GroupEvent::Failed { id, failure: Failure::Refused(denial) } => {
                 let just =
                     denial.reason == Reason::Forbidden && is_restricted(epochs) || diary.revoked;

@@ -1,7 +1,7 @@
 //! The promises, held against what the devices were told to do and what they saw.
 //!
-//! Nothing here asks a core what it thinks. The [`Ledger`] of what nodes published serves to catch
-//! a fork the moment it happens, and to know each record's age.
+//! Nothing here asks a core what it thinks. The [`Ledger`] of what nodes applied serves to catch
+//! a fork the moment it happens, to know each record's age, and to see into the devices' gaps.
 
 mod diary;
 mod epochs;
@@ -47,7 +47,7 @@ fn check(diaries: &[&Diary], ledger: &Ledger, drained_ms: Option<u64>) -> Verdic
         messages::check(&epochs, diaries, drained_ms.is_some())?;
         wishes::check(&epochs, diaries, drained_ms.is_some())?;
         if let Some(now_ms) = drained_ms {
-            epochs.check_complete(diaries, ledger, now_ms)?;
+            epochs.check_complete(diaries, now_ms)?;
         }
     }
     Ok(())

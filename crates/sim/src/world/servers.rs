@@ -138,7 +138,8 @@ impl World {
         if let Some(former) = self.servers[server].former.take() {
             cluster.plant_old_ids(former.cluster());
         }
-        let node = Node::new(now, settings, cluster, self.dice.number());
+        let mut node = Node::new(now, settings, cluster, self.dice.number());
+        node.take_unpublished();
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
         let machine = &mut self.servers[server];
         machine.files.restart();
@@ -269,6 +270,9 @@ impl World {
         let skipped = node.stats().skipped_entries;
         ensure!(skipped == 0, OneLog, "node {server} applied an entry that breaks the rules");
 
+        for publication in node.take_unpublished() {
+            self.ledger.note(&publication, self.latest_ms())?;
+        }
         while let Some(update) = self.process(server).node.poll_update() {
             if let Update::Publish(publication) = &update {
                 self.ledger.note(publication, self.latest_ms())?;

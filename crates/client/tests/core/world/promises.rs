@@ -94,7 +94,7 @@ fn saved_messages(phone: &Phone, group: GroupId) -> Vec<(u64, Bytes)> {
     for event in phone.events(group) {
         match *event {
             GroupEvent::Saved { id, epoch, .. } => {
-                saved.push((epoch, payloads[id as usize - 1].clone()));
+                saved.push((epoch.unwrap(), payloads[id as usize - 1].clone()));
                 messages.push(id);
             }
             GroupEvent::Failed { id, .. } => messages.push(id),
