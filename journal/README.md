@@ -9,6 +9,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Members share a commit's validation, and save only what changed](members-share-commits.md)
 - [Signatures have one rule, with faster checks in front of it](one-rule-for-signatures.md)
 - [Test the MLS engine's refusals with a second implementation that validates nothing](forge-with-a-second-model.md)
+- [A device's randomness forgets its past](randomness-forgets.md)
 
 ## The protocol
 

@@ -43,8 +43,9 @@ const SILENCES: u8 = 4;
 /// `now_ms` is milliseconds since 1970, and should not jump: read the wall clock once, and add a
 /// monotonic one. It need not be right, as every rule goes by the log's time.
 ///
-/// A `seed` is all the randomness that the device will have. It must be secret and new every
-/// time, on loading too. Given the same seed and inputs, a device gives the same outputs.
+/// Seeds are all the randomness that the device has. Each must be secret and new, on loading too,
+/// and a device that runs for long must be [given more](Self::reseed). Given the same seeds and
+/// inputs, a device gives the same outputs.
 pub struct Device {
     cx: Context,
     federation: Arc<Federation>,
@@ -142,6 +143,12 @@ impl Device {
             online: false,
             wake_ms: None,
         }
+    }
+
+    /// Mixes in a new seed. Whoever has read the device's memory can foresee its keys until then,
+    /// and no rotation shuts him out. It costs one hash, so call it at every turn.
+    pub fn reseed(&mut self, seed: [u8; 32]) {
+        self.cx.chance.reseed(&seed);
     }
 
     /// Connects, and stays connected by whatever means until told otherwise.

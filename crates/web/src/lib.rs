@@ -69,6 +69,12 @@ impl Core {
         Ok(requests::serve(&mut self.0, serde_json::from_str(request)?, now_ms as u64)?.to_string())
     }
 
+    /// Mixes in a new seed.
+    pub fn reseed(&mut self, seed: &[u8]) -> Result<(), JsError> {
+        self.0.device.reseed(seed.try_into()?);
+        Ok(())
+    }
+
     /// Says whether the browser has a network.
     pub fn set_online(&mut self, online: bool, now_ms: f64) {
         if online { self.0.device.go_online(now_ms as u64) } else { self.0.device.go_offline() }

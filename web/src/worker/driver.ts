@@ -89,6 +89,7 @@ export class Driver {
   private async save(news: News[]) {
     const core = this.core;
     if (!core) return;
+    core.reseed(seed());
     for (let batch; (batch = core.poll_batch(now()));) {
       await this.store.save(batch as Batch);
       core.handle_saved();

@@ -120,6 +120,7 @@ impl Tenure {
 
     /// Gives the device what has arrived, saves what it changed, and only then acts for it.
     pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
+        self.device.reseed(random());
         self.listen();
         while let Some(batch) = self.device.poll_batch() {
             let entries = self.scribe.write(&self.device, &batch.events, self.now_ms());

@@ -218,7 +218,13 @@ fn a_wish_whose_commits_are_refused_for_good_ends_refused() {
 
 #[test]
 fn keys_rotate_on_a_schedule_that_differs_between_devices() {
-    let mut world = World::new(1);
+    // Four times that are drawn from 30 s span 18 s on average, and under 2 s once in a thousand.
+    let spreads_ms: Vec<u64> = (1..=16).map(spread_of_rotations_ms).collect();
+    assert!(spreads_ms.iter().sum::<u64>() / 16 > 10_000, "{spreads_ms:?}");
+}
+
+fn spread_of_rotations_ms(seed: u64) -> u64 {
+    let mut world = World::new(seed);
     world.config.rotate_every_ms = Some(60_000);
     let group = world.form_group(4, Policy::default());
     let before: Vec<_> = (0..4).map(|phone| leaf_key(&world, phone, group)).collect();
@@ -227,7 +233,8 @@ fn keys_rotate_on_a_schedule_that_differs_between_devices() {
     world.run(40_000);
     (0..4).for_each(|phone| assert_ne!(leaf_key(&world, phone, group), before[phone]));
     let times: Vec<u64> = world.relay.records(group)[2..].iter().map(|r| r.time_ms).collect();
-    assert!(times.len() == 4 && times[3] - times[0] > 2000, "{times:?}");
+    assert_eq!(times.len(), 4);
+    times[3] - times[0]
 }
 
 #[test]
