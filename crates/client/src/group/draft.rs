@@ -30,11 +30,25 @@ pub(super) enum Pass {
 }
 
 impl Member {
-    /// Answers a Collect.
-    pub(super) fn propose(&self, agenda: &Agenda, offers: &mut Offers, cx: &mut Scope) {
+    /// Answers a Collect, unless these devices' key packages are unfit (RFC 9420 §10.1).
+    pub(super) fn propose(
+        &self,
+        agenda: &Agenda,
+        offers: &mut Offers,
+        cx: &mut Scope,
+    ) -> Result<(), Vec<(DeviceId, Error)>> {
         let (group, epoch) = (cx.group, self.roster.epoch());
         let basis = basis(agenda, None);
         if offers.proposals.as_ref().is_none_or(|offer| offer.basis != basis) {
+            let (now, trust) = (unix_time(cx.device.log_ms()), &cx.device.trust);
+            let unfit: Vec<_> = (agenda.add.iter())
+                .filter_map(|(device, package)| {
+                    Some((*device, package.validate(now, trust).err()?))
+                })
+                .collect();
+            if !unfit.is_empty() {
+                return Err(unfit);
+            }
             let add = |package: &&hawser_mls::KeyPackage| Proposal::Add((*package).clone());
             let additions = agenda.add.values().map(|package| self.keys.propose(add(package), &[]));
             let mut proposals: Vec<Bytes> = additions.map(Bytes::from).collect();
@@ -50,6 +64,7 @@ impl Member {
             offers.proposals = Some(Box::new(Offer { basis, request, upload }));
         }
         offers.proposals.iter().for_each(|offer| offer.send(cx));
+        Ok(())
     }
 
     /// Answers a Turn.

@@ -35,7 +35,7 @@ impl Group {
         }
     }
 
-    /// Checks whose package this claims to be. Its signatures are checked when it is committed.
+    /// Checks whose package this claims to be. Its signatures are checked when it is used.
     fn check_package(
         &self,
         device: DeviceId,

@@ -96,7 +96,10 @@ impl Group {
                     cx.alarm(self.feed.cursor, Lie::UnwarrantedRemoval);
                     pass(cx);
                 }
-                Err(Pass::Unfit(devices)) => return self.commit_without(devices, turn, cx),
+                Err(Pass::Unfit(devices)) => {
+                    self.turns.turn = Some(turn);
+                    return self.answer_without(devices, cx);
+                }
                 Err(Pass::Failed(denial)) => {
                     let carried = agenda.wishes;
                     pass(cx);
@@ -105,7 +108,10 @@ impl Group {
                 }
             }
         } else if collect && agenda.need() == Need::Proposal {
-            member.propose(&agenda, &mut self.offers, cx);
+            if let Err(devices) = member.propose(&agenda, &mut self.offers, cx) {
+                self.turns.collect = Some(epoch);
+                return self.answer_without(devices, cx);
+            }
         } else if collect {
             // This leaves the queue, so whatever needs a turn of its own is asked for again.
             cx.device
@@ -116,8 +122,8 @@ impl Group {
         self.turns.ask(agenda.need(), &agenda, epoch, cx);
     }
 
-    /// Gives up adding these devices, and takes the same turn again.
-    fn commit_without(&mut self, devices: Vec<(DeviceId, Error)>, turn: Box<Turn>, cx: &mut Scope) {
+    /// Gives up adding these devices, and answers the same invitation again.
+    fn answer_without(&mut self, devices: Vec<(DeviceId, Error)>, cx: &mut Scope) {
         use Violation::{CredentialRefused, KeyPackageSignature, LeafSignature};
         for (device, error) in devices {
             if matches!(
@@ -129,7 +135,6 @@ impl Group {
             self.wishes.give_up(device, &error.into(), cx);
             self.claims.spend(&[device]);
         }
-        self.turns.turn = Some(turn);
         self.advance(cx);
     }
 

@@ -170,6 +170,7 @@ fn a_message_from_before_a_removal_is_not_taken_after_it() {
     rewrite(&mut world, move |record| record.body = Some(forged.clone()));
     world.send(0, group, "hello");
     world.settle();
+    assert!(world.phones[1].heard(group).is_empty());
     assert_eq!(lies(&world, 1, group), [Lie::Forbidden { sender }]);
 }
 

@@ -7,6 +7,7 @@ mod lies;
 mod messages;
 mod poison;
 mod rejoining;
+mod rfc9420;
 mod sharing;
 mod wishes;
 mod world;

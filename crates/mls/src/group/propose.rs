@@ -10,8 +10,8 @@ use crate::wire::{
 };
 
 impl Group {
-    /// Signs `proposal`, which is valid only in the current epoch. It is checked by whoever
-    /// validates or commits it.
+    /// Signs `proposal`, which is valid only in the current epoch. It is not checked here, so the
+    /// caller must [validate](crate::KeyPackage::validate) an Add's key package first (§10.1).
     pub fn propose(&self, proposal: Proposal, authenticated_data: &[u8]) -> Vec<u8> {
         let content = FramedContent {
             group_id: self.public.group_id().to_vec(),
