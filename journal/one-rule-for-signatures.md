@@ -37,5 +37,13 @@ may say yes early, and only the rule may say no. The verdict is then the same on
 in every batch, and a test tries all 64 ways of bending a signature.
 
 Decrypting now takes 43 µs (57 in the worst run), and joining 185-242 ms. A bad signature costs two checks. We accept some
-bent signatures that other MLS libraries refuse; no honest client makes one. The application's
-check of each credential is outside the batch, so a join with certificates gains less.
+bent signatures that other MLS libraries refuse; no honest client makes one.
+
+## Certificates, and a second reading
+
+Since `a268043`, the signatures on a tree's certificates go through the same batch. We read that and both libraries again, and found no
+way to a split verdict. The batch and the rule hash the same bytes, decode points alike, and both refuse an unreduced response. Eight
+times the batch's equation is a sum of the rule's, under 128-bit weights that depend on every key, message and signature. A batch that
+fails decides nothing. Only the *reason* for refusing a tree with two faults can differ.
+
+Two tests came of it: 128 odd commitments, unreduced or off the curve, and each of the six signatures of a twice-sponsored certificate.

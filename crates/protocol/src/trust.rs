@@ -139,7 +139,7 @@ mod tests {
     use hawser_mls::rand_core::SeedableRng;
     use hawser_mls::{AnyCredential, Epoch, PublicGroup, SigningKey, Violation};
 
-    use crate::wire::{Federation, Policy};
+    use crate::wire::{Federation, Message, Policy};
     use crate::{Authority, Identity, Terms};
 
     #[test]
@@ -169,6 +169,48 @@ mod tests {
             let tree = deal.public().export_tree();
             let error = PublicGroup::new(&deal.group_info(), Some(&tree), &ours.trust()).err();
             assert_eq!(error, place.map(|_| Violation::CredentialRefused.into()));
+        }
+    }
+
+    #[test]
+    fn each_signature_of_a_sponsored_certificate_counts_alone_and_in_a_tree() {
+        let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(1);
+        let authority = Authority::new(SigningKey::generate(rng));
+        let federation =
+            Federation { authority_key: authority.public_key(), ..Federation::default() };
+        // The chain has three certificates, each signed by its issuer and by its invitation.
+        for spoilt in (0..6).map(Some).chain([None]) {
+            let spoil = |signature: &mut bytes::Bytes, place| {
+                let mut bytes = signature.to_vec();
+                bytes[32] ^= u8::from(spoilt == Some(place));
+                *signature = bytes.into();
+            };
+            let terms = Terms { person: "ada".into(), enrol_by_ms: 1, valid_until_ms: 1 };
+            let mut invitation = authority.invite(federation.clone(), terms, rng).unwrap();
+            let mut chain = Vec::new();
+            for link in 0..3 {
+                spoil(&mut invitation.grant.signature, 2 * link);
+                let key = SigningKey::generate(rng);
+                let enrolled = Identity::enrol_unchecked(&invitation, key.clone()).unwrap();
+                let mut certificate = enrolled.certificate().clone();
+                spoil(&mut certificate.signature, 2 * link + 1);
+                let identity = Identity::new(key, certificate.encode_to_vec().into()).unwrap();
+                invitation = identity.sponsor(federation.clone(), 1, rng).unwrap();
+                chain.push(identity);
+            }
+            let order = Order {
+                group_id: b"group",
+                epoch: Epoch(1),
+                extensions: Policy::default().to_extensions(),
+                members: &[chain[2].mls()],
+                shape: Shape::Fresh,
+            };
+            let (deal, trust) =
+                (Deal::new(&order, &AnyCredential, rng).unwrap(), authority.trust());
+            let tree = deal.public().export_tree();
+            let in_tree = PublicGroup::new(&deal.group_info(), Some(&tree), &trust).is_ok();
+            let alone = trust.verify(chain[2].encoded().clone()).is_ok();
+            assert_eq!([in_tree, alone], [spoilt.is_none(); 2], "{spoilt:?}");
         }
     }
 }

@@ -69,15 +69,15 @@ impl Claim {
 
     /// Whether each of `claims` [holds](Self::holds), in half the time if they do.
     pub(crate) fn all_hold(claims: &[Self]) -> bool {
-        let together = || {
-            let messages: Vec<_> = claims.iter().map(|claim| &claim.message[..]).collect();
-            let signatures: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
-            let keys = claims.iter().map(|claim| VerifyingKey::from_bytes(&claim.key));
-            keys.collect::<Result<Vec<_>, _>>().is_ok_and(|keys| {
-                ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok()
-            })
-        };
-        (claims.len() > 1 && together()) || claims.iter().all(Self::holds)
+        (claims.len() > 1 && Self::pass_together(claims)) || claims.iter().all(Self::holds)
+    }
+
+    fn pass_together(claims: &[Self]) -> bool {
+        let messages: Vec<_> = claims.iter().map(|claim| &claim.message[..]).collect();
+        let signatures: Vec<_> = claims.iter().map(|claim| claim.signature).collect();
+        let keys = claims.iter().map(|claim| VerifyingKey::from_bytes(&claim.key));
+        keys.collect::<Result<Vec<_>, _>>()
+            .is_ok_and(|keys| ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok())
     }
 }
 
@@ -126,6 +126,34 @@ mod tests {
             assert!(!claim.holds() && !claim.meets_the_rule());
             assert!(!Claim::all_hold(&[bent(0, 0, 1), claim]));
         }
+    }
+
+    /// The batch's and the fast check's own verdicts are taken, before the rule can overrule them.
+    #[test]
+    fn no_faster_check_accepts_an_odd_commitment_that_the_rule_refuses() {
+        let secret = Scalar::from(9420u64);
+        let key = EdwardsPoint::mul_base(&secret).compress().0;
+        // Every unreduced coordinate, and the lowest and highest reduced ones, with either sign.
+        let high = (0xe0..=0xff).map(|lowest| (lowest, 0xff, 0x7f));
+        let mut verdicts = Vec::new();
+        for (lowest, middle, highest) in high.chain((0..0x20).map(|lowest| (lowest, 0, 0))) {
+            for sign in [0, 0x80] {
+                let mut commitment = [middle; 32];
+                (commitment[0], commitment[31]) = (lowest, highest | sign);
+                // This response is right if the commitment is of small order.
+                let challenge =
+                    Sha512::digest([&commitment[..], &key, &labelled("test", &[])].concat());
+                let response = Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret;
+                let signature = [commitment, response.to_bytes()].concat();
+                let claim = Claim::new(&key, "test", &[], &signature).unwrap();
+                let (rule, fast) = (claim.meets_the_rule(), claim.passes_fast_check());
+                let batch = [bent(0, 0, 1), claim];
+                assert!(rule || !(fast || Claim::pass_together(&batch)), "{commitment:?}");
+                assert_eq!([batch[1].holds(), Claim::all_hold(&batch)], [rule; 2]);
+                verdicts.push(rule);
+            }
+        }
+        assert!(verdicts.contains(&true) && verdicts.contains(&false));
     }
 
     #[test]
