@@ -1,7 +1,8 @@
 //! The sender's side: what a member refuses to make, though its caller asks (§11, §12.2, §14).
 
 use hawser_mls::{
-    CommitRequest, Group, Held, NO_PROPOSALS, Padding, PendingCommit, Staged, UnixTime,
+    CommitRequest, Group, Held, KeyPackageSecrets, Lifetime, NO_PROPOSALS, Padding, PendingCommit,
+    Staged, UnixTime,
 };
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
@@ -20,6 +21,33 @@ fn s6_3_1_a_message_fits_its_encoding() {
     assert_eq!(sent, Err(Malformed::TooLarge.into()));
 }
 
+/// Two copies of a member use the same key, and only the guard keeps their nonces apart.
+#[test]
+fn s6_3_1_a_sender_draws_a_new_reuse_guard_for_each_message() {
+    let scene = Scene::new();
+    let sealed = |seed| {
+        let (mut copy, mut rng) = (scene.member.group().clone(), ChaCha8Rng::seed_from_u64(seed));
+        let message = copy.encrypt(b"hello", b"", Padding::None, &mut rng).unwrap();
+        hawser_mls::PrivateMessage::parse(&message).unwrap().ciphertext.to_vec()
+    };
+    assert_eq!(sealed(1), sealed(1));
+    assert_ne!(sealed(1), sealed(2));
+}
+
+#[test]
+fn s7_2_a_client_lists_what_it_supports_but_no_default_type() {
+    let mut identity = Hawser::new(b"me", NOW).identity;
+    identity.extension_types = vec![1, 2, 3, 4, 5, TOPIC];
+    let lifetime = Lifetime::starting(UnixTime(NOW), 60);
+    let secrets = KeyPackageSecrets::generate_last_resort(&identity, lifetime, &mut rng());
+    let KeyPackage { leaf, extensions, .. } =
+        KeyPackage::from_message(&secrets.key_package().to_bytes());
+    assert_eq!([leaf.versions, leaf.suites, leaf.credential_types], [[1]; 3]);
+    assert!(leaf.proposal_types.is_empty());
+    // The package's own extension is listed too (§10).
+    assert_eq!(leaf.extension_types, [extensions[0].0, TOPIC]);
+}
+
 #[test]
 fn s7_5_an_author_enters_an_epoch_only_with_the_keys_of_its_path() {
     let mut scene = Scene::new();
@@ -32,11 +60,37 @@ fn s7_5_an_author_enters_an_epoch_only_with_the_keys_of_its_path() {
 }
 
 #[test]
+fn s8_4_each_use_of_a_psk_has_a_new_nonce() {
+    let (rng, psk) = (&mut rng(), hawser_mls::wire::Psk::External(b"tides".into()));
+    let [first, second] = [(); 2].map(|()| hawser_mls::wire::PskId::new(psk.clone(), rng).nonce);
+    assert!(first.len() == 32 && first != second);
+}
+
+#[test]
 fn s8_5_an_exported_secret_is_no_longer_than_the_kdf_can_give() {
     let scene = Scene::new();
     let export = |length| scene.member.group().export_secret(b"proof", b"", length);
     assert_eq!(export(255 * 32).unwrap().to_vec(), scene.model.export("proof", b"", 255 * 32));
     assert_eq!(export(255 * 32 + 1).err(), Some(Malformed::TooLarge.into()));
+}
+
+#[test]
+fn s10_each_key_package_has_its_own_init_key() {
+    let mut client = Hawser::new(b"me", NOW);
+    let [first, second] =
+        [(); 2].map(|()| KeyPackage::from_message(&client.key_package().unwrap()));
+    assert_ne!(first.init_key, second.init_key);
+}
+
+#[test]
+fn s11_a_group_begins_at_epoch_0_with_one_leaf_no_transcript_and_a_new_secret() {
+    let (identity, rng) = (Hawser::new(b"creator", NOW).identity, &mut rng());
+    let [group, twin] = [(); 2]
+        .map(|()| Group::create(b"group", <_>::default(), &identity, &Registry, rng).unwrap());
+    let public = group.public();
+    assert_eq!((public.epoch().0, public.depth(), public.member_count()), (0, 0, 1));
+    assert!(public.group_context().confirmed_transcript_hash.is_empty());
+    assert_ne!(group.epoch_authenticator(), twin.epoch_authenticator());
 }
 
 #[test]
