@@ -157,7 +157,8 @@ fn one_person_gets_one_worker_for_costly_invalid_commits() {
     let (judged, put_off): (Vec<_>, _) =
         refusals.take(8).partition(|it| it.reason() == Reason::Invalid);
     assert!(!judged.is_empty() && judged.iter().all(|it| it.detail.contains("appears twice")));
-    assert!(!put_off.is_empty() && put_off.iter().all(|it| it.retry_after_ms > 0), "{put_off:?}");
+    assert!(put_off.iter().any(|it| it.reason() == Reason::Overloaded), "{put_off:?}");
+    assert!(put_off.iter().all(|it| it.retry_after_ms > 0), "{put_off:?}");
     quay.grant(0, Wish::Rotate);
     quay.say(0, "still here", 1..2);
 }

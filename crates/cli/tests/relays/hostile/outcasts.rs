@@ -65,17 +65,23 @@ fn once_a_revocation_is_confirmed_no_group_takes_a_message_that_the_lost_phone_c
     (1..=lost).for_each(|at| quay.set_online(at, false));
     quay.handsets[0].passes =
         |it| !matches!(it.about().subject, hawser_protocol::wire::Subject::Commit);
+    let post = |(group, at): (_, usize)| {
+        let mut keys = quay.handsets[at].device.group(group).unwrap().keys().unwrap().clone();
+        let ciphertext =
+            keys.encrypt(b"\x01hi", &sequence_data(1), Padding::None, &mut rand::rng());
+        (at, Post { group, ciphertext: ciphertext.unwrap().into() })
+    };
+    let posts = groups.into_iter().flat_map(|group| [(group, 1), (group, 2)]).map(post);
+    let (posts, mut senders) = (Vec::from_iter(posts), [1, 2].map(|at| quay.line(at)));
 
     let began = Instant::now();
     let hung_up = std::thread::spawn(move || (thief.dismissal(), began.elapsed()));
     quay.handsets[0].device.revoke(device, now_ms());
     let confirmed = Event::Revoked { device, result: Ok(()) };
     quay.run_until("confirmation", |quay| quay.handsets[0].events.contains(&confirmed));
-    for (group, at) in groups.into_iter().flat_map(|group| [(group, 1), (group, 2)]) {
-        let mut keys = quay.handsets[at].device.group(group).unwrap().keys().unwrap().clone();
-        let ciphertext =
-            keys.encrypt(b"\x01hi", &sequence_data(1), Padding::None, &mut rand::rng());
-        let post = Post { group, ciphertext: ciphertext.unwrap().into() };
+    // A dial would give a late halt time to land, so the posts first go on lines that are open.
+    posts.iter().for_each(|(at, post)| senders[at - 1].send(vec![post.clone().into()]));
+    for (at, post) in posts {
         assert_eq!(quay.refusal(at, post).reason(), Reason::Halted);
     }
     let (reason, elapsed) = hung_up.join().unwrap();
@@ -88,7 +94,9 @@ fn once_a_revocation_is_confirmed_no_group_takes_a_message_that_the_lost_phone_c
     (1..3).for_each(|at| quay.set_online(at, true));
     for (group, stolen) in groups.into_iter().zip(stolen) {
         quay.group = group;
-        quay.say(1, "it is gone", 2..3);
+        quay.say(1, "it is gone", [0, 2].into_iter());
+        // A repeat's refusal does not show that the first copy stayed out of the log.
+        assert_eq!(quay.heard(0), ["it is gone"]);
         assert!(quay.view(2).member(device).is_none() && quay.keys(2).epoch() > stolen.epoch());
     }
 }
