@@ -7,6 +7,7 @@
 mod pulse;
 mod route;
 mod search;
+mod stall;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,8 +20,12 @@ use pulse::Pulse;
 pub(crate) use pulse::Wait;
 use route::Routes;
 use search::Search;
+use stall::Stall;
 
 const DIAL_MS: u64 = 15_000;
+/// The most dials at once, while the user waits and while nobody does.
+const URGENT_DIALS: usize = 4;
+const IDLE_DIALS: usize = 2;
 /// The devices of a relay that has died come back over this span, unless they are in a hurry.
 const SCATTER_MS: u64 = 500;
 /// The mean time that a device stays abroad before it tries its own region again.
@@ -78,8 +83,10 @@ pub(crate) struct Connection {
     /// Whether the current link has answered it.
     ready: bool,
     dials: Vec<Link>,
-    /// Goes on from the loss or silence of a link until a Ready or a sign of life.
+    /// Goes on from the loss, silence or stall of a link until a Ready, or until that has passed.
     search: Option<Search>,
+    /// Set while the current link's relay says that it is out of touch.
+    stall: Option<Stall>,
     /// When to try for a better relay: one in the device's own region, or in service.
     homing_ms: Option<u64>,
     links_made: u32,
@@ -97,6 +104,7 @@ impl Connection {
             ready: false,
             dials: Vec::new(),
             search: None,
+            stall: None,
             homing_ms: None,
             links_made: 0,
             actions: VecDeque::new(),
@@ -174,10 +182,20 @@ impl Connection {
     pub(crate) fn heard(&mut self, now_ms: u64) {
         if self.ready {
             self.pulse.hear(now_ms);
-            if self.search.take().is_some() {
+            if self.stall.is_none() && self.search.take().is_some() {
                 self.close_dials();
             }
         }
+    }
+
+    /// The current link's relay is out of touch. It is kept until another takes the device.
+    pub(crate) fn stalled(&mut self, dial_every_ms: u32, chance: &mut Chance, now_ms: u64) {
+        self.stall = Some(Stall::new(dial_every_ms, chance, now_ms));
+        self.look_beyond_current();
+    }
+
+    pub(crate) fn resumed(&mut self) {
+        self.stall = None;
     }
 
     /// Gives up a link that has misbehaved, or taken too long.
@@ -204,16 +222,16 @@ impl Connection {
         self.search.iter_mut().for_each(Search::found_alive);
     }
 
-    /// Gives up the current link.
+    /// Gives up the current link, unless its relay has explained why it does not answer.
     pub(crate) fn move_on(&mut self, chance: &mut Chance, now_ms: u64) {
-        if let Some(link) = self.current {
+        if let Some(link) = self.current.filter(|_| self.stall.is_none()) {
             self.abandon(link.id, 0, chance, now_ms);
         }
     }
 
     pub(crate) fn closed(&mut self, link: LinkId, chance: &mut Chance, now_ms: u64) {
         let relay = if let Some(lost) = self.current.take_if(|current| current.id == link) {
-            (self.ready, self.homing_ms) = (false, None);
+            (self.ready, self.homing_ms, self.stall) = (false, None, None);
             let scatter = || Search::starting_by(now_ms + chance.below(SCATTER_MS));
             self.search.get_or_insert_with(scatter);
             lost.relay
@@ -270,6 +288,7 @@ impl Connection {
             if let Some(search) = &mut self.search {
                 search.dialled(relay, 80 + chance.below(40), now_ms);
             }
+            self.stall.iter_mut().for_each(|stall| stall.dialled(chance, now_ms));
             self.dial(relay, now_ms);
         }
         if due(self.homing_ms) {
@@ -305,12 +324,17 @@ impl Connection {
     fn take_pulse(&mut self, now_ms: u64) {
         if self.pulse.is_probing() {
             self.pulse.suspect(now_ms);
-            let search = self.search.get_or_insert_default();
-            search.tried.extend(self.current.map(|link| link.relay));
+            self.look_beyond_current();
         } else {
             self.pulse.probe(now_ms);
             self.send([Ping {}.into()]);
         }
+    }
+
+    fn look_beyond_current(&mut self) {
+        let tried = &mut self.search.get_or_insert_default().tried;
+        let current = self.current.map(|link| link.relay).filter(|relay| !tried.contains(relay));
+        tried.extend(current);
     }
 
     fn pulse_ms(&self) -> Option<u64> {
@@ -319,10 +343,12 @@ impl Connection {
     }
 
     fn next_dial_ms(&self) -> Option<u64> {
-        let search =
-            self.search.as_ref().filter(|_| self.current.is_none() || self.pulse.is_overdue());
-        search
-            .map(|search| search.next_dial_ms(self.pulse.is_urgent(), self.federation.relays.len()))
+        let urgent = self.pulse.is_urgent();
+        let due_ms = self.search.as_ref()?.next_dial_ms(urgent, self.federation.relays.len());
+        match self.current.is_none() || self.pulse.is_overdue() {
+            true => Some(due_ms),
+            false => self.stall.as_ref().map(|stall| stall.next_dial_ms(urgent).max(due_ms)),
+        }
     }
 
     /// Relays that no dial is waiting for. A silent one is among them, though the search counts it
@@ -344,6 +370,12 @@ impl Connection {
 
     fn dial(&mut self, relay: Option<usize>, now_ms: u64) {
         let Some(relay) = relay else { return };
+        // The oldest is spared, so that a slow network or a busy relay has time to finish one.
+        while self.dials.len() >= if self.pulse.is_urgent() { URGENT_DIALS } else { IDLE_DIALS } {
+            let outrun = self.dials.remove(1);
+            self.routes.shun(outrun.relay, now_ms);
+            self.actions.push_back(Action::Close { link: outrun.id });
+        }
         let link = LinkId(self.links_made);
         self.links_made = self.links_made.wrapping_add(1);
         self.dials.push(Link { id: link, relay, dialled_ms: now_ms });
@@ -361,6 +393,6 @@ impl Connection {
     fn close_all(&mut self) {
         self.close_dials();
         self.actions.extend(self.current.take().map(|link| Action::Close { link: link.id }));
-        (self.ready, self.homing_ms) = (false, None);
+        (self.ready, self.homing_ms, self.stall) = (false, None, None);
     }
 }

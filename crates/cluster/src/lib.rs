@@ -61,7 +61,7 @@ mod storage;
 mod strain;
 mod wire;
 
-pub use cluster::{Cluster, Frame, StartError};
+pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{Driver, DriverError, Site, Tls, Waker};

@@ -1,7 +1,8 @@
 //! What this node knows of one other: its links, its health and its clock.
 //!
 //! A peer is *live* while it echoes a recent reading of our own clock. That proves the link in
-//! both directions, and frames that lay in a buffer through a pause cannot fake it.
+//! both directions, and frames that lay in a buffer through a pause cannot fake it. Once live, it
+//! stays so while new echoes keep coming, though they come late: its link is then full, not broken.
 
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,8 @@ pub(crate) struct Peer {
     echo_time: Duration,
     /// As of the last `review`.
     pub(crate) live: bool,
+    /// When it was last found live.
+    live_at: Option<Instant>,
     fit_since: Option<Instant>,
     relapses: u32,
 }
@@ -30,6 +33,8 @@ impl Peer {
     const MAX_DOUBLINGS: u32 = 3;
     /// Its relapses are forgotten once it has been fit for this many times the settling time.
     const FORGIVEN_AFTER: u32 = 10;
+    /// An echo this many touch timeouts old shows nothing, however steadily such echoes come.
+    const MAX_LATENESS: u32 = 4;
 
     pub(crate) fn new(session: u64) -> Self {
         Self { outboxes: Lane::ALL.map(|_| Outbox::new(session)), ..Self::default() }
@@ -82,10 +87,18 @@ impl Peer {
         self.echoed.is_some_and(|at| now < at + timing.touch_timeout())
     }
 
+    /// Whether a new echo has come lately, if not promptly.
+    fn is_echoing(&self, now: Instant, timing: &Timing) -> bool {
+        self.echo_time < Self::MAX_LATENESS * timing.touch_timeout()
+            && self.echoed.is_some_and(|sent| now < sent + self.echo_time + timing.election_timeout)
+    }
+
     /// Brings the verdicts up to date, and says whether `live` has changed.
     pub(crate) fn review(&mut self, now: Instant, timing: &Timing) -> bool {
-        let live = self.in_touch(now, timing);
-        let fit = live && self.beacon().is_some_and(|beacon| beacon.fit);
+        let in_touch = self.in_touch(now, timing);
+        let live = in_touch || (self.live && self.is_echoing(now, timing));
+        self.live_at = live.then_some(now).or(self.live_at);
+        let fit = in_touch && self.beacon().is_some_and(|beacon| beacon.fit);
         match (fit, self.fit_since) {
             (true, None) => self.fit_since = Some(now),
             (true, Some(since)) if now > since + timing.settle * Self::FORGIVEN_AFTER => {
@@ -95,6 +108,10 @@ impl Peer {
             _ => {}
         }
         std::mem::replace(&mut self.live, live) != live
+    }
+
+    pub(crate) fn was_live_after(&self, since: Option<Instant>) -> bool {
+        self.live_at > since
     }
 
     /// Whether a beacon has come after `since`.
@@ -116,5 +133,26 @@ impl Peer {
     pub(crate) fn is_settled(&self, now: Instant, timing: &Timing) -> bool {
         let doublings = self.relapses.saturating_sub(1).min(Self::MAX_DOUBLINGS);
         self.fit_since.is_some_and(|since| now >= since + timing.settle * (1 << doublings))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn echoes_that_come_late_keep_a_peer_live_but_do_not_make_it_so() {
+        let (start, timing, mut peer) = (Instant::now(), Timing::default(), Peer::new(1));
+        let at = |ms: u64| start + Duration::from_millis(ms);
+        let mut echo = |sent_ms, now_ms| {
+            peer.hear(Beacon::default(), Some(at(sent_ms)), at(now_ms));
+            peer.review(at(now_ms), &timing);
+            peer.live
+        };
+        assert!(!echo(0, 2000));
+        assert!(echo(2000, 2100));
+        // A queue grows to three seconds.
+        assert!((1..=30).all(|step| echo(2000 + 100 * step, 2100 + 200 * step)));
+        assert!(echo(5000, 8600) && !echo(5000, 8700), "the same echo again is no news");
     }
 }

@@ -44,7 +44,7 @@ pub(crate) enum ShardItem {
 }
 
 /// Sent to every peer on every heartbeat.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Beacon {
     /// The sender's clock, which means nothing to anyone else.
     pub(crate) stamp: u64,

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Follow, Notice, Relay, Request};
+use hawser_protocol::wire::{Follow, Notice, Relay, Request, Stalled};
 use hawser_protocol::{DeviceId, GroupId};
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
@@ -102,6 +102,11 @@ pub enum Update {
     Relays(Arc<[Relay]>),
     /// The node takes no more devices, but keeps those that it has while they find another.
     Parting,
+    /// The node is out of touch. It takes no more devices, and gives those that it has only new
+    /// records and this notice. It may follow itself.
+    Stalled(Option<Stalled>),
+    /// The stall is over.
+    Resumed,
     /// Whether the node takes devices. `false` also sheds those that it has.
     Serving(bool),
 }
@@ -119,6 +124,8 @@ impl Update {
             | Self::Revoked(_)
             | Self::Relays(_)
             | Self::Parting
+            | Self::Stalled(_)
+            | Self::Resumed
             | Self::Serving(_) => None,
         }
     }

@@ -95,16 +95,25 @@ impl Device {
             Kind::Revoked(revoked) => {
                 self.directory.handle_revoked(revoked.device, Ok(()), &mut self.cx)
             }
-            Kind::Retry(_) => {
-                self.shelf.rewind();
-                self.directory.rewind();
-                self.groups.values_mut().for_each(|group| group.rewind());
-                self.stirred.extend(&self.unsettled);
+            Kind::Retry(_) => self.retry(),
+            Kind::Stalled(stall) => {
+                self.connection.stalled(stall.dial_every_ms, &mut self.cx.chance, self.cx.now_ms)
+            }
+            Kind::Resumed(_) => {
+                self.connection.resumed();
+                self.retry();
             }
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
             Kind::Pong(_) | Kind::Challenge(_) | Kind::Ready(_) => {}
         }
+    }
+
+    fn retry(&mut self) {
+        self.shelf.rewind();
+        self.directory.rewind();
+        self.groups.values_mut().for_each(|group| group.rewind());
+        self.stirred.extend(&self.unsettled);
     }
 
     /// For notices that may hold a Welcome.

@@ -239,3 +239,36 @@ fn dead_nodes_do_not_slow_the_return_after_an_outage() {
         assert!(world.phones[0].device.relay().is_some(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_stalled_region_is_left_in_time() {
+    assert!(worst_wait_ms(|world, node| strike_region(world, node, Health::Stalled(500))) <= 1400);
+}
+
+#[test]
+fn a_stall_of_every_node_costs_few_dials_and_no_connection() {
+    for seed in 0..10 {
+        let (mut world, group) = pair(seed, 0);
+        (0..9).for_each(|node| world.set_health(node, Health::Stalled(60_000)));
+        world.send(0, group, "anyone?");
+        world.run(40_000);
+        let dials = [0, 1].map(|phone| world.phones[phone].dials - 1);
+        assert!((4..=8).contains(&dials[0]) && dials[1] <= 1, "{dials:?}");
+        (0..9).for_each(|node| world.set_health(node, Health::Up));
+        assert!(wait_ms(&mut world, group) <= 100);
+        assert!(!world.phones[0].shown.iter().any(|(_, event)| *event == Event::Disconnected));
+    }
+}
+
+#[test]
+fn dials_that_nobody_answers_do_not_pile_up() {
+    let (mut world, group) = pair(1, 0);
+    (0..9).for_each(|node| world.set_health(node, Health::Silent));
+    world.send(0, group, "anyone?");
+    let mut most = [0; 2];
+    for _ in 0..600 {
+        world.run(100);
+        most = [0, 1].map(|phone| most[phone].max(world.sockets(phone)));
+    }
+    assert_eq!(most, [1 + 4, 1 + 2]);
+}

@@ -102,11 +102,14 @@ impl Cluster {
             false => timing.touch_timeout(),
         };
         let since = context.now.checked_sub(grace);
-        self.current = self.shards[0].has_live_quorum(context)
+        let current = self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards
                 .iter()
                 .all(|shard| shard.is_current(since) && !shard.is_left_out(context));
+        if std::mem::replace(&mut self.current, current) != current {
+            self.stalled_since = (!current).then_some(context.now);
+        }
 
         let active = context.roster.standing(context.config.id) == Some(Standing::Active);
         let serving = self.current && active && !context.leaving && context.failure.is_none();

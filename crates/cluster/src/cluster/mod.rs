@@ -5,12 +5,14 @@
 
 mod beat;
 mod io;
+mod stall;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+pub use self::stall::Stall;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
 use crate::event::Event;
@@ -38,6 +40,8 @@ pub struct Cluster {
     shards: Vec<Shard>,
     /// Whether this node would be serving, if it were meant to.
     current: bool,
+    /// When it last ceased to be so, unless it is again.
+    stalled_since: Option<Instant>,
     strain: Strain,
     next_beat: Instant,
     next_write: Instant,
@@ -92,6 +96,7 @@ impl Cluster {
             strain: Strain::new(context.config.timing.election_timeout),
             context,
             current: false,
+            stalled_since: None,
             next_beat: now,
             next_write: now,
             writing_since: None,

@@ -53,8 +53,8 @@ impl Shard {
             && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
     }
 
-    pub(crate) fn has_live_quorum(&self, context: &Context) -> bool {
-        self.membership.has_quorum(|id| context.is_live(id.node()))
+    pub(crate) fn has_quorum_on(&self, nodes: impl Fn(NodeId) -> bool) -> bool {
+        self.membership.has_quorum(|id| nodes(id.node()))
     }
 
     /// Whether the node has a vote in a membership that is, or may come to be, in force, even after a

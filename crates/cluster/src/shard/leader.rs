@@ -146,7 +146,9 @@ impl Shard {
 
     /// A leader's heartbeat.
     pub(super) fn lead(&mut self, context: &mut Context) {
-        if !self.membership.has_quorum(|id| self.is_present(id, context)) {
+        if !self.membership.has_quorum(|id| self.is_present(id, context))
+            && !self.awaits_stragglers(context)
+        {
             return self.step_down(context);
         }
         self.node.ping();
@@ -158,6 +160,18 @@ impl Shard {
         }
         self.change_voters(None, context);
         self.pass_on(context);
+    }
+
+    /// Whether the quorum lacks only a few followers that have just gone quiet. With a bare majority
+    /// any hiccup does that, to every leader at once, and no successor would have a quorum either.
+    fn awaits_stragglers(&self, context: &Context) -> bool {
+        let present = |id| self.is_present(id, context);
+        let straggling = |id| self.follower(id).is_some_and(|it| it.is_straggling(context));
+        let count = |test: &dyn Fn(ReplicaId) -> bool| {
+            self.membership.replicas().filter(|id| test(*id)).count()
+        };
+        count(&straggling) < count(&present)
+            && self.membership.has_quorum(|id| present(id) || straggling(id))
     }
 
     fn drop_lost_learners(&mut self) {

@@ -15,10 +15,14 @@ use crate::wire::{Item, Position, Report, ShardItem};
 
 /// Bounds what one lagging shard can put ahead of the others, each tick.
 const APPENDS_PER_FRAME: usize = 2;
+/// For how many election timeouts a silent follower is expected back.
+const STRAGGLING_TIMEOUTS: u32 = 5;
 
 pub(super) struct Follower {
     pub(super) id: ReplicaId,
     heard: Duration,
+    /// Whether it has ever answered this leader.
+    answered: bool,
     told_commit: u64,
     /// Where the log ended when the follower last caught up, and when that was.
     goal: (u64, Duration),
@@ -37,6 +41,7 @@ impl Follower {
         Self {
             id,
             heard: now,
+            answered: false,
             told_commit: 0,
             goal,
             keeping_up: false,
@@ -49,6 +54,12 @@ impl Follower {
     pub(super) fn is_present(&self, context: &Context) -> bool {
         let timing = &context.config.timing;
         context.awake < self.heard + timing.election_timeout + 2 * timing.heartbeat
+    }
+
+    /// Whether it has only lately ceased to be present.
+    pub(super) fn is_straggling(&self, context: &Context) -> bool {
+        let patience = STRAGGLING_TIMEOUTS * context.config.timing.election_timeout;
+        self.answered && !self.is_present(context) && context.awake < self.heard + patience
     }
 }
 
@@ -68,7 +79,9 @@ impl Shard {
         let (raft, now) = (&self.node.raft, context.awake);
         let Some(leadership) = &mut self.leadership else { return };
         match leadership.followers.get_mut(&id.node()) {
-            Some(follower) if follower.id == id => follower.heard = now,
+            Some(follower) if follower.id == id => {
+                (follower.heard, follower.answered) = (now, true)
+            }
             Some(follower) if raft.prs().get(id.0).is_some() => {
                 *follower = Follower::new(id, raft.raft_log.last_index(), now)
             }

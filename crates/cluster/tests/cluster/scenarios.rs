@@ -508,3 +508,34 @@ fn a_shard_that_elects_nobody_says_whom_it_waits_for() {
         assert!(status.serving || status.cold_start == waiting, "after {delay} ms: {status:?}");
     }
 }
+
+#[test]
+fn one_late_node_of_a_bare_majority_unseats_no_other_and_sends_no_device_elsewhere() {
+    let mut world = World::serving(31, 9, 9);
+    ids(5..9).into_iter().for_each(|id| world.cut_power(id));
+    world.run(secs(10));
+    let terms = |world: &mut World| -> Vec<_> {
+        let shards = world.cluster(NodeId(0)).status().shards.into_iter();
+        shards.filter(|it| it.leader == Some(NodeId(0))).map(|it| (it.shard, it.term)).collect()
+    };
+    let before = terms(&mut world);
+    world.hardware.freeze(NodeId(4), secs(2));
+    let mut stalls = Vec::new();
+    for _ in 0..100 {
+        world.run(ms(50));
+        stalls.extend(ids(0..4).into_iter().filter_map(|id| world.cluster(id).stall()));
+    }
+    assert!(!stalls.is_empty() && stalls.iter().all(|it| *it == Stall::General), "{stalls:?}");
+    assert!(!before.is_empty() && before.iter().all(|it| terms(&mut world).contains(it)));
+}
+
+#[test]
+fn a_cut_off_region_knows_that_others_may_serve_and_in_the_end_gives_up() {
+    let mut world = World::serving(32, 9, 9);
+    world.partition(&[0, 3, 6].map(NodeId), true, true);
+    world.run(ms(1400));
+    assert_eq!(world.cluster(NodeId(3)).stall(), Some(Stall::CutOff));
+    assert_eq!(world.cluster(NodeId(1)).stall(), None);
+    world.run(secs(14));
+    assert_eq!(world.cluster(NodeId(3)).stall(), None);
+}

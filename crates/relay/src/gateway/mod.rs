@@ -7,6 +7,7 @@ mod limits;
 mod outbox;
 mod pages;
 mod requests;
+mod service;
 mod session;
 mod stats;
 mod updates;
@@ -29,6 +30,7 @@ use self::lanes::Lanes;
 pub use self::limits::Limits;
 use self::limits::Meter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
+use self::service::{Service, unavailable};
 use self::session::{Phase, Sessions};
 pub use self::stats::Stats;
 use crate::link::{Command, SessionId};
@@ -76,7 +78,7 @@ pub struct Settings {
 pub struct Gateway {
     settings: Settings,
     rng: ChaCha12Rng,
-    serving: bool,
+    service: Service,
     congested: bool,
     /// What devices should know of the relays, and its digest.
     relays: (Relays, u64),
@@ -101,7 +103,7 @@ impl Gateway {
     pub fn new(now: Now, settings: Settings, seed: [u8; 32]) -> Self {
         Self {
             rng: ChaCha12Rng::from_seed(seed),
-            serving: false,
+            service: Service::Closed,
             congested: false,
             relays: Default::default(),
             sessions: Sessions::default(),
@@ -122,7 +124,7 @@ impl Gateway {
     pub fn open(&mut self, now: Now) -> SessionId {
         let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
         let id = self.sessions.insert(self.settings.index, now.instant, nonce.clone()).id;
-        match self.serving {
+        match self.service == Service::Open {
             true => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
             false => self.refuse(now, id, unavailable()),
         }
@@ -176,7 +178,7 @@ impl Gateway {
             let Some(session) = self.sessions.at(slot).filter(|it| it.lane() == Some(lane)) else {
                 continue;
             };
-            if lane == Lane::Backlog {
+            if lane == Lane::Backlog && !self.service.is_stalled() {
                 self.feed.refill(session, &mut self.stats);
             }
             if !session.outbox.is_empty() {
@@ -314,8 +316,4 @@ impl Gateway {
             }
         }
     }
-}
-
-fn unavailable() -> Denial {
-    Reason::Unavailable.because("this node is not serving; try another")
 }

@@ -73,6 +73,10 @@ impl Gateway {
                     }
                 };
                 match (admitted, kind) {
+                    (Ok(()), _) if self.service.withholds(kind) => {
+                        let denial = Reason::Unavailable.because("this node is out of touch");
+                        self.tell(now, id, request.about().refuse(denial));
+                    }
                     (Ok(()), Kind::Follow(follow)) => self.follow(now, id, vec![*follow], false),
                     (Ok(()), _) => self.commands.push_back(Command::Request(caller, request)),
                     (Err(wait), _) => {

@@ -9,6 +9,7 @@ use rand::seq::IteratorRandom;
 
 use super::Gateway;
 use super::feed::{Outcome, offer};
+use super::service::Service;
 use super::session::{Phase, Progress};
 use crate::link::{
     Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
@@ -31,6 +32,7 @@ impl Gateway {
                 }
             }
             Update::Page(_, page) => self.supply(now, page),
+            Update::Canvass { .. } if self.service.is_stalled() => {}
             Update::Canvass { asker, group, count } => self.canvass(asker, group, count),
             Update::Revoked(device) => {
                 for id in self.sessions_of(device) {
@@ -38,24 +40,18 @@ impl Gateway {
                 }
             }
             Update::Relays(relays) => self.announce(now, &relays),
-            Update::Parting => self.serving = false,
-            Update::Serving(serving) => {
-                self.serving = serving;
-                for slot in (0..self.sessions.slots()).filter(|_| !serving) {
-                    if let Some(id) = self.sessions.at(slot).map(|session| session.id) {
-                        self.refuse(now, id, super::unavailable());
-                    }
-                }
-            }
+            Update::Parting => self.service = Service::Closed,
+            Update::Stalled(notice) => self.stall(now, notice),
+            Update::Resumed => self.resume(now),
+            Update::Serving(true) => self.service = Service::Open,
+            Update::Serving(false) => self.shed(now),
         }
     }
 
     fn announce(&mut self, now: Now, relays: &[Relay]) {
         self.relays = (Relays { relays: relays.into() }, relays_digest(relays));
-        for slot in 0..self.sessions.slots() {
-            if let Some(id) = self.sessions.at(slot).filter(|it| it.is_open()).map(|it| it.id) {
-                self.tell(now, id, self.relays.0.clone().into());
-            }
+        for (id, _) in self.everyone().into_iter().filter(|(_, open)| *open) {
+            self.tell(now, id, self.relays.0.clone().into());
         }
     }
 

@@ -15,6 +15,7 @@ use super::datagram::Datagram;
 use super::job::{Job, Work};
 use super::pulse::Batch;
 use super::reads::{Reader, archived};
+use super::service::Service;
 use super::{Node, NodeError};
 use crate::link::{Publication, Seating, Update};
 
@@ -73,7 +74,7 @@ impl Node {
                     let seated = !added.is_empty() || !removed.is_empty();
                     let seating = seated.then(|| Arc::new(Seating { epoch, added, removed }));
                     let publication = Publication { group, number, record, seating };
-                    if self.serving {
+                    if self.service != Service::Closed {
                         self.updates.push_back(Update::Publish(publication));
                     } else if let Some(unpublished) = &mut self.unpublished {
                         unpublished.push(publication);

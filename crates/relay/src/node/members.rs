@@ -8,6 +8,7 @@ use hawser_archive::{Role, ShardId};
 use hawser_cluster::Standing;
 use hawser_protocol::wire::Relay;
 
+use super::service::Service;
 use super::{Node, archive_id};
 use crate::link::Update;
 
@@ -33,7 +34,7 @@ impl Node {
 
         let active =
             cluster.members().filter(|it| cluster.standing(it.id) == Some(Standing::Active));
-        let going = self.parting_until.map(|_| cluster.id());
+        let going = matches!(self.service, Service::Parting(_)).then(|| cluster.id());
         let relays = active.filter(|node| Some(node.id) != going).map(|node| Relay {
             name: node.name.clone(),
             region: region(&node.region).into(),

@@ -28,6 +28,7 @@ pub use self::job::{Class, Done, Job};
 use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
 pub use self::service::PARTING;
+use self::service::Service;
 use crate::link::{Command, Publication, Update};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -96,6 +97,8 @@ pub struct Stats {
     pub backlog_refusals: u64,
     /// Counter: datagrams that a link did not take.
     pub unsent_datagrams: u64,
+    /// Counter: times that the node has fallen out of touch, and kept its devices.
+    pub stalls: u64,
     /// Counter: snapshots saved.
     pub snapshots: u64,
     /// Counter: failures of the archive's disk.
@@ -138,10 +141,7 @@ pub struct Node {
     /// The relays that the gateways were last told of.
     relays: Vec<Relay>,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
-    /// Whether the gateways may have devices.
-    serving: bool,
-    /// When they must give them up, if they have stopped taking more.
-    parting_until: Option<Instant>,
+    service: Service,
     started: Instant,
     now: Now,
     /// The latest time in the logs, and when this node first saw it there.
@@ -166,8 +166,7 @@ impl Node {
             neighbours: Vec::new(),
             relays: Vec::new(),
             readers: BTreeMap::new(),
-            serving: false,
-            parting_until: None,
+            service: Service::Closed,
             started: now.instant,
             now,
             logged: Now { wall_ms: 0, ..now },
@@ -201,7 +200,7 @@ impl Node {
 
     /// Whether the gateways are taking devices.
     pub fn is_serving(&self) -> bool {
-        self.serving && self.parting_until.is_none()
+        self.service == Service::Open
     }
 
     /// For a checker: the records applied since the last call that no gateway was given, because

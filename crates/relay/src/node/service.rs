@@ -1,35 +1,94 @@
 //! Whether the gateways take devices, and how they give them up.
 //!
-//! A node that has fallen behind sheds its devices at once. One that is going by choice first tells
-//! them of a list without it, and serves them while they connect elsewhere.
+//! A node that is out of touch takes no more devices but keeps those that it has, since their dials
+//! would only add to an overload. It tells them to look elsewhere, as briskly as that is likely to
+//! help. One that is going by choice tells them of a list without it, and serves them while they
+//! connect elsewhere.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use hawser_cluster::Stall;
+use hawser_protocol::wire::Stalled;
 
 use super::Node;
 use crate::link::Update;
 
 /// How long devices have to move.
 pub const PARTING: Duration = Duration::from_secs(3);
+/// How long a stall that every node shares goes unmentioned. Most are over by then.
+const HUSH: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum Service {
+    /// The gateways have no devices.
+    Closed,
+    Open,
+    /// Since when, and what devices have been told.
+    Stalled(Instant, Option<Stalled>),
+    /// Until when.
+    Parting(Instant),
+}
 
 impl Node {
     pub(super) fn review_service(&mut self) {
-        let (wanted, now) = (self.cluster.serving(), self.now.instant);
-        if self.serving && !wanted && self.cluster.is_current() {
-            if self.parting_until.is_none() {
+        let next = self.due_service();
+        let previous = std::mem::replace(&mut self.service, next);
+        if previous == next {
+            return;
+        }
+        let was_stalled = matches!(previous, Service::Stalled(..));
+        match next {
+            Service::Stalled(_, notice) => {
+                tracing::info!(stall = ?self.cluster.stall(), "stalled");
+                self.stats.stalls += u64::from(!was_stalled);
+                self.updates.push_back(Update::Stalled(notice));
+            }
+            Service::Open if was_stalled => {
+                tracing::info!("resumed");
+                self.updates.push_back(Update::Resumed);
+            }
+            Service::Parting(_) => {
                 tracing::info!("sending devices elsewhere");
-                self.parting_until = Some(now + PARTING);
+                self.updates.extend(was_stalled.then_some(Update::Resumed));
                 self.updates.push_back(Update::Parting);
-                self.list_nodes();
             }
-            if self.parting_until > Some(now) && !self.relays.is_empty() {
-                return;
+            Service::Open | Service::Closed => {
+                tracing::info!(serving = next == Service::Open, "readiness changed");
+                self.updates.push_back(Update::Serving(next == Service::Open));
             }
         }
-        if self.parting_until.take().is_some() || self.serving != wanted {
-            self.serving = wanted;
-            tracing::info!(serving = wanted, "readiness changed");
-            self.updates.push_back(Update::Serving(wanted));
-            self.list_nodes();
+        self.list_nodes();
+    }
+
+    fn due_service(&self) -> Service {
+        let now = self.now.instant;
+        match self.service {
+            _ if self.cluster.serving() => Service::Open,
+            Service::Open | Service::Stalled(..) if self.cluster.is_current() => {
+                Service::Parting(now + PARTING)
+            }
+            Service::Open => self.stalled(now, None),
+            Service::Stalled(since, told) => self.stalled(since, told),
+            Service::Parting(until)
+                if now < until && self.cluster.is_current() && !self.relays.is_empty() =>
+            {
+                self.service
+            }
+            Service::Parting(_) | Service::Closed => Service::Closed,
         }
+    }
+
+    fn stalled(&self, since: Instant, told: Option<Stalled>) -> Service {
+        let dial_every_ms = match self.cluster.stall() {
+            None => return Service::Closed,
+            Some(Stall::CutOff) => 500,
+            // As its devices leave it may catch up, and keep the rest.
+            Some(Stall::Behind) => 4000,
+            Some(Stall::General) if told.is_none() && self.now.instant < since + HUSH => {
+                return Service::Stalled(since, None);
+            }
+            Some(Stall::General) => 60_000,
+        };
+        Service::Stalled(since, Some(Stalled { dial_every_ms }))
     }
 }

@@ -7,6 +7,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hawser_archive::ShardId;
 
 use super::job::{Job, Work};
+use super::service::Service;
 use super::{Node, NodeError};
 use crate::link::Update;
 
@@ -95,7 +96,7 @@ impl Node {
     pub(super) fn restore(&mut self, shard: u16, mut bytes: Bytes) -> Result<(), NodeError> {
         tracing::info!(shard, bytes = bytes.len(), "restoring from a snapshot");
         // The records that this skips are never published, and any of them may have ended a seat.
-        if std::mem::take(&mut self.serving) {
+        if std::mem::replace(&mut self.service, Service::Closed) != Service::Closed {
             self.updates.push_back(Update::Serving(false));
         }
         let state = &mut self.shards[usize::from(shard)];

@@ -5,7 +5,8 @@ use std::time::Duration;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::Reason::{self, *};
 use hawser_protocol::wire::{
-    Ask, Challenge, Entry, Follow, Hello, Lookup, Ping, Pong, Removal, Retry, Subject, notice::Kind,
+    Ask, Challenge, Credit, Enter, Entry, Follow, Hello, Lookup, Ping, Pong, Removal, Resumed,
+    Retry, Stalled, Subject, notice::Kind,
 };
 use hawser_protocol::{About, Authority, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
@@ -209,4 +210,53 @@ fn revocation_cuts_off_one_device_and_losing_the_cluster_cuts_off_all() {
     let late = rig.gateway.open(rig.now);
     rig.write(Lane::Live, 1);
     assert!(matches!(&rig.take(late)[..], [only] if matches!(only.kind, Some(Kind::Refusal(_)))));
+}
+
+#[test]
+fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let (ana, ben) = (rig.identity(), rig.identity());
+    rig.publish(GROUP, 10, &[ana.device(), ben.device()], &[]);
+    let (live, behind) = (rig.follow(&ana, 1, PLENTY), rig.follow(&ben, 0, 0));
+    let (stranger, _) = rig.open();
+    [live, behind].into_iter().for_each(|id| drop(rig.take(id)));
+
+    let stalled = Stalled { dial_every_ms: 500 };
+    rig.updates.push_back(Update::Stalled(Some(stalled)));
+    assert_dismissed(&mut rig, stranger, Subject::Connection, Unavailable);
+    assert_eq!([rig.take(live), rig.take(behind)], [[stalled.into()], [stalled.into()]]);
+    let late = rig.gateway.open(rig.now);
+    assert_dismissed(&mut rig, late, Subject::Connection, Unavailable);
+
+    rig.send(live, Lookup::default());
+    rig.send(live, Enter::default());
+    rig.send(live, Follow { group: GROUP, next: 0 });
+    rig.send(live, Ask::default());
+    let withheld = [Subject::Lookup, Subject::Enter, Subject::Follow].map(|it| (it, Unavailable));
+    assert_eq!((rig.refusals(live), rig.passed_on.len()), (withheld.into(), 1));
+    rig.send(behind, Credit { bytes: PLENTY });
+    rig.chatter(1, 10);
+    rig.settle();
+    assert_eq!((rig.numbers(live), rig.numbers(behind)), (vec![1], vec![]));
+
+    rig.updates.push_back(Update::Resumed);
+    rig.settle();
+    assert_eq!((rig.take(live), rig.numbers(behind)), (vec![Resumed {}.into()], vec![0, 1]));
+    greeted(&mut rig);
+}
+
+#[test]
+fn a_stall_that_goes_unmentioned_costs_no_write_and_still_resumes_history() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let (ana, idle) = (rig.identity(), greeted(&mut rig).session);
+    rig.publish(GROUP, 10, &[ana.device()], &[]);
+    let behind = rig.follow(&ana, 0, 0);
+    rig.updates.push_back(Update::Stalled(None));
+    rig.settle();
+    rig.send(behind, Credit { bytes: PLENTY });
+    rig.settle();
+    assert!(rig.numbers(behind).is_empty());
+    rig.updates.push_back(Update::Resumed);
+    rig.settle();
+    assert_eq!((rig.take(idle), rig.numbers(behind)), (vec![], vec![0]));
 }

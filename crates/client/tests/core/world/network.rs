@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use hawser_client::{Action, Device, Event, GroupEvent, LinkId};
 use hawser_protocol::About;
-use hawser_protocol::wire::{DeviceFrame, Message, Reason, RelayFrame, Subject, request::Kind};
+use hawser_protocol::wire::{
+    DeviceFrame, Message, Reason, RelayFrame, Resumed, Stalled, Subject, request::Kind,
+};
 
 use super::World;
 use super::phone::Crash;
@@ -23,6 +25,8 @@ pub(crate) enum Health {
     Busy(u64),
     /// It turns devices away.
     CutOff,
+    /// It keeps its devices, takes no more, and suggests this time between dials.
+    Stalled(u32),
 }
 
 pub(super) struct Link {
@@ -45,13 +49,24 @@ pub(super) enum Step {
 
 impl World {
     pub(crate) fn set_health(&mut self, node: usize, health: Health) {
-        self.health[node] = health;
+        let before = std::mem::replace(&mut self.health[node], health);
         let open = self.links.iter().filter(|(_, link)| link.node == node);
         for session in open.map(|(session, _)| *session).collect::<Vec<_>>() {
-            if matches!(health, Health::Dead | Health::CutOff) {
-                self.turn_away(session, health);
+            match (before, health) {
+                (_, Health::Dead | Health::CutOff) => self.turn_away(session, health),
+                (_, Health::Stalled(dial_every_ms)) => {
+                    self.relay.tell(session, Stalled { dial_every_ms })
+                }
+                (Health::Stalled(_), Health::Up) => self.relay.tell(session, Resumed {}),
+                _ => {}
             }
         }
+        self.flush();
+    }
+
+    /// How many dials and connections a phone has open.
+    pub(crate) fn sockets(&self, index: usize) -> usize {
+        self.links.values().filter(|link| link.phone == index).count()
     }
 
     /// Kills a phone's process, and starts it again from its disk.
@@ -159,13 +174,18 @@ impl World {
                     Some((_, health @ (Health::Dead | Health::CutOff))) => {
                         self.turn_away(session, health)
                     }
+                    Some((_, Health::Stalled(_))) => self.turn_away(session, Health::CutOff),
                     Some((node, _)) => self.relay.open(session, &self.federation.relays[node].name),
                     None => {}
                 }
             }
             Step::Up(_, node, _) if self.health[node] == Health::Silent => {}
-            Step::Up(session, _, frame) => {
+            Step::Up(session, node, frame) => {
                 for mut request in DeviceFrame::decode(frame).unwrap().requests {
+                    let is_ping = matches!(request.kind, Some(Kind::Ping(_)));
+                    if matches!(self.health[node], Health::Stalled(_)) && !is_ping {
+                        continue;
+                    }
                     match (self.intercept)(&mut request) {
                         Some(answers) => {
                             answers.into_iter().for_each(|n| self.relay.tell(session, n))

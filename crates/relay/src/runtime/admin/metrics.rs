@@ -32,6 +32,7 @@ const NODE: &[Metric<Report>] = &[
     ("backlog_refusals_total", "Requests turned away because archiving had stalled.",
         |it| it.node.backlog_refusals),
     ("unsent_datagrams_total", "Datagrams that a link did not take.", |it| it.node.unsent_datagrams),
+    ("stalls_total", "Times that the node fell out of touch, and kept its devices.", |it| it.node.stalls),
     ("snapshots_total", "Snapshots saved.", |it| it.node.snapshots),
     ("archive_disk_faults_total", "Failures of the archive's disk.", |it| it.node.disk_faults),
     ("archive_unsettled_shards", "Shards whose history is not known to outlast any minority.",
