@@ -67,6 +67,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
 - [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)
+- [A browser's values are sealed under seeds in a file, because IndexedDB forgets nothing](a-browsers-seeds-are-in-a-file.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
 
 ## Attack and overload
