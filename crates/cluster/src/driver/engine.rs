@@ -214,3 +214,49 @@ fn unreadable(error: raft_engine::Error) -> DiskError {
         _ => DiskError::Damaged(error.to_string()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::ShardWrite;
+
+    const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+
+    fn append(writer: &mut EngineWriter, index: u64) {
+        let part = |shard| {
+            let entries = vec![Entry { index, data: vec![7; 20].into(), ..Entry::default() }];
+            (shard, ShardWrite { entries, ..ShardWrite::default() })
+        };
+        writer.write(Write(SHARDS.map(part).into())).unwrap();
+    }
+
+    /// The simulators rest on this, as they take a write to be wholly made or wholly lost.
+    #[test]
+    fn a_write_that_is_torn_at_any_byte_is_wholly_lost() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut writer = Engine::open(dir.path()).unwrap();
+        append(&mut writer, 1);
+        writer.mark().unwrap();
+        let file = dir.path().join("entries/0000000000000001.raftlog");
+        drop(writer);
+        let start = fs::read(&file).unwrap().len();
+        append(&mut Engine::open(dir.path()).unwrap(), 2);
+        let whole = fs::read(&file).unwrap();
+        assert!(whole.len() > start + 100);
+
+        for at in start..whole.len() {
+            let zeroed = |range: Range<usize>| {
+                let mut bytes = whole.clone();
+                bytes[range].fill(0);
+                bytes
+            };
+            // The file's length, the write's end or its beginning did not reach the disk.
+            let tears = [whole[..at].to_vec(), zeroed(at..whole.len()), zeroed(start..at)];
+            for torn in tears.into_iter().filter(|torn| *torn != whole) {
+                fs::write(&file, torn).unwrap();
+                let engine = Engine::open(dir.path()).unwrap().engine;
+                assert_eq!(SHARDS.map(|shard| engine.last_index(shard)), [1, 1], "at byte {at}");
+            }
+        }
+    }
+}
