@@ -53,6 +53,7 @@ SOAK := --profile soak --locked
 ## soak: SEEDS fresh seeds of the whole system's simulator, and more of the log's and the archive's
 soak:
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $(SEEDS)
+	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 20)) --crowd
 	from=$$(date +%s)000000; \
 	HAWSER_SEEDS=$$from..$$((from + $(SEEDS))) \
 		cargo test $(SOAK) -p hawser-cluster --test cluster soak -- --ignored --nocapture && \

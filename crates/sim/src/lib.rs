@@ -27,6 +27,6 @@ mod world;
 
 pub use coverage::Coverage;
 pub use run::{Outcome, run};
-pub use shape::Plant;
+pub use shape::{Plant, Variant};
 pub use sweep::{Totals, sweep};
 pub use violation::{Promise, Violation};

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
-use hawser_sim::{Plant, Totals, run, sweep};
+use hawser_sim::{Totals, Variant, run, sweep};
 
 const PROGRESS: Duration = Duration::from_secs(10);
 
@@ -13,9 +13,8 @@ const PROGRESS: Duration = Duration::from_secs(10);
 struct Arguments {
     #[command(subcommand)]
     command: Command,
-    /// Put in a bug, to see it caught.
-    #[arg(long, global = true)]
-    plant: Option<Plant>,
+    #[command(flatten)]
+    variant: Variant,
 }
 
 #[derive(Subcommand)]
@@ -42,24 +41,24 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, plant } = Arguments::parse();
+    let Arguments { command, variant } = Arguments::parse();
     let passed = match command {
         Command::Soak { seeds, from, threads } => {
             let from = from.unwrap_or_else(|| fastrand::u64(..1 << 48));
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            soak(from, seeds, plant, threads.unwrap_or(cores))
+            soak(from, seeds, variant, threads.unwrap_or(cores))
         }
-        Command::Replay { seed, log } => replay(seed, plant, log),
+        Command::Replay { seed, log } => replay(seed, variant, log),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn soak(from: u64, seeds: u64, plant: Option<Plant>, threads: usize) -> bool {
+fn soak(from: u64, seeds: u64, variant: Variant, threads: usize) -> bool {
     // The failure's own line has the message, and a replay has the rest.
     std::panic::set_hook(Box::new(|_| {}));
     let (began, mut next) = (Instant::now(), PROGRESS);
     let totals =
-        sweep(from..from + seeds, plant, threads, |seed, Totals { runs, failures, .. }| {
+        sweep(from..from + seeds, variant, threads, |seed, Totals { runs, failures, .. }| {
             if let Some(violation) = failures.get(&seed) {
                 println!("seed {seed} FAILED {violation}");
             }
@@ -78,14 +77,14 @@ fn soak(from: u64, seeds: u64, plant: Option<Plant>, threads: usize) -> bool {
     failed == 0
 }
 
-fn replay(seed: u64, plant: Option<Plant>, log: tracing::Level) -> bool {
+fn replay(seed: u64, variant: Variant, log: tracing::Level) -> bool {
     tracing_subscriber::fmt()
         .without_time()
         .with_ansi(false)
         .log_internal_errors(false)
         .with_max_level(log)
         .init();
-    let outcome = run(seed, plant);
+    let outcome = run(seed, variant);
     let verdict = outcome.violation.as_ref().map_or("passed".into(), |it| format!("FAILED {it}"));
     println!("seed {seed}, trace {:016x}: {verdict}", outcome.trace);
     outcome.violation.is_none()

@@ -11,7 +11,7 @@ use crate::coverage::Coverage;
 use crate::dice::{Dice, ms};
 use crate::faults::Faults;
 use crate::operator::Operator;
-use crate::shape::{Plant, Shape};
+use crate::shape::{Shape, Variant};
 use crate::users::Users;
 use crate::violation::{Promise, Verdict, Violation, broken, ensure};
 use crate::world::World;
@@ -33,9 +33,9 @@ pub struct Outcome {
 }
 
 /// Runs one seed. A panic in any core is a violation.
-pub fn run(seed: u64, plant: Option<Plant>) -> Outcome {
+pub fn run(seed: u64, variant: Variant) -> Outcome {
     let mut dice = Dice::new(seed);
-    let mut world = World::new(Shape::draw(&mut dice, plant), dice);
+    let mut world = World::new(Shape::draw(&mut dice, variant), dice);
     world.narrate(format_args!("{:?}", world.shape));
     let verdict = catch_unwind(AssertUnwindSafe(|| play(&mut world))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
@@ -185,7 +185,7 @@ mod tests {
     #[test]
     fn a_slow_clock_is_outvoted_even_when_only_two_nodes_are_left() {
         let mut dice = Dice::new(1);
-        let shape = Shape { nodes: 3, skew_ms: 0, ..Shape::draw(&mut dice, None) };
+        let shape = Shape { nodes: 3, skew_ms: 0, ..Shape::draw(&mut dice, Variant::default()) };
         let mut world = World::new(shape, dice);
         world.run_until(world.now() + ms(3000)).unwrap();
         world.servers[0].clock_ms = -4000 * DAY_MS as i64;

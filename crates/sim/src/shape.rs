@@ -19,9 +19,21 @@ pub enum Plant {
     AckBeforeSync,
 }
 
+/// What a run is, besides its seed.
+#[derive(Debug, Clone, Copy, Default, clap::Args)]
+pub struct Variant {
+    /// Put in a bug, to see it caught.
+    #[arg(long, global = true)]
+    pub plant: Option<Plant>,
+    /// Put dozens of phones in one group, so that it folds and repairs, and tear files too.
+    #[arg(long, global = true)]
+    pub crowd: bool,
+}
+
 #[derive(Debug, Clone)]
 pub(crate) struct Shape {
     pub(crate) plant: Option<Plant>,
+    pub(crate) crowd: bool,
     /// The nodes that found the cluster.
     pub(crate) nodes: usize,
     /// Machines that the operator may add later.
@@ -48,7 +60,7 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
-    pub(crate) fn draw(dice: &mut Dice, plant: Option<Plant>) -> Self {
+    pub(crate) fn draw(dice: &mut Dice, Variant { plant, crowd }: Variant) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
             2 => dice.between(13, 39),
@@ -69,11 +81,16 @@ impl Shape {
         };
         Self {
             plant,
+            crowd,
             nodes,
             spares: 2,
             layout: Layout { regions, shards_per_region: dice.of([1, 1, 1, 2]) },
             gateways: dice.of([1, 1, 2]),
-            phones: if dice.one_in(25) { dice.between(8, 20) } else { dice.between(2, 6) },
+            phones: match dice.one_in(25) {
+                _ if crowd => dice.between(20, 40),
+                true => dice.between(8, 20),
+                false => dice.between(2, 6),
+            },
             storm: ms(dice.between(8, 30) as u64 * 1000),
             lag: ms(dice.of([0, 1, 1, 10])).max(ms(nodes as u64 / 8)),
             job_time: ms(dice.of([0, 2, 2, 50])),

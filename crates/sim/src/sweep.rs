@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use crate::coverage::Coverage;
 use crate::run::run;
-use crate::shape::Plant;
+use crate::shape::Variant;
 use crate::violation::Violation;
 
 /// The sum of some runs.
@@ -23,7 +23,7 @@ pub struct Totals {
 /// Runs every seed, and calls `watch` with each as it finishes.
 pub fn sweep(
     seeds: Range<u64>,
-    plant: Option<Plant>,
+    variant: Variant,
     threads: usize,
     watch: impl FnMut(u64, &Totals) + Send,
 ) -> Totals {
@@ -32,7 +32,7 @@ pub fn sweep(
     let next = || seeds.lock().expect(UNPOISONED).next();
     let work = || {
         while let Some(seed) = next() {
-            let outcome = run(seed, plant);
+            let outcome = run(seed, variant);
             let (totals, watch) = &mut *shared.lock().expect(UNPOISONED);
             totals.runs += 1;
             match outcome.violation {

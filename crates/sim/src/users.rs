@@ -42,6 +42,9 @@ const HABITS: [(Deed, [usize; 3]); 11] = [
     (Deed::Sleep, [0, 2, 4]),
     (Deed::Wake, [3, 6, 10]),
 ];
+/// What a crowd does more of.
+const CROWD_HABITS: [(Deed, [usize; 3]); 3] =
+    [(Deed::Add, [4, 10, 10]), (Deed::AllRotate, [1, 2, 4]), (Deed::Wake, [0, 4, 8])];
 
 pub(crate) struct Users {
     pub(crate) next_at: Instant,
@@ -56,9 +59,10 @@ pub(crate) struct Users {
 impl Users {
     pub(crate) fn new(world: &mut World) -> Self {
         let dice = &mut world.dice;
-        let weighted = HABITS.map(|(deed, weights)| std::iter::repeat_n(deed, dice.of(weights)));
+        let habits = HABITS.iter().chain(CROWD_HABITS.iter().filter(|_| world.shape.crowd));
+        let weighted = |&(deed, weights)| std::iter::repeat_n(deed, dice.of(weights));
         Self {
-            deeds: weighted.into_iter().flatten().collect(),
+            deeds: habits.flat_map(weighted).collect(),
             pace: ms(dice.of([150, 400, 400, 1000])),
             absentee: dice.of([None, Some(1), Some(1)]).filter(|_| world.phones.len() > 2),
             groups: 0,
@@ -74,7 +78,11 @@ impl Users {
         if let Some(absentee) = self.absentee.filter(|it| is_stocked(world, *it)) {
             world.set_online(absentee, false);
         }
+        // Until a crowd's group has grown, it would mostly be outsiders who were picked.
+        let members_only = world.shape.crowd && self.groups > 0 && !world.dice.one_in(4);
+        let able = |phone: &usize| !members_only || !seats(world, *phone).is_empty();
         let present = (0..world.phones.len()).filter(|phone| Some(*phone) != self.absentee);
+        let present = Vec::from_iter(present.filter(able));
         let (Some(phone), Some(&deed)) = (world.dice.pick(present), world.dice.pick(&self.deeds))
         else {
             return;
@@ -113,7 +121,7 @@ impl Users {
     }
 
     fn create(&mut self, world: &mut World, phone: usize) {
-        if self.groups < GROUPS {
+        if self.groups < if world.shape.crowd { 1 } else { GROUPS } {
             self.groups += 1;
             let policy = open_policy(world, phone);
             let group = world.with_device(phone, |phone, now_ms| {
@@ -162,7 +170,7 @@ fn add(world: &mut World, phone: usize, group: GroupId) {
     let mut outsiders: Vec<_> =
         ids.filter(|id| view.and_then(|it| it.member(*id)).is_none()).collect();
     world.dice.shuffle(&mut outsiders);
-    outsiders.truncate(world.dice.of([1, 2, 20]));
+    outsiders.truncate(world.dice.of(if world.shape.crowd { [1, 8, 40] } else { [1, 2, 20] }));
     if !outsiders.is_empty() {
         wish(world, phone, group, Wish::Add(outsiders));
     }
@@ -173,7 +181,7 @@ fn remove(world: &mut World, phone: usize, group: GroupId) {
     let members = device.group(group).into_iter().flat_map(|group| group.members());
     let mut others: Vec<_> = members.map(|it| it.device).filter(|id| *id != device.id()).collect();
     world.dice.shuffle(&mut others);
-    others.truncate(world.dice.of([1, 1, 2]));
+    others.truncate(world.dice.of(if world.shape.crowd { [1, 2, 8] } else { [1, 1, 2] }));
     if !others.is_empty() {
         wish(world, phone, group, Wish::Remove(others));
     }

@@ -3,17 +3,18 @@
 use std::ops::Range;
 use std::process::Command;
 
-use hawser_sim::{Plant, Promise, Totals, sweep};
+use hawser_sim::{Plant, Promise, Totals, Variant, sweep};
 
-fn run_all(seeds: Range<u64>, plant: Option<Plant>) -> Totals {
+fn run_all(seeds: Range<u64>, variant: Variant) -> Totals {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    sweep(seeds, plant, threads, |_, _| {})
+    sweep(seeds, variant, threads, |_, _| {})
 }
 
 /// Any change to a core changes what each seed does, so this searches for one that forks.
 fn assert_caught(plant: Plant) {
     let forked = (0..1000).step_by(25).any(|from| {
-        let Totals { failures, .. } = run_all(from..from + 25, Some(plant));
+        let Totals { failures, .. } =
+            run_all(from..from + 25, Variant { plant: Some(plant), crowd: false });
         failures.values().any(|it| it.promise == Promise::OneLog)
     });
     assert!(forked, "the checks missed {plant:?}");
@@ -21,7 +22,7 @@ fn assert_caught(plant: Plant) {
 
 #[test]
 fn every_promise_holds_under_every_fault() {
-    let Totals { failures, coverage, .. } = run_all(0..200, None);
+    let Totals { failures, coverage, .. } = run_all(0..200, Variant::default());
     assert!(failures.is_empty(), "`hawser-sim replay SEED` tells the story: {failures:#?}");
     for path in [
         "archive: fetches from a keeper",
@@ -48,11 +49,20 @@ fn every_promise_holds_under_every_fault() {
 }
 
 #[test]
+fn every_promise_holds_while_a_crowd_folds_and_repairs() {
+    let Totals { failures, coverage, .. } = run_all(0..24, Variant { plant: None, crowd: true });
+    assert!(failures.is_empty(), "`hawser-sim replay SEED --crowd` tells the story: {failures:#?}");
+    for path in ["device: commits that fold", "device: commits that repair the tree"] {
+        assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_in_another_process() {
     for seed in 0..6 {
         let mut replay = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
         let output = replay.args(["replay", &seed.to_string(), "--log", "debug"]).output().unwrap();
-        let trace = format!("trace {:016x}", hawser_sim::run(seed, None).trace);
+        let trace = format!("trace {:016x}", hawser_sim::run(seed, Variant::default()).trace);
         assert!(String::from_utf8_lossy(&output.stdout).contains(&trace), "seed {seed} differs");
     }
 }

@@ -1,7 +1,7 @@
 //! A disk in memory, for simulators.
 //!
 //! Its faults: a restart loses every scratch file; a power cut undoes removals;
-//! a byte of any file can be flipped; writes can be made to fail. Clone it for a backup to roll
+//! any file can have a bit flipped or be cut short; writes can be made to fail. Clone it for a backup to roll
 //! back to, and take a new one for a wipe. A write is atomic, as on the real disk, so a crash
 //! during one is a job that never ran or was never handed back.
 
@@ -47,13 +47,23 @@ impl SimDisk {
 
     /// Flips one bit of one file, both chosen by `draw`. Returns false if there is no file.
     pub fn corrupt(&self, draw: u64) -> bool {
+        self.damage(draw, |content, at| content[at] ^= 1 << (draw >> 61))
+    }
+
+    /// Cuts one file short, as a disk that lied about a sync would. Otherwise like `corrupt`.
+    pub fn tear(&self, draw: u64) -> bool {
+        self.damage(draw, Vec::truncate)
+    }
+
+    fn damage(&self, draw: u64, harm: impl FnOnce(&mut Vec<u8>, usize)) -> bool {
         let mut state = self.state();
         let chosen = (draw as u32 as usize).checked_rem(state.files.len());
         let Some((content, _)) = chosen.and_then(|n| state.files.values_mut().nth(n)) else {
             return false;
         };
+        let Some(at) = ((draw >> 32) as usize).checked_rem(content.len()) else { return false };
         let mut damaged = content.to_vec();
-        damaged[(draw >> 32) as usize % content.len()] ^= 1 << (draw >> 61);
+        harm(&mut damaged, at);
         *content = damaged.into();
         true
     }

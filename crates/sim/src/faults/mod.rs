@@ -9,6 +9,7 @@ mod targets;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use hawser_archive::SimDisk;
 use hawser_cluster::NodeId;
 use hawser_cluster::sim::Weather;
 
@@ -193,8 +194,11 @@ impl Faults {
             }
             Fault::BitRot => {
                 let (files, draw) = (&world.servers[server].files, world.dice.number());
-                (operator.can_spare(server) && files.corrupt(draw))
+                let tear = world.shape.crowd && world.dice.one_in(2);
+                let damage = if tear { SimDisk::tear } else { SimDisk::corrupt };
+                (operator.can_spare(server) && damage(files, draw))
                     .then(|| operator.note_rotten(server))?;
+                world.coverage.add("fault: BitRot that cuts a file short", tear.into());
             }
             Fault::Partition | Fault::OneWayCut | Fault::Flapping => {
                 let (key, cuts) = (world.dice.number(), cuts(world, fault, &crowd));
