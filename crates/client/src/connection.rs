@@ -19,13 +19,10 @@ use crate::chance::Chance;
 use pulse::Pulse;
 pub(crate) use pulse::Wait;
 use route::Routes;
-use search::Search;
+use search::{Conditions, Search};
 use stall::Stall;
 
 const DIAL_MS: u64 = 15_000;
-/// The most dials at once, while the user waits and while nobody does.
-const URGENT_DIALS: usize = 4;
-const IDLE_DIALS: usize = 2;
 /// The devices of a relay that has died come back over this span, unless they are in a hurry.
 const SCATTER_MS: u64 = 500;
 /// The mean time that a device stays abroad before it tries its own region again.
@@ -143,6 +140,10 @@ impl Connection {
     /// A message has come, so more may be on their way.
     pub(crate) fn heard_message(&mut self, now_ms: u64) {
         self.pulse.hear_message(now_ms);
+    }
+
+    pub(crate) fn heard_pong(&mut self, now_ms: u64) {
+        self.pulse.hear_pong(now_ms);
     }
 
     /// Whether a ping is unanswered.
@@ -343,11 +344,22 @@ impl Connection {
     }
 
     fn next_dial_ms(&self) -> Option<u64> {
+        let due_ms = self.search.as_ref()?.next_dial_ms(self.conditions());
         let urgent = self.pulse.is_urgent();
-        let due_ms = self.search.as_ref()?.next_dial_ms(urgent, self.federation.relays.len());
         match self.current.is_none() || self.pulse.is_overdue() {
             true => Some(due_ms),
             false => self.stall.as_ref().map(|stall| stall.next_dial_ms(urgent).max(due_ms)),
+        }
+    }
+
+    fn conditions(&self) -> Conditions {
+        let is_latest = |dial: &Link| dial.id.0.wrapping_add(1) == self.links_made;
+        Conditions {
+            urgent: self.pulse.is_urgent(),
+            relays: self.federation.relays.len(),
+            round_trip_ms: self.pulse.round_trip_ms(),
+            pending: self.dials.last().is_some_and(is_latest),
+            calm: self.pulse.is_calm(),
         }
     }
 
@@ -371,7 +383,7 @@ impl Connection {
     fn dial(&mut self, relay: Option<usize>, now_ms: u64) {
         let Some(relay) = relay else { return };
         // The oldest is spared, so that a slow network or a busy relay has time to finish one.
-        while self.dials.len() >= if self.pulse.is_urgent() { URGENT_DIALS } else { IDLE_DIALS } {
+        while self.dials.len() >= self.conditions().most_dials() {
             let outrun = self.dials.remove(1);
             self.routes.shun(outrun.relay, now_ms);
             self.actions.push_back(Action::Close { link: outrun.id });

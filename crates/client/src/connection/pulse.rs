@@ -73,6 +73,15 @@ impl Pulse {
         self.overdue = false;
     }
 
+    /// A ping has been answered. Must come before [`Self::hear`].
+    pub(super) fn hear_pong(&mut self, now_ms: u64) {
+        if self.wait != Wait::Download
+            && self.probed_ms.is_some_and(|at_ms| now_ms <= at_ms + PONG_MS / 2)
+        {
+            self.doublings = 0;
+        }
+    }
+
     pub(super) fn probe(&mut self, now_ms: u64) {
         self.probed_ms = Some(now_ms);
     }
@@ -83,6 +92,15 @@ impl Pulse {
 
     pub(super) fn is_overdue(&self) -> bool {
         self.overdue
+    }
+
+    pub(super) fn round_trip_ms(&self) -> u64 {
+        self.round_trip_ms
+    }
+
+    /// Whether any present suspicion is the only one of late.
+    pub(super) fn is_calm(&self) -> bool {
+        self.doublings <= 1
     }
 
     pub(super) fn is_urgent(&self) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! The device's own region comes first, then each other region, then its own again; a relay that
 //! failed lately comes after all that did not, and a retired one after all that are in service.
+//! Once all have been tried they come round again in the same order, so none is long passed over.
 
 use hawser_protocol::wire::Relay;
 
@@ -50,8 +51,8 @@ impl Routes {
             let in_region = tried.iter().filter(|&&other| relays[other].region == relay.region);
             // Home gets two tries before the first abroad: one failure is only a node's.
             let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
-            let repeats = tried.iter().filter(|&&other| other == index).count();
-            (self.is_shunned(index, now_ms), repeats, relay.retired, rank, chance.number())
+            let last_try = tried.iter().rposition(|&other| other == index);
+            (last_try, self.is_shunned(index, now_ms), relay.retired, rank, chance.number())
         })
     }
 }

@@ -7,12 +7,45 @@ const BRISK_DIALS: usize = 6;
 const URGENT_GAP_MS: u64 = 300;
 const IDLE_GAP_MS: u64 = 1500;
 const MOST_DOUBLINGS: usize = 4;
+/// The longest head start of a dial that meets only silence. It has probably cost no relay anything.
+const SILENT_GAP_MS: u64 = 8000;
+/// How much longer than its last relay's the round trip to another may be.
+const FARTHER_MS: u64 = 200;
+/// The most dials at once, while the user waits and while nobody does.
+const URGENT_DIALS: usize = 5;
+const IDLE_DIALS: usize = 2;
 /// However many dials were refused, the gap is no more than this fraction of the time spent
 /// searching, so that a short outage is not followed by a long wait.
 const URGENT_FRACTION: u64 = 8;
 const IDLE_FRACTION: u64 = 3;
 /// Only this many dials are remembered in choosing the next.
 const REMEMBERED: usize = 64;
+
+/// What the pace of a search depends on, besides its own past.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Conditions {
+    /// Whether the user is waiting.
+    pub(super) urgent: bool,
+    pub(super) relays: usize,
+    /// The round trip to the last relay that answered.
+    pub(super) round_trip_ms: u64,
+    /// Whether the latest dial has neither failed nor been answered.
+    pub(super) pending: bool,
+    /// Whether relays had been prompt until this search.
+    pub(super) calm: bool,
+}
+
+impl Conditions {
+    pub(super) fn most_dials(self) -> usize {
+        if self.urgent { URGENT_DIALS } else { IDLE_DIALS }
+    }
+
+    /// The least gap at which a dial to a distant relay can finish before others crowd it out.
+    fn least_gap_ms(self) -> u64 {
+        let handshake_ms = 3 * (self.round_trip_ms + FARTHER_MS);
+        (handshake_ms / (URGENT_DIALS as u64 - 1)).min(URGENT_GAP_MS)
+    }
+}
 
 /// A run of dials, each racing those before it, that ends when a relay accepts the device.
 #[derive(Debug, Default)]
@@ -39,18 +72,25 @@ impl Search {
         Self { idle_until_ms, ..Self::default() }
     }
 
-    pub(super) fn next_dial_ms(&self, urgent: bool, relays: usize) -> u64 {
+    pub(super) fn next_dial_ms(&self, conditions: Conditions) -> u64 {
+        let Conditions { urgent, relays, pending, calm, .. } = conditions;
         let (gap_ms, fraction, start_ms) = match urgent {
             true => (URGENT_GAP_MS, URGENT_FRACTION, 0),
             false => (IDLE_GAP_MS, IDLE_FRACTION, self.idle_until_ms),
         };
         // Almost half of a large cluster may be silent, and a run of bad luck there is no outage.
-        let extra = self.tried.len().saturating_sub(BRISK_DIALS.max(relays / 3));
+        let extra = self.tried.len().saturating_sub(BRISK_DIALS.max(relays / 2));
         let doublings = (extra / (relays / 8).max(1)).min(MOST_DOUBLINGS);
         // Backing off spares the living. While some are, the dead between them are passed briskly.
         let passing = self.unanswered.is_some_and(|dials| (1..2 * relays).contains(&dials));
         let doublings = if passing { 0 } else { doublings };
-        let gap_ms = (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings);
+        // Refusals or earlier alarms would have shown a cluster that is only busy.
+        let many_lost = calm && self.unanswered.is_none() && self.tried.len() > 2 && extra == 0;
+        let gap_ms = match (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings) {
+            _ if urgent && pending && many_lost => conditions.least_gap_ms(),
+            gap_ms if pending => gap_ms.min(SILENT_GAP_MS),
+            gap_ms => gap_ms,
+        };
         let after = |dialled_ms| dialled_ms + gap_ms * self.stretch / 100;
         self.dialled_ms.map_or(start_ms, after).max(self.barred_until_ms)
     }
@@ -81,5 +121,21 @@ impl Search {
 
     pub(super) fn bar_until(&mut self, time_ms: u64) {
         self.barred_until_ms = time_ms;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_silent_node_of_a_minority_of_forty_is_passed_within_four_seconds() {
+        let conditions =
+            Conditions { urgent: true, relays: 40, round_trip_ms: 40, pending: true, calm: true };
+        let mut search = Search { tried: vec![0], ..Search::default() };
+        for relay in 1..19 {
+            search.dialled(Some(relay), 100, search.next_dial_ms(conditions));
+        }
+        assert!(search.next_dial_ms(conditions) < 3500);
     }
 }

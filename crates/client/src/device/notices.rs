@@ -105,7 +105,8 @@ impl Device {
             }
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
-            Kind::Pong(_) | Kind::Challenge(_) | Kind::Ready(_) => {}
+            Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),
+            Kind::Challenge(_) | Kind::Ready(_) => {}
         }
     }
 

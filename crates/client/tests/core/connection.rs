@@ -270,5 +270,36 @@ fn dials_that_nobody_answers_do_not_pile_up() {
         world.run(100);
         most = [0, 1].map(|phone| most[phone].max(world.sockets(phone)));
     }
-    assert_eq!(most, [1 + 4, 1 + 2]);
+    assert_eq!(most, [1 + 5, 1 + 2]);
+}
+
+#[test]
+fn an_idle_device_finds_the_one_relay_that_is_back_after_a_long_silence() {
+    for seed in 0..20 {
+        let (mut world, _) = pair(seed, 0);
+        (0..9).for_each(|node| world.set_health(node, Health::Dead));
+        (0..9).for_each(|node| world.set_health(node, Health::Silent));
+        world.run(200_000 + 7000 * seed);
+        world.set_health(seed as usize % 9, Health::Dead);
+        world.set_health(seed as usize % 9, Health::Up);
+        world.run(85_000);
+        assert!(world.phones[0].device.relay().is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_slow_spell_that_has_passed_does_not_slow_the_escape_from_a_silent_node() {
+    let worst_ms = worst_wait_ms(|world, _| {
+        let group = world.phones[0].device.groups().next().unwrap().id();
+        (0..9).for_each(|node| world.set_health(node, Health::Busy(2500)));
+        for _ in 0..4 {
+            world.send(0, group, "still there?");
+            world.run(3000);
+        }
+        (0..9).for_each(|node| world.set_health(node, Health::Up));
+        world.run(6000);
+        let node = world.phones[0].device.relay().unwrap();
+        world.set_health(node, Health::Silent);
+    });
+    assert!(worst_ms <= 1300);
 }
