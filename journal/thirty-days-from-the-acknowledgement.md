@@ -21,5 +21,8 @@ The last. Each entry carries that one bit. If it is set and the log's time leaps
 two hours before the leap, and all since, is kept for thirty days from the leap. The bit is in the same entry as the leap,
 so no sweep can come between. It costs a little disk after a long outage, and nothing otherwise.
 
+The bit later became a time: how late the entries before may have been committed. A record can be in flight through two stops in a
+row, so those are joined, and a bit could not tell a second stop from a quiet spell after the first.
+
 Our first answer was that a stop cannot be told from a leap, so nothing could be done. That is true of the log, but not of
 its leader.

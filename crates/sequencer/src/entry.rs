@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub(crate) time_ms: u64,
-    /// Whether its leader cannot vouch that the entries before it were committed in good time.
-    pub(crate) after_delay: bool,
+    /// How late the entries before it may have been committed, if its leader is in doubt.
+    pub(crate) delayed_ms: Option<u64>,
     pub(crate) action: Action,
 }
 
@@ -30,6 +30,8 @@ pub(crate) enum Action {
         batch: u64,
         one_time: Vec<Bytes>,
         last_resort: Bytes,
+        /// When the first of the one-time packages expires.
+        expires_ms: u64,
     },
     Claim {
         device: DeviceId,
@@ -39,6 +41,8 @@ pub(crate) enum Action {
     Revoke(Revocation),
     /// Forget what has passed out of retention.
     Sweep,
+    /// Once this is committed, its leader knows that it has missed nothing earlier.
+    Barrier,
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

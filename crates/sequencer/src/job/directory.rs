@@ -16,6 +16,8 @@ pub(crate) enum DeviceRequest {
     Claim(Claim),
     /// With the certificate of the device that it names, if that has enrolled.
     Revoke(Revocation, Option<Bytes>),
+    /// A revocation of a device that the leader does not know, to be checked after a barrier.
+    Trace(Revocation),
 }
 
 impl DeviceRequest {
@@ -47,7 +49,7 @@ impl DeviceRequest {
                 let target = target.clone().map(Certificate::parse).transpose()?;
                 trust.verify_revocation(revocation, target.as_ref().map(Certificate::person))?;
             }
-            Self::Claim(_) => {}
+            Self::Claim(_) | Self::Trace(_) => {}
         }
         Ok(())
     }
@@ -57,7 +59,7 @@ impl DeviceRequest {
         let backer = match self {
             Self::Enrol(encoded) => Certificate::parse(encoded.clone()).ok()?.sponsor(),
             Self::Revoke(revocation, _) => Certificate::parse(revocation.revoker.clone()).ok(),
-            Self::Stock(..) | Self::Claim(_) => None,
+            Self::Stock(..) | Self::Claim(_) | Self::Trace(_) => None,
         };
         backer.map(|certificate| certificate.device())
     }

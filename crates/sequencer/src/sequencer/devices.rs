@@ -1,9 +1,11 @@
 //! The directory: enrolment, key packages and revocation.
 //!
 //! These need no gate. The log's order decides each one as it is applied, and the leader then
-//! answers from the state.
+//! answers from the state. It never refuses a device as unknown or unstocked before that, as it may
+//! have been deposed without knowing it.
 
 use bytes::Bytes;
+use hawser_mls::KeyPackage;
 use hawser_protocol::limits::{KEY_PACKAGE_BYTES, PERSON_DEVICES, STOCK_PACKAGES};
 use hawser_protocol::wire::{Claim, Claimed, Ready, Reason, Revocation, Revoked, Stock};
 use hawser_protocol::{About, Denial, DeviceId};
@@ -62,7 +64,7 @@ impl Sequencer {
         if stock.one_time.len() > STOCK_PACKAGES || largest > Some(KEY_PACKAGE_BYTES) {
             return Err(Reason::TooLarge.because("too many key packages, or too large a one"));
         }
-        let certificate = self.state.active(origin.device)?.certificate.clone();
+        let certificate = self.state.vouched(origin.device)?.certificate.clone();
         self.check(origin, about, DeviceRequest::Stock(stock, certificate));
         Ok(())
     }
@@ -73,9 +75,16 @@ impl Sequencer {
         about: About,
         revocation: Revocation,
     ) -> Result<(), Denial> {
+        if self.state.device(revocation.device).is_none() {
+            return self.log(origin, about, DeviceRequest::Trace(revocation));
+        }
+        self.check_revocation(origin, about, revocation);
+        Ok(())
+    }
+
+    fn check_revocation(&mut self, origin: Origin, about: About, revocation: Revocation) {
         let target = self.state.device(revocation.device).map(|device| device.certificate.clone());
         self.check(origin, about, DeviceRequest::Revoke(revocation, target));
-        Ok(())
     }
 
     pub(super) fn claim(
@@ -84,21 +93,13 @@ impl Sequencer {
         about: About,
         claim: Claim,
     ) -> Result<(), Denial> {
-        let device = self.state.active(claim.device)?;
-        match device.can_give(origin.device, claim.id, self.now.wall_ms) {
-            true => self.log(origin, about, DeviceRequest::Claim(claim)),
-            false => self.answer(origin, about, DeviceRequest::Claim(claim)),
-        }
+        self.log(origin, about, DeviceRequest::Claim(claim))
     }
 
     /// Checks that these are the certificates that their devices enrolled with.
     pub(super) fn check_enrolled(&self, certificates: &[(DeviceId, Bytes)]) -> Result<(), Denial> {
         for (id, certificate) in certificates {
-            // The directory is in other shards, so it may be behind.
-            if self.state.device(*id).is_none() {
-                return Err(Reason::Unavailable.because(format!("device {id} is not enrolled yet")));
-            }
-            if self.state.active(*id)?.certificate != certificate {
+            if self.state.vouched(*id)?.certificate != certificate {
                 return Err(Reason::BadCredential.because(format!("{id} has another certificate")));
             }
         }
@@ -118,11 +119,7 @@ impl Sequencer {
 
     fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
         if let Some(backer) = request.backer() {
-            // It may be in another shard, which may be behind.
-            if self.state.device(backer).is_none() {
-                return Err(Reason::Unavailable.because(format!("{backer} is not enrolled yet")));
-            }
-            let person = self.state.active(backer)?.parsed().grant.person;
+            let person = self.state.vouched(backer)?.parsed().grant.person;
             let enrolling = matches!(request, DeviceRequest::Enrol(_));
             if enrolling && self.state.devices_of(&person).count() >= PERSON_DEVICES {
                 let detail = format!("after {PERSON_DEVICES} devices, ask for an invitation");
@@ -131,14 +128,15 @@ impl Sequencer {
         }
         let (device, action) = match request.clone() {
             DeviceRequest::Enrol(certificate) => (origin.device, Action::Enrol(certificate)),
-            DeviceRequest::Stock(Stock { batch, one_time, last_resort }, _) => (
-                origin.device,
-                Action::Stock { device: origin.device, batch, one_time, last_resort },
-            ),
+            DeviceRequest::Stock(Stock { batch, one_time, last_resort }, _) => {
+                let (device, expires_ms) = (origin.device, first_expiry_ms(&one_time));
+                (device, Action::Stock { device, batch, one_time, last_resort, expires_ms })
+            }
             DeviceRequest::Claim(Claim { id, device }) => {
                 (device, Action::Claim { device, claimer: origin.device, id })
             }
             DeviceRequest::Revoke(revocation, _) => (revocation.device, Action::Revoke(revocation)),
+            DeviceRequest::Trace(revocation) => (revocation.device, Action::Barrier),
         };
         let shard = self.state.layout.device_shard(device);
         self.propose(shard, action);
@@ -173,6 +171,7 @@ impl Sequencer {
                 self.revoking.retain(|(old, of)| (old.device, *of) != (to.device, device));
                 self.revoking.push((to, device));
             }
+            DeviceRequest::Trace(revocation) => self.check_revocation(to, about, revocation),
             DeviceRequest::Claim(Claim { id, device }) => {
                 let claimed = self.state.active(device)?.claimed(to.device, id, self.now.wall_ms);
                 let Some(number) = claimed else {
@@ -214,4 +213,10 @@ impl Sequencer {
             None => self.refuse(to, about, Reason::NoKeyPackage.because("it has published none")),
         }
     }
+}
+
+/// A Stock can arrive long after it was made, with little of its packages' life left.
+fn first_expiry_ms(packages: &[Bytes]) -> u64 {
+    let lifetimes = packages.iter().filter_map(|it| KeyPackage::from_bytes(it).ok()?.lifetime());
+    lifetimes.map(|it| it.not_after.0.saturating_mul(1000)).min().unwrap_or(u64::MAX)
 }

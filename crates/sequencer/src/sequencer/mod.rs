@@ -31,7 +31,7 @@ use crate::job::{Done, Job, Outcome, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
-use crate::state::{Applied, STOP_MS, Snapshot, Span, State, stranger};
+use crate::state::{Applied, Snapshot, Span, State, stranger};
 use crate::trees::Trees;
 
 /// How many devices each node should name in answer to an [`Output::Canvass`].
@@ -149,7 +149,7 @@ impl Sequencer {
         self.now = now;
         let applied = self.state.apply(shard, format::decode(entry)?, &mut self.out);
         if let Some(reign) = &mut self.reigns[usize::from(shard)] {
-            reign.delayed |= now.wall_ms.saturating_sub(self.state.shard(shard).time_ms) > STOP_MS;
+            reign.note_applied(self.state.shard(shard).time_ms, now);
         }
         self.answer_applied(shard);
         match applied.map_err(ApplyError::Skipped)? {
@@ -278,9 +278,10 @@ impl Sequencer {
         let time_ms = self.log_time_ms(shard);
         if let Ok(reign) = self.reign(shard) {
             reign.time_ms = time_ms;
-            let after_delay = std::mem::take(&mut reign.delayed) || reign.applied < reign.proposed;
+            let in_flight = (reign.applied < reign.proposed).then_some(time_ms);
+            let delayed_ms = reign.delayed_ms.take().max(in_flight);
             reign.proposed += 1;
-            let entry = format::encode(&LogEntry { time_ms, after_delay, action });
+            let entry = format::encode(&LogEntry { time_ms, delayed_ms, action });
             self.out.push_back(Output::Propose { shard, entry });
         }
     }

@@ -30,7 +30,7 @@ impl Sequencer {
             desk.turns.volunteer(origin);
             self.schedule(group);
         } else if desk.tip.policy.post() == Who::Admins {
-            let person = self.state.active(sender)?.parsed().grant.person;
+            let person = self.state.vouched(sender)?.parsed().grant.person;
             if !self.desk(group)?.tip.policy.may_post(&person) {
                 return Err(Reason::Forbidden.because("only admins may post in this group"));
             }

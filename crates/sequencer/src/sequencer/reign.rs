@@ -22,8 +22,8 @@ pub(super) struct Reign {
     /// How many entries have been proposed and applied since it began.
     pub(super) proposed: u64,
     pub(super) applied: u64,
-    /// Since the last proposal, an entry may have been committed long after its time.
-    pub(super) delayed: bool,
+    /// When, since the last proposal, an entry was found committed long after its time.
+    pub(super) delayed_ms: Option<u64>,
     /// Requests to answer once so many entries are applied.
     pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
     /// The time of the latest sweep, proposed or applied.
@@ -34,6 +34,15 @@ pub(super) struct Reign {
     pub(super) refreshed: bool,
 }
 
+impl Reign {
+    /// The entry with this time was committed by now, and perhaps no sooner.
+    pub(super) fn note_applied(&mut self, time_ms: u64, now: Now) {
+        if now.wall_ms.saturating_sub(time_ms) > STOP_MS {
+            self.delayed_ms = Some(now.wall_ms);
+        }
+    }
+}
+
 impl Sequencer {
     /// This node now leads the shard, and has applied its whole log.
     pub fn lead(&mut self, now: Now, shard: ShardId) {
@@ -41,13 +50,13 @@ impl Sequencer {
         self.reigns_begun += 1;
         let state = self.state.shard(shard);
         let halted = state.groups_where(|group| !group.departure.devices.is_empty());
-        self.reigns[usize::from(shard)] = Some(Reign {
+        let reign = self.reigns[usize::from(shard)].insert(Reign {
             number: self.reigns_begun,
             time_ms: state.time_ms,
             swept_ms: state.swept_ms,
-            delayed: now.wall_ms.saturating_sub(state.time_ms) > STOP_MS,
             ..Reign::default()
         });
+        reign.note_applied(state.time_ms, now);
         halted.into_iter().for_each(|group| self.schedule(group));
         self.expel_all_revoked();
     }

@@ -72,7 +72,7 @@ impl Sequencer {
         {
             return Ok(());
         }
-        if removal.asker != asker || !removal.is_signed_by(id, &state.active(asker)?.parsed()) {
+        if removal.asker != asker || !removal.is_signed_by(id, &state.vouched(asker)?.parsed()) {
             return Err(Reason::Invalid.because("the removal is not signed by this device"));
         }
         check_removal(&removal, &desk.tip, state)?;

@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Certificate, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
@@ -48,8 +49,8 @@ impl State {
     ) -> Result<Applied, Denial> {
         let state = &mut self.shards[usize::from(shard)];
         let time_ms = entry.time_ms.max(state.time_ms);
-        if entry.after_delay && !state.groups.is_empty() {
-            state.retention.note_delay(state.time_ms, time_ms);
+        if let Some(until_ms) = entry.delayed_ms.filter(|_| !state.groups.is_empty()) {
+            state.retention.note_delay(state.time_ms, until_ms);
         }
         state.time_ms = time_ms;
         let mut effects = Effects { shard, time_ms, out };
@@ -72,15 +73,18 @@ impl State {
                     place.insert(Arc::new(Device::new(bytes)));
                 }
             }
-            Action::Stock { device: id, batch, one_time, last_resort } => {
+            Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
+                let until_ms = expires_ms.min(time_ms.saturating_add(RETENTION_MS));
                 let numbers =
-                    state.device_mut(id)?.stock(batch, one_time.len(), last_resort, time_ms);
+                    state.device_mut(id)?.stock(batch, one_time.len(), last_resort, until_ms);
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
             }
             Action::Claim { device, claimer, id } => {
-                state.device_mut(device)?.claim(claimer, id, time_ms);
+                if let Ok(device) = state.device_mut(device) {
+                    device.claim(claimer, id, time_ms);
+                }
             }
             Action::Revoke(revocation) => {
                 let device = revocation.device;
@@ -92,6 +96,7 @@ impl State {
                 self.sweep(effects);
                 return Ok(Applied::Swept);
             }
+            Action::Barrier => {}
         }
         Ok(Applied::Routine)
     }

@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_protocol::DeviceId;
-use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Certificate, Shelf};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +19,8 @@ pub(crate) struct Device {
     batch: u64,
     /// The unclaimed part of the device's stream of key packages.
     one_time: Range<u64>,
-    stocked_ms: u64,
+    /// When they are no longer handed out: they have expired, or history may have dropped them.
+    until_ms: u64,
     claims: VecDeque<Claim>,
 }
 
@@ -29,13 +29,13 @@ struct Claim {
     claimer: DeviceId,
     id: u64,
     package: u64,
-    stocked_ms: u64,
+    until_ms: u64,
 }
 
 impl Device {
     pub(crate) fn new(certificate: Bytes) -> Self {
         let (last_resort, claims) = Default::default();
-        Self { certificate, last_resort, batch: 0, one_time: 0..0, stocked_ms: 0, claims }
+        Self { certificate, last_resort, batch: 0, one_time: 0..0, until_ms: 0, claims }
     }
 
     pub(crate) fn parsed(&self) -> Certificate {
@@ -43,7 +43,7 @@ impl Device {
     }
 
     pub(crate) fn shelf(&self, time_ms: u64) -> Shelf {
-        let kept = is_kept(self.stocked_ms, time_ms);
+        let kept = time_ms < self.until_ms;
         let one_time = if kept { (self.one_time.end - self.one_time.start) as u32 } else { 0 };
         Shelf { batch: self.batch, one_time, last_resort: !self.last_resort.is_empty() }
     }
@@ -55,12 +55,12 @@ impl Device {
         batch: u64,
         one_time: usize,
         last_resort: Bytes,
-        time_ms: u64,
+        until_ms: u64,
     ) -> Range<u64> {
         if batch <= self.batch {
             return 0..0;
         }
-        (self.batch, self.stocked_ms) = (batch, time_ms);
+        (self.batch, self.until_ms) = (batch, until_ms);
         self.one_time = self.one_time.end..self.one_time.end + one_time as u64;
         if !last_resort.is_empty() {
             self.last_resort = last_resort;
@@ -71,23 +71,19 @@ impl Device {
     /// The package that this claim has been given, unless that is now too old to hand out.
     pub(crate) fn claimed(&self, claimer: DeviceId, id: u64, time_ms: u64) -> Option<u64> {
         let claim = self.claims.iter().find(|claim| (claim.claimer, claim.id) == (claimer, id));
-        claim.filter(|claim| is_kept(claim.stocked_ms, time_ms)).map(|claim| claim.package)
+        claim.filter(|claim| time_ms < claim.until_ms).map(|claim| claim.package)
     }
 
-    pub(crate) fn can_give(&self, claimer: DeviceId, id: u64, time_ms: u64) -> bool {
+    fn can_give(&self, claimer: DeviceId, id: u64, time_ms: u64) -> bool {
         self.claimed(claimer, id, time_ms).is_none() && self.shelf(time_ms).one_time > 0
     }
 
     pub(crate) fn claim(&mut self, claimer: DeviceId, id: u64, time_ms: u64) {
         if self.can_give(claimer, id, time_ms) {
             self.claims.truncate(CLAIMS - 1);
-            let (package, stocked_ms) = (self.one_time.start, self.stocked_ms);
-            self.claims.push_front(Claim { claimer, id, package, stocked_ms });
+            let (package, until_ms) = (self.one_time.start, self.until_ms);
+            self.claims.push_front(Claim { claimer, id, package, until_ms });
             self.one_time.start += 1;
         }
     }
-}
-
-fn is_kept(stocked_ms: u64, time_ms: u64) -> bool {
-    time_ms.saturating_sub(stocked_ms) < RETENTION_MS
 }

@@ -131,6 +131,16 @@ impl State {
         self.device(id).ok_or_else(unknown)
     }
 
+    /// The same, for a device that is known to have enrolled, though perhaps not yet to this node.
+    pub(crate) fn vouched(&self, id: DeviceId) -> Result<&Device, Denial> {
+        self.active(id).map_err(|denial| match denial.reason {
+            Reason::UnknownDevice => {
+                Reason::Unavailable.because(format!("device {id} is not enrolled yet"))
+            }
+            _ => denial,
+        })
+    }
+
     pub(crate) fn groups_of(&self, device: DeviceId) -> &[GroupId] {
         self.readable.get(&device).map_or(&[], Vec::as_slice)
     }

@@ -19,8 +19,15 @@ pub(super) struct Retention {
 impl Retention {
     /// Entries up to the first of these times may not have been committed until the second.
     pub(super) fn note_delay(&mut self, from_ms: u64, until_ms: u64) {
-        if until_ms - from_ms > STOP_MS {
-            self.stops.push((from_ms, until_ms));
+        if until_ms.saturating_sub(from_ms) <= STOP_MS {
+            return;
+        }
+        match self.stops.last_mut() {
+            // What was in flight through the last stop may have been so through this one too.
+            Some((_, ended_ms)) if from_ms.saturating_sub(*ended_ms) <= STOP_MS => {
+                *ended_ms = until_ms.max(*ended_ms)
+            }
+            _ => self.stops.push((from_ms, until_ms)),
         }
     }
 

@@ -83,3 +83,48 @@ fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     dock.node.now.wall_ms += RETENTION_MS;
     assert_eq!(claim(&mut dock, 1), Ok(last));
 }
+
+#[test]
+fn a_leader_that_cannot_commit_calls_no_device_unknown_or_unstocked() {
+    let mut dock = Dock::open(2);
+    let invitation = dock.invite();
+    let absent = dock.unbox(&invitation);
+    // Another leader may have enrolled the one and stocked the other since.
+    dock.node.stalled = true;
+    assert_eq!(dock.send(0, Claim { id: 1, device: dock.id(absent) }), []);
+    assert_eq!(dock.send(0, Claim { id: 2, device: dock.id(1) }), []);
+    assert_eq!(dock.send(0, dock.phones[0].identity.revoke(dock.id(absent))), []);
+
+    dock.node.resume();
+    let reasons = dock.node.notices(dock.id(0)).into_iter().map(|notice| match notice {
+        Kind::Refusal(refusal) => refusal.reason(),
+        other => panic!("{other:?}"),
+    });
+    let expected = [Reason::UnknownDevice, Reason::NoKeyPackage, Reason::BadCredential];
+    assert_eq!(Vec::from_iter(reasons), expected);
+}
+
+#[test]
+fn a_sender_whose_enrolment_has_not_reached_the_leader_is_told_to_wait() {
+    let mut dock = Dock::open(1);
+    let invitation = dock.invite();
+    let sender = dock.unbox(&invitation);
+    assert_eq!(dock.refusal(sender, Stock::default()), Some(Reason::Unavailable));
+}
+
+#[test]
+fn a_package_that_was_stocked_late_in_its_life_is_not_handed_out_once_it_has_expired() {
+    let mut dock = Dock::open(2);
+    let package = |dock: &mut Dock| -> Bytes {
+        dock.phones[1].key_package(dock.node.now.wall_ms).key_package().to_bytes().into()
+    };
+    let one_time = vec![package(&mut dock), package(&mut dock)];
+    dock.node.skip_days(80.0);
+    let last_resort = package(&mut dock);
+    dock.send(1, Stock { batch: 1, one_time: one_time.clone(), last_resort: last_resort.clone() });
+    for (id, days, expected) in [(1, 9.0, &one_time[0]), (2, 2.0, &last_resort)] {
+        dock.node.skip_days(days);
+        let answer = dock.send(0, Claim { id, device: dock.id(1) });
+        assert!(matches!(&answer[..], [Kind::Claimed(it)] if it.key_package == expected));
+    }
+}

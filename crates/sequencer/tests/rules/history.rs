@@ -59,3 +59,18 @@ fn thirty_days_run_from_the_acknowledgement_of_a_message_that_a_long_stop_held_u
     dock.node.skip_days(1.1);
     assert!(!kept(&dock));
 }
+
+#[test]
+fn a_message_that_two_stops_in_a_row_held_up_is_kept_for_thirty_days_from_the_second() {
+    let mut dock = Dock::open(2);
+    let kept = |dock: &Dock| dock.node.history[&Stream::Records(GROUP)].contains_key(&2);
+    dock.node.stalled = true;
+    dock.post(1, 1);
+    dock.node.skip_days(9.0);
+    dock.node.skip_days(31.0);
+    dock.node.resume();
+    dock.node.skip_days(29.9);
+    assert!(kept(&dock));
+    dock.node.skip_days(1.1);
+    assert!(!kept(&dock));
+}
