@@ -35,6 +35,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A cold start is an election that must be unanimous](cold-starts-are-unanimous.md)
 - [Replicas compare logs before anyone stands](candidates-stand-in-turn.md)
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
+- [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)
 - [Devices connect elsewhere before a relay lets them go](devices-move-before-a-relay-goes.md)
 - [An operator proves itself with a certificate of its own](operators-have-a-certificate.md)
 

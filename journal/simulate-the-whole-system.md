@@ -41,6 +41,11 @@ Each has a regression test of its own, since any change to a core changes what a
 | client | A wish was half done, and the rest was done inside a gap, or while a lookup was on its way. It ended as done at the epoch of the first half. | It names the epoch in which the device saw all of it done. |
 | client | A message that was encrypted twice, and logged inside a gap, was reported under the second epoch, though the first copy had won. | It is reported with no epoch. The relay could keep each seat's late epochs, but every message would pay for that. |
 | client | A key package claimed before the policy forbade its addition spoiled three commits for each wish, 20 s in all, and took the allowed additions down with it. | A new policy has the packages claimed and judged again. |
+| archive | Other nodes still believed that report. | [Verdicts are dated](verdicts-are-dated.md). |
+| sequencer | A deposed leader answered a Claim from its own state, so a device that had just enrolled or stocked could not be added. A Revocation could be refused likewise. | Both go through the log before they are refused. |
+| sequencer | A leader that had not yet applied a sender's enrolment, in another shard, refused its message for good. | It says to wait. |
+| sequencer | A Stock that arrived 47 days after it was made was handed out for 30 more, though its packages last 60. | A shelf ends when its first package does. |
+| sequencer | **A record expired a second after it was first served (P11).** It was in flight through two stops, of 9 and 31 days, and only the second was allowed for. It showed as a false alarm of an early gap. | Stops in a row count as one. |
 | sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
 
 No seed forked a log. The first 15,000 destroyed no record on the relay either, and we concluded too soon that none would: it took

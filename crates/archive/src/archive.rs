@@ -19,7 +19,7 @@ use crate::{
     output::{Fault, Output},
     page::{Read, Record},
     reads::Reads,
-    roster::{Node, Roster},
+    roster::Node,
     scrub::Scrub,
     snapshot::Snapshot,
     stats::{Health, Stats},
@@ -87,10 +87,11 @@ impl Archive {
     /// every shard's [`health`](Self::health) is settled, and only then change who votes. A node
     /// that is gone for good can simply be left out.
     pub fn set_nodes(&mut self, nodes: Vec<Node>) {
-        self.context.roster = Roster::new(nodes);
+        self.context.set_nodes(nodes);
     }
 
-    /// Says which node leads a shard, as far as this node knows. A wrong belief costs only time.
+    /// Says which node leads a shard, as far as this node knows. A wrong belief costs only time,
+    /// but name this node itself only once it has applied all that earlier leaders logged.
     pub fn set_leader(&mut self, shard: ShardId, leader: Option<NodeId>) {
         self.context.leaders[shard.index()] = leader;
     }
@@ -196,17 +197,22 @@ impl Archive {
             },
             Message::Got(piece) => context.transfers.got(&piece, payload, &mut context.outbox),
             Message::Absent(piece) => context.transfers.absent(&piece),
-            Message::Hold { fragment, supplied } => {
-                self.holder.hold(from, fragment, supplied, context);
+            Message::Hold { fragment, supplied, asked } => {
+                self.holder.hold((from, asked), fragment, supplied, context);
             }
-            Message::Held(fragment) => {
-                self.survey.repaired(from, fragment.segment);
-                self.steward.held(from, &fragment, context);
+            Message::Held { fragment, asked } => {
+                if let Some(asked) = context.made_at(asked) {
+                    self.survey.repaired(from, fragment.segment);
+                    self.steward.held(from, &fragment, asked, context);
+                }
+            }
+            Message::Call { shard, .. } if context.leaders[shard.index()] != Some(from) => {}
+            Message::Call { shard, called, verdict } => {
+                verdict.into_iter().for_each(|it| self.survey.verdict(shard, it, context));
+                let report = self.survey.answer(shard, called, &self.audit, &self.holder, context);
+                context.outbox.send(from, &Message::Report(report));
             }
             Message::Report(report) => self.survey.report(from, report, context),
-            Message::Verdict { shard, roster, health } => {
-                self.survey.verdict(shard, roster, health, context);
-            }
         }
         Ok(())
     }
@@ -274,7 +280,7 @@ impl Archive {
         self.fetches.tick(context);
         self.audit.tick(context);
         self.scrub.tick(context);
-        self.survey.tick(&self.audit, &self.holder, context);
+        self.survey.tick(|shard, context| self.steward.horizon(shard, context), context);
         self.steward.tick(&self.survey, &mut self.fetches, context);
     }
 
@@ -284,13 +290,18 @@ impl Archive {
         self.context.outbox.outputs.pop_front()
     }
 
-    /// How safe the shard's history is under the present node list, if its leader has said lately.
+    /// How safe the shard's history is under the present node list, if its leader has said lately
+    /// and no node that it counted on is known to have been down since.
     pub fn health(&self, shard: ShardId) -> Option<Health> {
-        let health = self.survey.health(shard, &self.context)?;
-        // The verdict may rest on what this node reported before it lost its disk.
-        let whole =
-            self.audit.audited(shard).is_some() && self.audit.lacking(shard).next().is_none();
-        Some(Health { settled: health.settled && whole, ..health })
+        let (health, _) = self.survey.health(shard, &self.context)?;
+        Some(Health { settled: health.settled && self.audit.whole(shard).is_some(), ..health })
+    }
+
+    /// How old the shard's [`health`](Self::health) is. It allows for every disk that was lost
+    /// before then, so to act on it, wait for one that is younger than the question: a second or two.
+    pub fn health_age(&self, shard: ShardId) -> Option<Duration> {
+        let (_, as_of) = self.survey.health(shard, &self.context)?;
+        Some(self.context.now.saturating_sub(as_of))
     }
 
     /// How much of a shard only its log keeps safe. Stop appending if this grows without end.

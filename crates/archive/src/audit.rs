@@ -42,8 +42,9 @@ impl Audit {
         Self { shards, damaged: BTreeSet::new() }
     }
 
-    pub(crate) fn audited(&self, shard: ShardId) -> Option<u64> {
-        self.shards[shard.index()].audited
+    /// How many of the shard's manifests the audit covers, if it has found nothing lacking.
+    pub(crate) fn whole(&self, shard: ShardId) -> Option<u64> {
+        self.shards[shard.index()].audited.filter(|_| self.lacking(shard).next().is_none())
     }
 
     pub(crate) fn lacking(&self, shard: ShardId) -> impl Iterator<Item = u64> {

@@ -1,7 +1,7 @@
 //! What every part of the archive works with: the world as the host describes it, the replicated
 //! state, and the ways out.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 
@@ -13,8 +13,9 @@ use crate::{
     ids::{NodeId, SegmentId, ShardId},
     layout::Manifest,
     output::Outbox,
-    roster::Roster,
+    roster::{Node, Roster},
     shard::Shard,
+    stamp::Stamp,
     stats::Stats,
     transfer::Transfers,
 };
@@ -23,7 +24,10 @@ pub(crate) struct Context {
     pub config: Config,
     pub me: NodeId,
     pub now: Duration,
+    process: u64,
     pub roster: Roster,
+    /// When each node last went down or came back. It may have had its disk changed just before.
+    lapses: BTreeMap<NodeId, Duration>,
     pub leaders: Vec<Option<NodeId>>,
     pub shards: Vec<Shard>,
     /// The segments that were built here and stored last.
@@ -39,7 +43,9 @@ impl Context {
         Self {
             me,
             now: Duration::ZERO,
+            process: seed,
             roster: Roster::default(),
+            lapses: BTreeMap::new(),
             leaders: vec![None; shards.into()],
             shards: (0..shards).map(|id| Shard::new(ShardId(id))).collect(),
             recent: Cache::new(config.recent_bytes),
@@ -48,6 +54,31 @@ impl Context {
             stats: Stats::default(),
             config,
         }
+    }
+
+    pub(crate) fn set_nodes(&mut self, nodes: Vec<Node>) {
+        let lapsed = nodes.iter().filter(|node| node.live != self.roster.is_live(node.id));
+        self.lapses.extend(lapsed.map(|node| (node.id, self.now)));
+        self.roster = Roster::new(nodes);
+    }
+
+    /// Whether a node has gone down or come back since this time.
+    pub(crate) fn has_lapsed(&self, node: NodeId, since: Duration) -> bool {
+        self.lapses.get(&node).is_some_and(|at| *at > since)
+    }
+
+    /// Whether what a node said after this time still stands, as it has been up all along.
+    pub(crate) fn is_steady(&self, node: NodeId, since: Duration) -> bool {
+        self.roster.is_live(node) && !self.has_lapsed(node, since)
+    }
+
+    pub(crate) fn stamp(&self) -> Stamp {
+        Stamp { process: self.process, at: self.now }
+    }
+
+    /// When an echoed stamp was made, unless that was by an earlier process.
+    pub(crate) fn made_at(&self, stamp: Stamp) -> Option<Duration> {
+        (stamp.process == self.process).then_some(stamp.at)
     }
 
     pub(crate) fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {

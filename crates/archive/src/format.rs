@@ -4,13 +4,14 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
+/// The version of all that is stored.
 pub(crate) const VERSION: u8 = 1;
 
 /// Why a log entry, datagram or snapshot was refused. Each variant says which of those it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
     /// It was written by another release.
-    #[error("archive {0} has format version {1}, but this release reads only version {VERSION}")]
+    #[error("archive {0} has format version {1}, which this release does not read")]
     Version(&'static str, u8),
     /// It is cut short, damaged or senseless.
     #[error("archive {0} is malformed")]
@@ -34,8 +35,16 @@ pub(crate) fn versioned(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn take_version(what: &'static str, input: &mut &[u8]) -> Result<(), FormatError> {
+    expect_version(VERSION, what, input)
+}
+
+pub(crate) fn expect_version(
+    version: u8,
+    what: &'static str,
+    input: &mut &[u8],
+) -> Result<(), FormatError> {
     match take::<u8>(input) {
-        Some(VERSION) => Ok(()),
+        Some(found) if found == version => Ok(()),
         Some(other) => Err(FormatError::Version(what, other)),
         None => Err(FormatError::Malformed(what)),
     }

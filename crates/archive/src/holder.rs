@@ -14,6 +14,7 @@ use crate::{
     job::{Source, Work},
     message::{Message, Piece},
     output::{Fault, Output},
+    stamp::Stamp,
     transfer::Request,
 };
 
@@ -23,13 +24,16 @@ const MAX_QUEUED: usize = 4096;
 /// Timeouts in a row before a pull is given up.
 const PATIENCE: u32 = 3;
 
+/// A leader, and the stamp on its latest request.
+type Asker = (NodeId, Stamp);
+
 #[derive(Default)]
 pub(crate) struct Holder {
     /// Being pulled or written, with the leader to tell.
-    busy: BTreeMap<Fragment, Option<NodeId>>,
+    busy: BTreeMap<Fragment, Option<Asker>>,
     pulls: BTreeMap<u64, Fragment>,
     /// Requests that came before the segment was built here, as most do: a leader applies first.
-    early: BTreeMap<SegmentId, (NodeId, Fragment)>,
+    early: BTreeMap<SegmentId, (Asker, Fragment)>,
     serving: usize,
 }
 
@@ -44,7 +48,7 @@ impl Holder {
 
     pub(crate) fn hold(
         &mut self,
-        leader: NodeId,
+        leader: Asker,
         fragment: Fragment,
         supplied: bool,
         context: &mut Context,
@@ -57,7 +61,7 @@ impl Holder {
             *asker = Some(leader);
         } else if supplied {
             let range = 0..fragment.width() as u32;
-            let request = Request { node: leader, fragment, range, patience: PATIENCE };
+            let request = Request { node: leader.0, fragment, range, patience: PATIENCE };
             self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);
             self.busy.insert(fragment, Some(leader));
         } else if self.early.len() < MAX_QUEUED {
@@ -119,8 +123,8 @@ impl Holder {
             return;
         }
         context.stats.fragments_written += 1;
-        if let Some(leader) = leader {
-            context.outbox.send(leader, &Message::Held(fragment));
+        if let Some((leader, asked)) = leader {
+            context.outbox.send(leader, &Message::Held { fragment, asked });
         }
     }
 

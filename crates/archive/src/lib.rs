@@ -53,6 +53,7 @@ mod scrub;
 mod segment;
 mod shard;
 mod snapshot;
+mod stamp;
 mod stats;
 mod steward;
 mod survey;

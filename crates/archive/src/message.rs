@@ -1,14 +1,19 @@
 //! The datagrams between archives. Each is idempotent, and whoever wants an answer asks again.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     format::{self, FormatError},
     fragment::Fragment,
-    ids::ShardId,
+    ids::{NodeId, ShardId},
+    stamp::Stamp,
     stats::Health,
 };
+
+const VERSION: u8 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -20,13 +25,13 @@ pub(crate) enum Message {
     Absent(Piece),
     /// A leader asks a node to sync a fragment. If `supplied`, the node may `Get` it from the
     /// leader; otherwise it must compute it.
-    Hold { fragment: Fragment, supplied: bool },
+    Hold { fragment: Fragment, supplied: bool, asked: Stamp },
     /// Answers `Hold`, after the sync.
-    Held(Fragment),
-    /// A node tells a leader what its audit found.
+    Held { fragment: Fragment, asked: Stamp },
+    /// A leader asks what a node's audit has found, and says what came of asking before.
+    Call { shard: ShardId, called: Stamp, verdict: Option<Verdict> },
+    /// Answers `Call`.
     Report(Report),
-    /// Answers `Report`, for the node list with this fingerprint.
-    Verdict { shard: ShardId, roster: u64, health: Health },
 }
 
 /// An answer repeats all of this, so one meant for an earlier process cannot be mistaken.
@@ -47,15 +52,31 @@ impl Piece {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub shard: ShardId,
-    /// How many of the shard's manifests the audit covers, once it has covered the whole disk.
-    pub audited: Option<u64>,
-    /// Some of the segments whose fragment the node lacks. Empty only if it lacks none.
+    pub called: Stamp,
+    pub made: Stamp,
+    /// How many of the shard's manifests the audit covers, if it has found nothing lacking.
+    pub whole: Option<u64>,
+    /// Some of the segments whose fragment the node needs from the leader.
     pub lacking: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    /// The fingerprint of the node list that it is for.
+    pub roster: u64,
+    pub health: Health,
+    /// The nodes that it counts on.
+    pub holders: Vec<NodeId>,
+    /// By the leader's clock: all that it rests on was said after this.
+    pub as_of: Duration,
+    /// The hearer's last report, and when that came by the same clock. It relates the two clocks.
+    pub report: (Stamp, Duration),
 }
 
 impl Message {
     pub(crate) fn encode(&self, payload: &[u8]) -> Bytes {
-        let mut out = format::versioned(self);
+        let mut out = vec![VERSION];
+        format::put(&mut out, self);
         out.extend_from_slice(payload);
         out.into()
     }
@@ -63,7 +84,7 @@ impl Message {
     /// The message and its payload, checked against the number of shards.
     pub(crate) fn decode(datagram: Bytes, shards: usize) -> Result<(Self, Bytes), FormatError> {
         let mut input = &datagram[..];
-        format::take_version("datagram", &mut input)?;
+        format::expect_version(VERSION, "datagram", &mut input)?;
         let message = format::take::<Self>(&mut input)
             .filter(|message| message.is_valid(shards))
             .ok_or(FormatError::Malformed("datagram"))?;
@@ -77,12 +98,10 @@ impl Message {
             Self::Get(piece) | Self::Got(piece) | Self::Absent(piece) => {
                 sound(&piece.fragment) && piece.range().end <= piece.fragment.width()
             }
-            Self::Hold { fragment, .. } | Self::Held(fragment) => {
+            Self::Hold { fragment, .. } | Self::Held { fragment, .. } => {
                 sound(fragment) && !fragment.is_kept()
             }
-            Self::Report(Report { shard, .. }) | Self::Verdict { shard, .. } => {
-                shard.index() < shards
-            }
+            Self::Report(Report { shard, .. }) | Self::Call { shard, .. } => shard.index() < shards,
         }
     }
 }

@@ -4,7 +4,10 @@
 //! those that have answered would outlast any minority. Until that is applied, the generation
 //! before it (or the log) is untouched, so a placement may be dropped at any point.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -57,18 +60,28 @@ pub(crate) enum Progress {
     },
 }
 
+/// A manifest that is not in the log yet.
+#[derive(Clone, Copy)]
+pub(crate) struct Prospect {
+    pub segment: SegmentId,
+    pub generation: u32,
+    /// The answers that it rests on were all given after this.
+    pub since: Duration,
+}
+
 pub(crate) struct Placement {
     segment: SegmentId,
     purpose: Purpose,
     manifest: Manifest,
     stage: Stage,
-    held: BTreeSet<NodeId>,
+    /// The nodes that have answered, and when each was asked.
+    held: BTreeMap<NodeId, Duration>,
     proposed: Option<Duration>,
 }
 
 impl Placement {
     pub(crate) fn new(segment: SegmentId, purpose: Purpose, manifest: Manifest) -> Self {
-        let (stage, held) = (Stage::Fetching, BTreeSet::new());
+        let (stage, held) = (Stage::Fetching, BTreeMap::new());
         Self { segment, purpose, manifest, stage, held, proposed: None }
     }
 
@@ -110,10 +123,28 @@ impl Placement {
         supply.get(usize::from(piece.fragment.position)).filter(|_| ours)?.get(piece.range())
     }
 
-    pub(crate) fn held(&mut self, node: NodeId, fragment: &Fragment) {
-        if self.manifest.fragment_of(self.segment, node) == Some(*fragment) {
-            self.held.insert(node);
+    /// Takes the answer to a request that was made at this time.
+    pub(crate) fn held(&mut self, node: NodeId, fragment: &Fragment, asked: Duration) {
+        if matches!(self.stage, Stage::Asking { since, .. } if since <= asked)
+            && self.manifest.fragment_of(self.segment, node) == Some(*fragment)
+        {
+            self.held.insert(node, asked);
         }
+    }
+
+    /// The manifest that this may yet put in the log, if it has begun to ask for answers.
+    pub(crate) fn prospect(&self) -> Option<Prospect> {
+        let Stage::Asking { since, .. } = self.stage else { return None };
+        let (segment, generation) = (self.segment, self.manifest.generation);
+        (!matches!(self.purpose, Purpose::Repair(_))).then_some(Prospect {
+            segment,
+            generation,
+            since,
+        })
+    }
+
+    pub(crate) fn has_proposed(&self) -> bool {
+        self.proposed.is_some()
     }
 
     /// Does whatever is due. `usable` tells the nodes that are worth waiting for.
@@ -125,6 +156,8 @@ impl Placement {
             return Progress::Over;
         }
         let now = context.now;
+        // A node that has been down since it answered may have lost its disk, so it is asked again.
+        self.held.retain(|node, asked| context.is_steady(*node, *asked));
         let Stage::Asking { since, asked, .. } = &mut self.stage else { return Progress::Going };
         let waited = now - *since;
         if now >= *asked + RETRY {
@@ -136,8 +169,7 @@ impl Placement {
         let is_enough = |counts: &dyn Fn(NodeId) -> bool| {
             context.roster.survivors(counts) >= self.manifest.layout.needed.into()
         };
-        // A node that has gone down since it answered may have lost its disk, so it does not count.
-        let holds = |node: NodeId| self.held.contains(&node) && context.roster.is_live(node);
+        let holds = |node: NodeId| self.held.contains_key(&node);
         if repair && silent.is_empty() {
             Progress::Over
         } else if !repair && is_enough(&holds) && waited < PATIENCE {
@@ -164,7 +196,7 @@ impl Placement {
     fn awaited(&self) -> impl Iterator<Item = (u16, NodeId)> {
         (0..).zip(self.manifest.layout.holders(self.segment)).filter(|(_, node)| {
             let asked = !matches!(&self.purpose, Purpose::Repair(nodes) if !nodes.contains(node));
-            asked && !self.held.contains(node)
+            asked && !self.held.contains_key(node)
         })
     }
 
@@ -172,7 +204,8 @@ impl Placement {
         let (template, supplied) =
             (self.manifest.template(self.segment), self.purpose != Purpose::Seal);
         for (position, node) in self.awaited().filter(|(_, node)| context.roster.is_live(*node)) {
-            context.outbox.send(node, &Message::Hold { fragment: template.at(position), supplied });
+            let (fragment, asked) = (template.at(position), context.stamp());
+            context.outbox.send(node, &Message::Hold { fragment, supplied, asked });
         }
     }
 }

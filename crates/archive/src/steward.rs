@@ -21,7 +21,7 @@ use crate::{
     layout::{Layout, Manifest},
     message::Piece,
     pace::Pace,
-    placement::{Placement, Progress, Purpose, RETRY},
+    placement::{Placement, Progress, Prospect, Purpose, RETRY},
     survey::Survey,
 };
 
@@ -37,12 +37,17 @@ const MAX_SCANNED: u64 = 4096;
 /// A node that let a placement stall is planned around for this long, or until it syncs again.
 const SUSPICION: Duration = Duration::from_secs(60);
 
+/// A leader that cannot commit a proposal in this long has long since stepped down.
+const PROPOSAL_LIFE: Duration = Duration::from_secs(90);
+
 /// Recoding just to save space waits until the same nodes have been usable for this long.
 const CALM: Duration = Duration::from_secs(30);
 
 pub(crate) struct Steward {
     duties: Vec<Duty>,
     placements: BTreeMap<SegmentId, Placement>,
+    /// Manifests that were proposed by placements since given up.
+    orphans: Vec<Prospect>,
     suspects: BTreeMap<NodeId, Duration>,
     /// The live nodes that are not suspects, and since when they have been these.
     usable: BTreeSet<NodeId>,
@@ -70,6 +75,7 @@ impl Steward {
         Self {
             duties: (0..shards).map(|_| Duty::default()).collect(),
             placements: BTreeMap::new(),
+            orphans: Vec::new(),
             suspects: BTreeMap::new(),
             usable: BTreeSet::new(),
             usable_since: Duration::ZERO,
@@ -80,6 +86,12 @@ impl Steward {
 
     pub(crate) fn tick(&mut self, survey: &Survey, fetches: &mut Fetches, context: &mut Context) {
         self.review_nodes(context);
+        self.orphans.retain(|it| {
+            let applied = context.catalog(it.segment.shard).generation(it.segment.number);
+            applied.is_some_and(|applied| applied < it.generation)
+                && context.leads(it.segment.shard)
+                && context.now < it.since + PROPOSAL_LIFE
+        });
         for segment in self.placements.keys().copied().collect::<Vec<_>>() {
             self.advance(segment, context);
         }
@@ -173,10 +185,26 @@ impl Steward {
         self.placements.get(&piece.fragment.segment)?.supply(piece)
     }
 
-    pub(crate) fn held(&mut self, node: NodeId, fragment: &Fragment, context: &mut Context) {
+    /// No manifest that this node has yet to apply rests on an answer from before this time.
+    pub(crate) fn horizon(&self, shard: ShardId, context: &Context) -> Duration {
+        let open = self.placements.values().filter_map(Placement::prospect);
+        let prospects = open.chain(self.orphans.iter().copied());
+        prospects
+            .filter(|it| it.segment.shard == shard)
+            .map(|it| it.since)
+            .fold(context.now, Ord::min)
+    }
+
+    pub(crate) fn held(
+        &mut self,
+        node: NodeId,
+        fragment: &Fragment,
+        asked: Duration,
+        context: &mut Context,
+    ) {
         self.suspects.remove(&node);
         if let Some(placement) = self.placements.get_mut(&fragment.segment) {
-            placement.held(node, fragment);
+            placement.held(node, fragment, asked);
             self.advance(fragment.segment, context);
         }
     }
@@ -191,6 +219,7 @@ impl Steward {
                 if !matches!(placement.purpose(), Purpose::Repair(_)) {
                     context.stats.replans += 1;
                 }
+                self.orphans.extend(placement.prospect().filter(|_| placement.has_proposed()));
                 self.suspects
                     .extend(silent.into_iter().map(|node| (node, context.now + SUSPICION)));
             }

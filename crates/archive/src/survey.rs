@@ -1,8 +1,11 @@
 //! How a leader learns who really holds what.
 //!
 //! A manifest says only who *should*: a node may have been slow at the time, or wiped since. So each
-//! round every node reports its audit to each shard's leader, which repairs what is lacking and
-//! answers with the shard's health. None of this is durable; a new leader hears it all again.
+//! round a shard's leader calls on every node to report its audit, repairs what is lacking, and
+//! gives its verdict with the next call. None of this is durable; a new leader hears it all again.
+//!
+//! A verdict is dated. Every report that it counts echoes a later call, and every manifest that it
+//! does not cover rests on later answers. So it allows for any disk that was lost before that date.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,13 +17,14 @@ use crate::{
     context::Context,
     holder::Holder,
     ids::{NodeId, SegmentId, ShardId},
-    message::{Message, Report},
+    message::{Message, Report, Verdict},
+    stamp::Stamp,
     stats::Health,
 };
 
 const ROUND: Duration = Duration::from_secs(1);
 
-/// A report or a verdict is believed for this many rounds.
+/// A report or a verdict is kept for this many rounds.
 const FRESH_ROUNDS: u32 = 3;
 
 /// Lacking segments in one report.
@@ -33,21 +37,36 @@ pub(crate) struct Survey {
 
 #[derive(Default)]
 struct ShardSurvey {
-    /// The leader's last verdict: when it came, and for which node list.
-    heard: Option<(Duration, u64, Health)>,
+    heard: Option<Heard>,
     /// Where the next report starts, if this node lacks more than fits in one.
     lacking_from: u64,
     /// The rest is a leader's.
     findings: BTreeMap<NodeId, Finding>,
-    /// The node list and the count of manifests at each recent round.
-    rounds: VecDeque<(u64, u64)>,
-    health: Option<Health>,
+    rounds: VecDeque<Round>,
 }
 
-struct Finding {
+/// The leader's last verdict, when it came, and its date by this node's clock.
+struct Heard {
+    verdict: Verdict,
     at: Duration,
-    audited: Option<u64>,
-    complete: bool,
+    as_of: Duration,
+}
+
+/// How things stood when a call was made.
+struct Round {
+    called: Duration,
+    roster: u64,
+    manifests: u64,
+    /// Any later manifest rests on answers given after this.
+    horizon: Duration,
+}
+
+/// A node's latest report.
+struct Finding {
+    called: Duration,
+    made: Stamp,
+    came: Duration,
+    whole: Option<u64>,
     lacking: BTreeSet<u64>,
 }
 
@@ -57,50 +76,65 @@ impl Survey {
         Self { next_round: Duration::ZERO, shards }
     }
 
-    pub(crate) fn tick(&mut self, audit: &Audit, holder: &Holder, context: &mut Context) {
+    /// `horizon` gives the time before which no manifest that is still to come has any answers.
+    pub(crate) fn tick(
+        &mut self,
+        horizon: impl Fn(ShardId, &Context) -> Duration,
+        context: &mut Context,
+    ) {
         if context.now < self.next_round {
             return;
         }
         self.next_round = context.now + ROUND;
         for shard in context.shard_ids() {
             let survey = &mut self.shards[shard.index()];
-            survey.reckon(shard, context);
-            if let Some(leader) = context.leaders[shard.index()] {
-                let lacking = survey.next_lacking(shard, audit, holder, context);
-                let report = Report { shard, audited: audit.audited(shard), lacking };
-                context.outbox.send(leader, &Message::Report(report));
+            if context.leads(shard) {
+                survey.call(shard, horizon(shard, context), context);
+            } else {
+                (survey.findings, survey.rounds) = Default::default();
             }
         }
     }
 
-    pub(crate) fn report(&mut self, from: NodeId, report: Report, context: &mut Context) {
-        let Report { shard, audited, lacking } = report;
-        if !context.leads(shard) {
-            return;
-        }
-        let survey = &mut self.shards[shard.index()];
-        let (at, complete) = (context.now, lacking.is_empty());
-        let lacking = lacking.into_iter().collect();
-        survey.findings.insert(from, Finding { at, audited, complete, lacking });
-        if let (Some(health), Some(&(roster, _))) = (survey.health, survey.rounds.back()) {
-            context.outbox.send(from, &Message::Verdict { shard, roster, health });
-        }
-    }
-
-    pub(crate) fn verdict(
+    pub(crate) fn answer(
         &mut self,
         shard: ShardId,
-        roster: u64,
-        health: Health,
+        called: Stamp,
+        audit: &Audit,
+        holder: &Holder,
         context: &Context,
-    ) {
-        self.shards[shard.index()].heard = Some((context.now, roster, health));
+    ) -> Report {
+        let lacking = self.shards[shard.index()].next_lacking(shard, audit, holder, context);
+        Report { shard, called, made: context.stamp(), whole: audit.whole(shard), lacking }
     }
 
-    pub(crate) fn health(&self, shard: ShardId, context: &Context) -> Option<Health> {
-        let (at, roster, health) = self.shards[shard.index()].heard?;
-        let fresh = context.now <= at + ROUND * FRESH_ROUNDS;
-        (fresh && roster == context.roster.fingerprint()).then_some(health)
+    pub(crate) fn report(&mut self, from: NodeId, report: Report, context: &Context) {
+        let Report { shard, called, made, whole, lacking } = report;
+        let findings = &mut self.shards[shard.index()].findings;
+        if let Some(called) = context.made_at(called)
+            && findings.get(&from).is_none_or(|last| last.called < called)
+        {
+            let lacking = lacking.into_iter().collect();
+            findings.insert(from, Finding { called, made, came: context.now, whole, lacking });
+        }
+    }
+
+    pub(crate) fn verdict(&mut self, shard: ShardId, verdict: Verdict, context: &Context) {
+        // The report was made before it came, so this errs on the old side.
+        let (made, came) = verdict.report;
+        let date = |made: Duration| made.checked_add(verdict.as_of)?.checked_sub(came);
+        if let Some(as_of) = context.made_at(made).and_then(date) {
+            self.shards[shard.index()].heard = Some(Heard { verdict, at: context.now, as_of });
+        }
+    }
+
+    /// The latest verdict and its date, unless this node knows that it may no longer be true.
+    pub(crate) fn health(&self, shard: ShardId, context: &Context) -> Option<(Health, Duration)> {
+        let Heard { verdict, at, as_of } = self.shards[shard.index()].heard.as_ref()?;
+        let stands = context.now <= *at + ROUND * FRESH_ROUNDS
+            && verdict.roster == context.roster.fingerprint()
+            && !verdict.holders.iter().any(|node| context.has_lapsed(*node, *as_of));
+        stands.then_some((verdict.health, *as_of))
     }
 
     /// Notes that a node has synced a fragment of this segment since it reported.
@@ -148,35 +182,51 @@ impl ShardSurvey {
         lacking
     }
 
-    fn reckon(&mut self, shard: ShardId, context: &Context) {
-        if !context.leads(shard) {
-            (self.findings, self.rounds, self.health) = Default::default();
-            return;
+    fn call(&mut self, shard: ShardId, horizon: Duration, context: &mut Context) {
+        let (now, roster) = (context.now, context.roster.fingerprint());
+        self.findings.retain(|_, finding| now <= finding.came + ROUND * FRESH_ROUNDS);
+        self.rounds.retain(|round| round.roster == roster);
+        // Audits trail the log a little, so an earlier round may have the better to say.
+        let reckonings = self.rounds.iter().map(|it| (self.reckon(shard, it, context), it.horizon));
+        let best = reckonings.max_by_key(|((health, _), _)| (health.settled, health.spare_nodes));
+        let called = context.stamp();
+        for node in context.roster.nodes().iter().filter(|node| node.live) {
+            let verdict = best.clone().zip(self.findings.get(&node.id)).map(
+                |(((health, holders), as_of), finding)| Verdict {
+                    roster,
+                    health,
+                    holders,
+                    as_of,
+                    report: (finding.made, finding.came),
+                },
+            );
+            context.outbox.send(node.id, &Message::Call { shard, called, verdict });
         }
-        self.findings.retain(|_, finding| context.now <= finding.at + ROUND * FRESH_ROUNDS);
-        let (catalog, roster) = (context.catalog(shard), &context.roster);
-        self.rounds.retain(|&(fingerprint, _)| fingerprint == roster.fingerprint());
-        self.rounds.push_back((roster.fingerprint(), catalog.manifests()));
-        self.health = None;
-        if self.rounds.len() <= FRESH_ROUNDS as usize {
-            return;
+        if self.rounds.len() == FRESH_ROUNDS as usize {
+            self.rounds.pop_front();
         }
-        // Reports always trail the leader a little. Manifests since then were proposed only
-        // because enough nodes of this same list had just synced.
-        let manifests = self.rounds.pop_front().map(|(_, manifests)| manifests);
-        let holds_all = |id: NodeId| {
-            let complete = |finding: &Finding| finding.complete && finding.audited >= manifests;
-            roster.is_live(id) && self.findings.get(&id).is_some_and(complete)
-        };
-        let live = roster.nodes().iter().filter(|node| node.live).count();
-        let mut health = Health { spare_nodes: live.saturating_sub(1) as u32, settled: true };
-        for layout in catalog.layouts() {
-            let holds = |id: NodeId| layout.nodes.contains(&id) && holds_all(id);
-            let holders = layout.nodes.iter().filter(|&&id| holds_all(id)).count();
-            let spare = holders.saturating_sub(layout.needed.into()) as u32;
+        let manifests = context.catalog(shard).manifests();
+        self.rounds.push_back(Round { called: now, roster, manifests, horizon });
+    }
+
+    /// The shard's health by the reports made since a round, and the nodes that it counts on.
+    fn reckon(&self, shard: ShardId, round: &Round, context: &Context) -> (Health, Vec<NodeId>) {
+        let whole = self.findings.iter().filter(|(node, finding)| {
+            finding.called >= round.called
+                && finding.whole >= Some(round.manifests)
+                && context.is_steady(**node, round.horizon)
+        });
+        let (holders, roster): (Vec<_>, _) = (whole.map(|(id, _)| *id).collect(), &context.roster);
+        // Without a majority's word, this node may not be the leader that it thinks it is.
+        let settled = roster.survivors(|id| holders.contains(&id)) > 0;
+        let mut health = Health { spare_nodes: holders.len().saturating_sub(1) as u32, settled };
+        for layout in context.catalog(shard).layouts() {
+            let holds = |id: NodeId| layout.nodes.contains(&id) && holders.contains(&id);
+            let count = holders.iter().filter(|id| layout.nodes.contains(id)).count();
+            let spare = count.saturating_sub(layout.needed.into()) as u32;
             health.spare_nodes = health.spare_nodes.min(spare);
             health.settled &= roster.survivors(holds) >= layout.needed.into();
         }
-        self.health = Some(health);
+        (health, holders)
     }
 }

@@ -37,11 +37,11 @@ fn senseless_entries_and_datagrams_cause_no_panic() {
     let mut accepted = 0;
     for _ in 0..20_000 {
         let rng = &mut world.cluster.rng;
-        let noise: Vec<u8> =
-            [1].into_iter().chain((0..14).map(|_| rng.u8(..7).min(rng.u8(..7)))).collect();
+        let noise: Vec<u8> = (0..20).map(|_| rng.u8(..7).min(rng.u8(..7))).collect();
+        let [entry, datagram] = [1, 2].map(|version| [&[version], &noise[..]].concat());
         let archive = world.cluster.archive(NodeId(0));
-        accepted += usize::from(archive.handle_datagram(NodeId(1), noise.clone().into()).is_ok());
-        accepted += usize::from(archive.apply(SHARD, &noise).is_ok());
+        accepted += usize::from(archive.handle_datagram(NodeId(1), datagram.into()).is_ok());
+        accepted += usize::from(archive.apply(SHARD, &entry).is_ok());
         world.cluster.run_for(std::time::Duration::from_millis(1));
     }
     assert!((1000..39_000).contains(&accepted));

@@ -7,4 +7,5 @@ mod expiry;
 mod formats;
 mod reading;
 mod storing;
+mod verdicts;
 mod world;

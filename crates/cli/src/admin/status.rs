@@ -1,10 +1,11 @@
 //! `hawser admin status`.
 
 use std::fmt::Write;
-use std::time::SystemTime;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use hawser_relay::admin::{NodeStatus, Status};
+use hawser_relay::admin::{NodeStatus, Order, Status};
 use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey};
@@ -12,9 +13,15 @@ use super::console::{Console, Survey};
 const HEADINGS: [&str; 9] =
     ["NODE", "ID", "REGION", "STANDING", "LEADS", "LAG", "DEVICES", "CERTIFICATE", "STATE"];
 
+/// How long to wait for a verdict on history that is newer than the question, and between looks.
+const PATIENCE: Duration = Duration::from_secs(6);
+const PAUSE: Duration = Duration::from_millis(100);
+
 pub(super) fn show(console: &Console) -> Result<()> {
+    let asked = Instant::now();
     let survey = console.survey(&[]);
-    let (_, view) = survey.best()?;
+    let (node, view) = survey.best()?;
+    let view = &confirm(view.clone(), asked, || console.order(node, &Order::Status).ok());
     let members = view.nodes.iter().filter(|node| node.standing.is_member() || node.votes > 0);
     let rows = members.map(|node| row(node, view, &survey));
     let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
@@ -29,6 +36,23 @@ pub(super) fn show(console: &Console) -> Result<()> {
     let answers =
         survey.0.iter().map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
     console.say(json!({ "view": view, "nodes": Value::Object(Map::from_iter(answers)) }), text)
+}
+
+/// An operator empties a disk on hearing that history is safe. So a view says so only on the word
+/// of nodes that spoke after the question was asked.
+fn confirm(mut view: Status, asked: Instant, look: impl Fn() -> Option<Status>) -> Status {
+    let (until, mut waited) = (Instant::now() + PATIENCE, Duration::ZERO);
+    while view.history().is_some_and(|it| it.settled) && view.history_age() > Some(waited) {
+        thread::sleep(PAUSE);
+        waited = asked.elapsed();
+        match look().filter(|_| Instant::now() < until) {
+            Some(newer) => view = newer,
+            None => {
+                view.shards.iter_mut().for_each(|it| (it.history, it.history_age_ms) = (None, None))
+            }
+        }
+    }
+    view
 }
 
 fn row(node: &NodeStatus, view: &Status, survey: &Survey) -> [String; 9] {

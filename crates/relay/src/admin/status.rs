@@ -1,5 +1,7 @@
 //! How the cluster looks from one node. This is also what `/status` serves.
 
+use std::time::Duration;
+
 use hawser_archive::Health;
 use serde::{Deserialize, Serialize};
 
@@ -85,12 +87,21 @@ pub struct ShardStatus {
     pub lag: u64,
     /// How safe its history is, if its leader has said lately.
     pub history: Option<Health>,
+    /// How old that verdict is. It allows for every disk that was lost before then.
+    pub history_age_ms: Option<u64>,
 }
 
 impl Status {
     /// How a node looks, if the cluster has ever had it.
     pub fn node(&self, name: &str) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// The age of the oldest verdict on a shard's history, if every shard has one.
+    pub fn history_age(&self) -> Option<Duration> {
+        let oldest_ms =
+            self.shards.iter().try_fold(0, |most, it| Some(it.history_age_ms?.max(most)));
+        oldest_ms.map(Duration::from_millis)
     }
 
     /// The health of the worst shard's history, if that of every shard is known.

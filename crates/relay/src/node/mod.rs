@@ -312,10 +312,11 @@ impl Node {
                 let state = &mut self.shards[usize::from(shard)];
                 (state.leading, state.interrupted, state.batch) = (false, false, Batch::default());
                 self.sequencer.resign(shard);
+                self.name_steward(shard);
             }
             Event::LeaderChanged { shard: ShardId(shard), node } => {
                 self.shards[usize::from(shard)].leader = node;
-                self.archive.set_leader(hawser_archive::ShardId(shard), node.map(archive_id));
+                self.name_steward(shard);
                 if node.is_some_and(|node| node != self.cluster.id()) {
                     self.reroute(shard);
                 }
@@ -340,8 +341,16 @@ impl Node {
         let state = &mut self.shards[usize::from(shard)];
         (state.leading, state.interrupted) = (true, false);
         self.sequencer.lead(self.now, shard);
+        self.name_steward(shard);
         self.drain_sequencer();
         self.reroute(shard);
+    }
+
+    /// Tells the archive who leads, but that this node does only once the whole log is applied.
+    fn name_steward(&mut self, shard: u16) {
+        let (state, me) = (&self.shards[usize::from(shard)], self.cluster.id());
+        let leader = state.leader.filter(|node| *node != me || state.leading);
+        self.archive.set_leader(hawser_archive::ShardId(shard), leader.map(archive_id));
     }
 
     fn receive(&mut self, from: NodeId, bytes: Bytes) {

@@ -1,7 +1,7 @@
 //! All that a node can say of itself, at one instant.
 
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hawser_archive::Health;
 use hawser_cluster::{ColdStart, NodeId};
@@ -32,7 +32,7 @@ struct Inside {
     ready: bool,
     time_ms: u64,
     cluster: hawser_cluster::Status,
-    history: Vec<Option<Health>>,
+    history: Vec<Option<(Health, Duration)>>,
     node: node::Stats,
     archive: hawser_archive::Stats,
 }
@@ -68,8 +68,8 @@ impl Report {
 impl Inside {
     fn of(node: &Node) -> Self {
         let (cluster, archive) = (node.cluster().status(), node.archive());
-        let history =
-            cluster.shards.iter().map(|it| archive.health(hawser_archive::ShardId(it.shard.0)));
+        let shards = cluster.shards.iter().map(|it| hawser_archive::ShardId(it.shard.0));
+        let history = shards.map(|shard| archive.health(shard).zip(archive.health_age(shard)));
         Self {
             ready: node.is_serving(),
             time_ms: node.cluster().wall_time(Instant::now()).as_millis() as u64,
@@ -133,7 +133,8 @@ impl Inside {
                 first_index: it.first_index,
                 applied: it.applied,
                 lag: it.lag,
-                history: *history,
+                history: history.map(|(health, _)| health),
+                history_age_ms: history.map(|(_, age)| age.as_millis() as u64 + 1),
             });
         shards.collect()
     }
