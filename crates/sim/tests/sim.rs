@@ -50,7 +50,7 @@ fn every_promise_holds_under_every_fault() {
 
 #[test]
 fn every_promise_holds_while_a_crowd_folds_and_repairs() {
-    let Totals { failures, coverage, .. } = run_all(0..24, Variant { plant: None, crowd: true });
+    let Totals { failures, coverage, .. } = run_all(0..72, Variant { plant: None, crowd: true });
     assert!(failures.is_empty(), "`hawser-sim replay SEED --crowd` tells the story: {failures:#?}");
     for path in ["device: commits that fold", "device: commits that repair the tree"] {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
