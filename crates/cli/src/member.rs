@@ -2,6 +2,7 @@
 
 mod changes;
 mod chat;
+mod confirm;
 mod devices;
 mod enrol;
 mod groups;
@@ -72,6 +73,7 @@ pub(crate) enum Enrolled {
     Topic(changes::Topic),
     Policy(policy::Args),
     Verify(verify::Args),
+    Confirm(confirm::Args),
     Devices(devices::Args),
 }
 
@@ -119,6 +121,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Topic(args) => changes::topic(args, session).await,
         Enrolled::Policy(args) => policy::run(args, session).await,
         Enrolled::Verify(args) => verify::run(args, session).await,
+        Enrolled::Confirm(args) => confirm::run(args, session).await,
         Enrolled::Devices(args) => devices::run(args, session).await,
     }
 }

@@ -20,6 +20,9 @@ pub enum CommandError {
     /// Too many messages or wishes are waiting for the relay.
     #[error("too much is waiting to be sent to this group; try again once some has gone")]
     OutboxFull,
+    /// The confirmation is not for the group as it now stands.
+    #[error("that is not the number to confirm; look at who is in the group again")]
+    OtherDoubt,
     /// The command makes no sense, or breaks a rule that no change in the group could lift.
     #[error(transparent)]
     Invalid(#[from] Denial),

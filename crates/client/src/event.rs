@@ -119,6 +119,8 @@ pub enum GroupEvent {
         /// Why.
         cause: GapCause,
     },
+    /// The group is now [`Unconfirmed`](crate::Status::Unconfirmed). The user should be asked.
+    Unconfirmed(Doubt),
     /// The relay served what no honest relay would. The user should be told.
     Alarm {
         /// The place in the log.
@@ -156,6 +158,15 @@ pub struct Received {
     pub epoch: u64,
     /// What it says.
     pub payload: Bytes,
+}
+
+/// A group that may not be the one that the device was in before a gap, or before it was removed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Doubt {
+    /// For [`Device::confirm`](crate::Device::confirm). It changes if the relay offers another group.
+    pub number: u32,
+    /// The members that the device did not know there. They would read what it sends.
+    pub strangers: Vec<Peer>,
 }
 
 /// The start of an epoch.
@@ -238,8 +249,9 @@ pub enum Failure {
     /// The group's policy or the relay will not have it.
     #[error(transparent)]
     Refused(Denial),
-    /// The seat ended inside a [`GroupEvent::Gap`], so the message may or may not be in the log.
-    #[error("this device is no longer in the group, and cannot tell whether the message was sent")]
+    /// The message may or may not be in a [`GroupEvent::Gap`], inside which the seat ended or
+    /// another copy of this device spoke.
+    #[error("this device was away too long to tell whether the message was sent")]
     Unknown,
 }
 
@@ -300,9 +312,9 @@ pub enum Lie {
     /// The device makes no such commit, and believes no such departure.
     #[error("the relay asked for a removal that no member wished")]
     UnwarrantedRemoval,
-    /// By the device's own clock. It rejoins all the same, on a tree that the relay supplies, so
-    /// the user should look at who is in the group, and compare codes.
-    #[error("the relay says that recent messages have expired; check who is in the group")]
+    /// By the device's own clock. If the relay's clock agrees, the device keeps its keys and asks
+    /// again. If not, one of the two is wrong, and it rejoins as after any gap.
+    #[error("the relay says that recent messages have expired")]
     EarlyGap,
     /// The device is not added.
     #[error("the relay offered a key package that is not a valid one of {device}")]

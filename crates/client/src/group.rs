@@ -7,6 +7,7 @@
 mod agenda;
 mod claims;
 mod content;
+mod doubt;
 mod draft;
 mod feed;
 mod log;
@@ -26,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::{Padding, Write};
 use hawser_protocol::wire::{Create, Enter, Follow, Reason};
-use hawser_protocol::{DeviceId, Window, sequence_data};
+use hawser_protocol::{DeviceId, Window};
 
 use crate::context::Scope;
 use crate::error::CommandError;
@@ -37,6 +38,7 @@ use crate::wish::{Wish, WishId};
 use claims::Claims;
 pub(crate) use content::Content;
 pub use content::NAME_BYTES;
+use doubt::Known;
 use feed::Feed;
 use offers::Offers;
 use outbox::Outbox;
@@ -65,8 +67,10 @@ pub(crate) struct Group {
     knocked: bool,
     /// Devices that the log says are to be removed.
     departing: BTreeSet<DeviceId>,
-    /// If the device is a copy, the last epoch in which the original may have used keys.
-    copied: Option<Copied>,
+    /// From a break in the log until the tree that follows it is believed.
+    known: Option<Box<Known>>,
+    /// Whether the current tree will not do for rejoining, so the earliest that is kept is wanted.
+    delving: bool,
     senders: Senders,
     outbox: Outbox,
     wishes: Wishes,
@@ -99,13 +103,6 @@ enum Standing {
     Removed,
 }
 
-#[derive(Clone, Copy)]
-enum Copied {
-    /// Which epoch that is will be known once the device has caught up.
-    Somewhere,
-    Through(u64),
-}
-
 struct Member {
     keys: hawser_mls::Group,
     roster: Roster,
@@ -115,6 +112,8 @@ struct Member {
     since_ms: u64,
     /// Its leaf is still that of a last-resort key package, whose secret is kept for months.
     last_resort: bool,
+    /// Another copy of the device may hold its leaf key, and so may have used its message keys.
+    copied: bool,
     /// The group is this device's own, and not in the log yet.
     creating: bool,
     /// When its leaf key was last replaced, and when it is next to be.
@@ -138,7 +137,11 @@ impl Group {
     }
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Scope) {
-        self.copied = Some(Copied::Somewhere);
+        if let Standing::Member(member) = &mut self.standing {
+            member.copied = true;
+        }
+        self.outbox.mark_copied();
+        self.offers.mark_copied(cx);
         cx.touch(crate::store::Part::Header);
     }
 
@@ -185,18 +188,16 @@ impl Group {
             return;
         }
         self.current_ms = self.feed.followed_ms;
+        if self.known.is_some() {
+            self.ask_user(cx);
+            return self.stand_aside(cx);
+        }
         if let Standing::Member(member) = &mut self.standing {
             let keyed_epoch = member.roster.epoch() + u64::from(!self.offers.is_empty());
             self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);
             self.claims.advance(&self.wishes, cx);
             let waiting = self.outbox.first();
-            let epoch = member.roster.epoch();
-            self.copied = match self.copied {
-                None => None,
-                Some(Copied::Somewhere) => Some(Copied::Through(epoch)),
-                Some(Copied::Through(used)) => (epoch <= used).then_some(Copied::Through(used)),
-            };
-            if self.copied.is_none() {
+            if !member.copied {
                 member.post(&mut self.outbox, self.wishes.first_removal(), cx);
             }
             if self.outbox.first() != waiting {
@@ -231,7 +232,7 @@ impl Group {
                 return cx.device.arm(&mut self.feed.repeat);
             }
             (Standing::Member(_) | Standing::Watching { .. }, _) => return self.feed.advance(cx),
-            (Standing::Lost { .. }, _) => Enter { group, epoch: 0, rejoin: true },
+            (Standing::Lost { .. }, _) => Enter { group, epoch: self.wanted_epoch(), rejoin: true },
             (_, Some((_, &epoch))) => Enter { group, epoch, rejoin: false },
             (_, None) => return self.feed.repeat.reset(),
         };
@@ -254,10 +255,10 @@ impl Group {
         matches!(self.standing, Standing::Invited) && !self.has_errands()
     }
 
-    /// Whether the user is waiting for something here.
+    /// Whether the user is waiting for something here, and not the other way round.
     pub(crate) fn has_errands(&self) -> bool {
-        self.outbox.first().is_some()
-            || !self.wishes.pending.is_empty()
+        let queued = self.outbox.first().is_some() || !self.wishes.pending.is_empty();
+        (queued && !self.is_unconfirmed())
             || matches!(&self.standing, Standing::Member(member) if member.creating)
     }
 
@@ -266,6 +267,9 @@ impl Group {
         !self.has_errands()
             && match self.standing {
                 Standing::Member(_) => self.is_caught_up() && !self.turns.is_asking(),
+                Standing::Watching { .. } if self.is_unconfirmed() => {
+                    self.is_caught_up() && !self.turns.is_asking()
+                }
                 Standing::Invited | Standing::Removed => self.seats.is_empty(),
                 Standing::Watching { .. } | Standing::Lost { .. } => false,
             }
@@ -326,11 +330,11 @@ impl Member {
             let failure = Failure::Refused(Reason::Forbidden.because("only admins may post"));
             return outbox.fail_all(&failure, &failure, cx);
         }
-        let seal = |sequence, plaintext: &[u8], cx: &mut Scope| {
-            let (data, rng) = (sequence_data(sequence), cx.device.chance.rng());
-            let leaked = hawser_protocol::planted("leak").then(|| [&data, plaintext].concat());
+        let seal = |data: &[u8], plaintext: &[u8], cx: &mut Scope| {
+            let rng = cx.device.chance.rng();
+            let leaked = hawser_protocol::planted("leak").then(|| [data, plaintext].concat());
             self.keys
-                .encrypt(plaintext, leaked.as_deref().unwrap_or(&data), PADDING, rng)
+                .encrypt(plaintext, leaked.as_deref().unwrap_or(data), PADDING, rng)
                 .ok()
                 .map(Into::into)
         };

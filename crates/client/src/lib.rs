@@ -43,8 +43,8 @@ pub use connection::{Action, LinkId};
 pub use device::{Device, PAYLOAD_BYTES};
 pub use error::CommandError;
 pub use event::{
-    Change, Entered, Event, Failure, GapCause, GroupEvent, Lie, Listing, LookupId, MessageId, Peer,
-    Received, Upload, Via,
+    Change, Doubt, Entered, Event, Failure, GapCause, GroupEvent, Lie, Listing, LookupId,
+    MessageId, Peer, Received, Upload, Via,
 };
 pub use group::{GroupView, NAME_BYTES, Status};
 pub use label::Label;

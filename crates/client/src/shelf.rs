@@ -43,6 +43,16 @@ pub(crate) struct Ledger {
     /// When the last resort on the relay was made.
     renewed_ms: u64,
     packages_made: u64,
+    /// Another copy of the device may have the packages up to this one.
+    copied_through: u64,
+}
+
+/// What is to be said against a leaf key.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Pedigree {
+    pub(crate) last_resort: bool,
+    /// Another copy of the device may have it.
+    pub(crate) copied: bool,
 }
 
 #[derive(Default)]
@@ -114,8 +124,8 @@ impl Shelf {
         self.packages.iter().rev().map(|(number, package)| (*number, &package.secrets))
     }
 
-    /// A group has been joined with this package. Returns whether it was a last resort.
-    pub(crate) fn spend(&mut self, number: u64, cx: &mut Context) -> bool {
+    /// A group has been joined with this package.
+    pub(crate) fn spend(&mut self, number: u64, cx: &mut Context) -> Pedigree {
         let last_resort = self.packages.get(&number).is_some_and(|package| package.last_resort);
         if last_resort {
             self.stocked.one_time = 0;
@@ -124,7 +134,12 @@ impl Shelf {
             self.packages.remove(&number);
             cx.outlet.touch(Key::Package(number));
         }
-        last_resort
+        Pedigree { last_resort, copied: number <= self.ledger.copied_through }
+    }
+
+    pub(crate) fn mark_copied(&mut self, cx: &mut Context) {
+        self.ledger.copied_through = self.ledger.packages_made;
+        cx.outlet.touch(Key::Shelf);
     }
 
     /// All but the newest are no longer handed out, so they are kept only as a one-time package is.

@@ -11,7 +11,7 @@ use crate::event::{Event, MessageId};
 use crate::wish::WishId;
 
 /// Changes whenever the meaning of a stored value does.
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 
 /// Changes to save in one transaction.
 #[derive(Default)]
@@ -70,6 +70,8 @@ pub(crate) enum Part {
     Wish(WishId),
     /// The last sequence number from this device.
     Sender(DeviceId),
+    /// Who was in the group before a break in its log.
+    Known,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -77,7 +79,10 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, LoadError> {
-    postcard::from_bytes(bytes).map_err(|_| LoadError::Damaged)
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(LoadError::Damaged),
+    }
 }
 
 /// Stores an optional denial by its reason's number on the wire, which never changes.

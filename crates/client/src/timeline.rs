@@ -106,6 +106,11 @@ pub enum Kind {
         /// What was wrong, for people.
         reason: String,
     },
+    /// The group became [unconfirmed](crate::Status::Unconfirmed).
+    Unconfirmed {
+        /// The members that the device did not know there.
+        strangers: Vec<Peer>,
+    },
 }
 
 /// A message that the log holds.

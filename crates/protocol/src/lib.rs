@@ -34,7 +34,7 @@ pub use invitation::BadInvitation;
 #[doc(hidden)]
 pub use planted::planted;
 pub use policy::POLICY_EXTENSION;
-pub use post::{PostHeader, sequence_data, sequence_in};
+pub use post::{PostHeader, sequence_data, sequence_in, tag_in, tagged_data};
 pub use refusal::{About, Denial};
 pub use relays::relays_digest;
 pub use trust::Trust;
@@ -42,7 +42,7 @@ pub use window::Window;
 pub use wire::{DeviceId, GroupId};
 
 /// The version of the protocol that this crate speaks.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The path of the WebSocket endpoint.
 pub const PATH: &str = "/v1";

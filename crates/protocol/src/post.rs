@@ -18,9 +18,20 @@ pub fn sequence_data(sequence: u64) -> [u8; 8] {
     sequence.to_be_bytes()
 }
 
+/// The same, followed by a tag by which the sender will know the message in the log.
+pub fn tagged_data(sequence: u64, tag: u64) -> [u8; 16] {
+    (u128::from(sequence) << 64 | u128::from(tag)).to_be_bytes()
+}
+
+/// The tag on a ciphertext, if it has one.
+pub fn tag_in(ciphertext: &[u8]) -> Option<u64> {
+    let data = PrivateMessage::parse(ciphertext).ok()?.authenticated_data;
+    Some(u64::from_be_bytes(*data.get(8..)?.first_chunk()?))
+}
+
 /// The sequence number in a message's authenticated data.
 pub fn sequence_in(authenticated_data: &[u8]) -> Option<u64> {
-    let exact = authenticated_data.len() == 8 || crate::planted("leak");
+    let exact = matches!(authenticated_data.len(), 8 | 16) || crate::planted("leak");
     let sequence = u64::from_be_bytes(*authenticated_data.first_chunk()?);
     (exact && sequence > 0).then_some(sequence)
 }

@@ -21,6 +21,9 @@ const ROUND: Duration = ms(250);
 /// How long each part of the drain may take.
 const DRAIN: Duration = ms(90_000);
 
+/// How far into it users begin to answer questions.
+const PONDERING: Duration = ms(10_000);
+
 /// What came of a run. A seed always gives the same.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outcome {
@@ -98,6 +101,9 @@ fn drain(world: &mut World, operator: &mut Operator) -> Verdict {
         operator.survivors().into_iter().for_each(|server| world.start(server));
         world.run_until(world.now() + ROUND)?;
         operator.attend(world);
+        if world.now() + DRAIN > end + PONDERING {
+            confirm_groups(world);
+        }
         let verdict = is_quiet(world, operator).and_then(|()| judge(world));
         if verdict.is_ok() {
             return verdict;
@@ -105,6 +111,23 @@ fn drain(world: &mut World, operator: &mut Operator) -> Verdict {
             // A wrong answer says more than the stall that may have followed from it.
             let diaries: Vec<&Diary> = world.phones.iter().map(|phone| &phone.diary).collect();
             return check::so_far(&diaries, &world.ledger).and(verdict);
+        }
+    }
+}
+
+/// Users accept the groups in which nobody that they knew has spoken up.
+fn confirm_groups(world: &mut World) {
+    for phone in 0..world.phones.len() {
+        let views = world.phones[phone].device.groups();
+        for (group, doubt) in Vec::from_iter(views.filter_map(|it| Some((it.id(), it.doubt()?)))) {
+            let view = world.phones[phone].device.group(group);
+            world.coverage.hit(match view.and_then(|it| it.keys()) {
+                Some(_) => "recovery: a user has to confirm being added again",
+                None => "recovery: a user has to confirm a rejoin",
+            });
+            world
+                .with_device(phone, |it, now_ms| it.device.confirm(group, doubt.number, now_ms))
+                .expect("that is the number");
         }
     }
 }

@@ -48,6 +48,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
             Status::Joining => "joining",
             Status::Member => "member",
             Status::Rejoining => "rejoining",
+            Status::Unconfirmed => "unconfirmed",
             Status::Removed => "removed",
         },
         "muted": habits.muted,

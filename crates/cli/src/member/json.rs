@@ -65,6 +65,9 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             json!({ "kind": "undecryptable", "record": record, "sender": peer(sender) })
         }
         Kind::Gap { from, reason } => json!({ "kind": "gap", "record": from, "reason": reason }),
+        Kind::Unconfirmed { strangers } => {
+            json!({ "kind": "unconfirmed", "strangers": peers(strangers) })
+        }
         Kind::Alarm { record, reason } => {
             json!({ "kind": "alarm", "record": record, "reason": reason })
         }

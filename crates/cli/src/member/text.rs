@@ -67,8 +67,15 @@ pub(super) fn status(status: Status) -> &'static str {
         Status::Joining => "joining",
         Status::Member => "member",
         Status::Rejoining => "rejoining",
+        Status::Unconfirmed => "unconfirmed",
         Status::Removed => "removed",
     }
+}
+
+/// Each device with its owner, as a known person's new device is as much a stranger as any.
+pub(super) fn strangers(peers: &[Peer]) -> String {
+    let named = peers.iter().map(|peer| format!("{} ({})", line(&peer.person), peer.device));
+    if peers.is_empty() { "nobody".into() } else { Vec::from_iter(named).join(", ") }
 }
 
 pub(super) fn who(who: Who) -> &'static str {
@@ -112,6 +119,10 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
         }
         Kind::Gap { reason, .. } => {
             (ALERT, format!("! Messages are missing here: {}", line(reason)))
+        }
+        Kind::Unconfirmed { strangers: new } => {
+            let why = "! Nobody you knew here has vouched for this group, so nothing is sent";
+            (ALERT, format!("{why}. New to you: {}. See `hawser confirm`.", strangers(new)))
         }
         Kind::Alarm { reason, .. } => (ALERT, format!("! A relay misbehaved: {}", line(reason))),
     };

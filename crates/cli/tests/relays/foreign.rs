@@ -82,7 +82,7 @@ fn enrol(invitation: &Invitation, line: &mut Line) -> Client<impl MlsConfig + us
     let certificate = certificate.encode_to_vec();
     let greeted = line.greet_with(|challenge| Hello {
         relays: 0,
-        version: 1,
+        version: 2,
         certificate: certificate.clone().into(),
         proof: sign(&secret, "hawser hello", [challenge.node.as_bytes(), &challenge.nonce]).into(),
         cursors: Vec::new(),
@@ -217,7 +217,7 @@ impl<C: MlsConfig> Foreigner<C> {
     fn read(&mut self, ciphertext: &[u8], sequence: u64) -> String {
         let ReceivedMessage::ApplicationMessage(message) = self.take(ciphertext) else { panic!() };
         assert_eq!(
-            (&message.authenticated_data[..], message.data()[0]),
+            (&message.authenticated_data[..8], message.data()[0]),
             (&sequence.to_be_bytes()[..], 1)
         );
         let Some(payload::Kind::Text(text)) = Payload::decode(&message.data()[1..]).unwrap().kind

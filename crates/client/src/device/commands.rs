@@ -98,6 +98,12 @@ impl Device {
         self.command(group, now_ms, |group, cx| group.wish(wish, cx))
     }
 
+    /// Accepts an [unconfirmed](crate::Status::Unconfirmed) group as the one that the device knew,
+    /// given its [`Doubt`](crate::Doubt)'s number. Only a person who has looked should decide so.
+    pub fn confirm(&mut self, group: GroupId, doubt: u32, now_ms: u64) -> Result<(), CommandError> {
+        self.command(group, now_ms, |group, cx| group.confirm(doubt, cx))
+    }
+
     /// Searches the directory for a person, or for all whose names begin so. It ends in
     /// [`Found`](crate::Event::Found), and is not saved.
     pub fn lookup(&mut self, person: &str, prefix: bool, now_ms: u64) -> LookupId {

@@ -17,7 +17,25 @@ use crate::store::{Batch, FORMAT, Key, LoadError, Part, decode, encode};
 
 impl Device {
     /// The device whose batches left these pairs, in any order. It starts offline.
+    ///
+    /// They may be a backup, whose original went on to use keys that nothing here or in the log
+    /// shows. So the device replaces its key in each group before it next encrypts there.
     pub fn load(
+        pairs: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
+        config: Config,
+        seed: [u8; 32],
+    ) -> Result<Self, LoadError> {
+        let mut device = Self::resume(pairs, config, seed)?;
+        device.shelf.mark_copied(&mut device.cx);
+        for (id, group) in &mut device.groups {
+            group.mark_copied(&mut device.cx.scope(*id));
+        }
+        Ok(device)
+    }
+
+    /// Like [`Self::load`] without the new keys, for a driver that has proof, from outside the
+    /// store, that no later batch was ever saved.
+    pub fn resume(
         pairs: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
         config: Config,
         seed: [u8; 32],
@@ -45,16 +63,6 @@ impl Device {
             device.stirred.push(id);
         }
         Ok(device)
-    }
-
-    /// Says that the store has been copied, as from a backup. Call it before going online.
-    ///
-    /// The original may have used keys for messages that never reached the log, where this copy
-    /// would notice them. So in each group it waits for a new epoch before it encrypts.
-    pub fn mark_copied(&mut self) {
-        for (id, group) in &mut self.groups {
-            group.mark_copied(&mut self.cx.scope(*id));
-        }
     }
 
     /// All that has changed since the last batch, unless that one is still being saved. The later

@@ -10,6 +10,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
+use super::outbox::Echo;
 use super::senders::Senders;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
@@ -57,10 +58,10 @@ impl Group {
 
     fn take_message(&mut self, record: &Record, message: &MessageBody, cx: &mut Scope) {
         let content = if message.sender == cx.device.id {
-            let content = self.outbox.acknowledge(record, message, cx);
+            let Echo { content, sealed_here } = self.outbox.acknowledge(record, message, cx);
             match &mut self.standing {
                 Standing::Watching { blind, .. } => *blind = false,
-                Standing::Member(member) if content.is_none() => {
+                Standing::Member(member) if !sealed_here => {
                     // Another copy of this device has used keys that this one would use again.
                     let roster = member.roster.clone();
                     self.watch(roster, record.number, GapCause::Restored, cx);
@@ -69,7 +70,8 @@ impl Group {
             }
             content.filter(|content| matches!(content, Content::Name(_)))
         } else if let Standing::Member(member) = &mut self.standing {
-            member.read(record, message, &mut self.senders, cx)
+            let content = member.read(record, message, &mut self.senders, cx);
+            content.inspect(|_| self.weigh_message(message.sender, cx))
         } else {
             None
         };
@@ -110,6 +112,7 @@ impl Group {
         cx: &mut Scope,
     ) {
         let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
+        self.weigh_commit(verdict, cx);
         self.wishes.note(change, epoch, cx);
         if change.removed.binary_search(&me).is_ok() {
             return self.unseat(epoch, Some(change.committer), cx);
@@ -131,6 +134,7 @@ impl Group {
                         member.window.advance(record.time_ms, verdict.closes_window);
                         if change.updated.contains(&me) {
                             member.last_resort = false;
+                            member.copied &= self.offers.copied;
                             member.rotated(cx.device.now_ms, cx);
                         }
                         self.senders.note(change, epoch, cx);

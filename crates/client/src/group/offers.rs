@@ -24,6 +24,8 @@ pub(super) struct Offer {
 pub(super) struct Offers {
     commits: Vec<PendingCommit>,
     updates: Vec<UpdateSecret>,
+    /// Another copy of the device may hold some of them.
+    pub(super) copied: bool,
     /// The newest of each kind. These are not saved, as new ones can be made.
     pub(super) commit: Option<Box<Offer>>,
     pub(super) proposals: Option<Box<Offer>>,
@@ -57,6 +59,13 @@ impl Offers {
         cx.touch(Part::Offers);
     }
 
+    pub(super) fn mark_copied(&mut self, cx: &mut Scope) {
+        if !self.is_empty() {
+            self.copied = true;
+            cx.touch(Part::Offers);
+        }
+    }
+
     /// The epoch has ended.
     pub(super) fn clear(&mut self, cx: &mut Scope) {
         if !self.is_empty() {
@@ -70,11 +79,11 @@ impl Offers {
             self.commits.iter().map(|secret| secret.to_bytes().to_vec()).collect();
         let updates: Vec<_> =
             self.updates.iter().map(|secret| secret.to_bytes().to_vec()).collect();
-        (!self.is_empty()).then(|| store::encode(&(commits, updates)))
+        (!self.is_empty()).then(|| store::encode(&(commits, updates, self.copied)))
     }
 
     pub(super) fn load(bytes: &[u8]) -> Result<Self, LoadError> {
-        let (commits, updates): (Vec<Bytes>, Vec<Bytes>) = store::decode(bytes)?;
+        let (commits, updates, copied): (Vec<Bytes>, Vec<Bytes>, _) = store::decode(bytes)?;
         Ok(Self {
             commits: commits
                 .iter()
@@ -84,6 +93,7 @@ impl Offers {
                 .iter()
                 .map(|b| UpdateSecret::from_bytes(b))
                 .collect::<Result<_, _>>()?,
+            copied,
             ..Self::default()
         })
     }

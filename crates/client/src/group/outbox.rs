@@ -8,8 +8,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{MessageBody, Post, Reason, Record, Refusal};
-use hawser_protocol::{Denial, Window};
+use hawser_protocol::{Denial, Window, tag_in, tagged_data};
 use serde::{Deserialize, Serialize};
 
 use super::content::Content;
@@ -37,10 +38,14 @@ pub(super) struct Letter {
     pub(super) content: Content,
     /// It waits for the removals among the wishes up to this one.
     after: WishId,
+    /// Random, and on each of its ciphertexts, so that any copy of the device knows it in the log.
+    /// A blank in its place bears the complement.
+    tag: u64,
+    queued_ms: u64,
     /// Its newest ciphertext, with that one's epoch.
     sealed: Option<(u64, Bytes)>,
-    /// By these it knows itself in the log. `true` marks a blank.
-    fingerprints: Vec<(Fingerprint, bool)>,
+    /// The ciphertexts that this copy of the device made of it.
+    fingerprints: Vec<Fingerprint>,
     /// Set once the relay has refused it for good. A blank then goes in its place.
     #[serde(with = "crate::store::denial")]
     refused: Option<Denial>,
@@ -53,6 +58,16 @@ pub(super) struct Counters {
     pub(super) last_id: MessageId,
     /// How many of this seat's numbers the log has taken.
     taken: u64,
+    /// Another copy of the device may have had the letters up to this one.
+    copied_through: MessageId,
+}
+
+/// What a record in this device's name turned out to be.
+pub(super) struct Echo {
+    /// What it said, if it was one of these letters.
+    pub(super) content: Option<Content>,
+    /// If not, another copy of the device encrypted it.
+    pub(super) sealed_here: bool,
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +88,15 @@ impl Outbox {
         self.letters.front().map(|letter| letter.id)
     }
 
+    pub(super) fn mark_copied(&mut self) {
+        self.counters.copied_through = self.counters.last_id;
+    }
+
+    /// Whether another copy of the device may have sent the first letter.
+    pub(super) fn is_copied(&self) -> bool {
+        self.first().is_some_and(|id| id <= self.counters.copied_through)
+    }
+
     pub(super) fn letter(&self, id: MessageId) -> Option<&Letter> {
         let index = self.letters.binary_search_by_key(&id, |letter| letter.id).ok()?;
         self.letters.get(index)
@@ -82,7 +106,9 @@ impl Outbox {
         self.counters.last_id += 1;
         let id = self.counters.last_id;
         let (sealed, fingerprints, refused) = Default::default();
-        self.letters.push_back(Letter { id, content, after, sealed, fingerprints, refused });
+        let (tag, queued_ms) = (cx.device.chance.number(), cx.device.log_ms());
+        let letter = Letter { id, content, after, tag, queued_ms, sealed, fingerprints, refused };
+        self.letters.push_back(letter);
         if hawser_protocol::planted("reordering") && self.letters[0].sealed.is_none() {
             self.letters.rotate_right(1);
         }
@@ -92,12 +118,12 @@ impl Outbox {
     }
 
     /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`.
-    /// `seal` encrypts for `epoch`, given a sequence number and a plaintext.
+    /// `seal` encrypts for `epoch`, given the authenticated data and a plaintext.
     pub(super) fn post(
         &mut self,
         epoch: u64,
         held_by: Option<WishId>,
-        mut seal: impl FnMut(u64, &[u8], &mut Scope) -> Option<Bytes>,
+        mut seal: impl FnMut(&[u8], &[u8], &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) {
         let size = |letter: &Letter| letter.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
@@ -132,27 +158,34 @@ impl Outbox {
         }
     }
 
-    /// Takes a record that bears this device's name. Returns what it said, or `None` if this
-    /// device has no memory of sending it.
+    /// Takes a record that bears this device's name.
     pub(super) fn acknowledge(
         &mut self,
         record: &Record,
         message: &MessageBody,
         cx: &mut Scope,
-    ) -> Option<Content> {
-        let print = fingerprint(&message.ciphertext);
-        let mut sent = self.letters.iter().take(FLIGHT_LETTERS).enumerate();
-        let found = sent.find_map(|(index, letter)| Some((index, letter.find(print)?)));
-        let Some((index, blank)) = found else {
+    ) -> Echo {
+        let tag = tag_in(&message.ciphertext);
+        let bears = |letter: &Letter| tag == Some(letter.tag) || tag == Some(!letter.tag);
+        let index = self.letters.iter().position(bears);
+        let Some((index, letter)) = index.and_then(|at| Some((at, self.letters.remove(at)?)))
+        else {
+            if message.sequence.saturating_sub(self.counters.taken) > 1 {
+                self.taken_unseen(message.sequence - 1, record.time_ms, cx);
+            }
             self.renumber(message.sequence, cx);
-            return None;
+            return Echo { content: None, sealed_here: false };
         };
-        let letter = self.letters.remove(index)?;
-        if index > 0 && self.counters.taken + 1 + index as u64 == message.sequence {
+        let sealed_here = letter.fingerprints.contains(&fingerprint(&message.ciphertext));
+        if !sealed_here {
+            // The copy that sent this one had finished with those before it.
+            (0..index).for_each(|_| self.lose_track(cx));
+        } else if index > 0 && self.counters.taken + 1 + index as u64 == message.sequence {
             self.taken_unseen(message.sequence - 1, record.time_ms, cx);
         }
         let (id, epoch) = (letter.id, Some(message.epoch));
-        let (event, content) = match letter.refused.filter(|_| blank) {
+        let refused = || letter.refused.unwrap_or(Reason::Invalid.because("the relay refused it"));
+        let (event, content) = match (tag != Some(letter.tag)).then(refused) {
             Some(denial) => {
                 (GroupEvent::Failed { id, failure: Failure::Refused(denial) }, Content::Blank)
             }
@@ -170,12 +203,33 @@ impl Outbox {
             self.repeat.reset();
             self.letters.shrink_to(0);
         }
-        Some(content)
+        if !sealed_here {
+            self.renumber(message.sequence, cx);
+        }
+        Echo { content: Some(content), sealed_here }
+    }
+
+    /// Ends the first letter, which another copy of the device has very likely sent.
+    fn lose_track(&mut self, cx: &mut Scope) {
+        if let Some(Letter { id, .. }) = self.letters.pop_front() {
+            cx.touch(Part::Letter(id));
+            cx.event(GroupEvent::Failed { id, failure: Failure::Unknown });
+        }
     }
 
     /// The log has taken the numbers up to `taken`, in records that this device will never see.
     pub(super) fn taken_unseen(&mut self, taken: u64, time_ms: u64, cx: &mut Scope) {
         while self.counters.taken < taken {
+            // Only a letter that is old enough can be among records that have expired.
+            let is_old = |letter: &Letter| {
+                letter.sealed.is_none()
+                    && cx.device.log_ms().saturating_sub(letter.queued_ms) > RETENTION_MS / 2
+            };
+            if self.is_copied() && self.letters.front().is_some_and(is_old) {
+                self.lose_track(cx);
+                self.counters.taken += 1;
+                continue;
+            }
             let Some(letter) = self.letters.pop_front_if(|letter| letter.sealed.is_some()) else {
                 return self.renumber(taken, cx);
             };
@@ -240,26 +294,24 @@ impl Letter {
         self.sealed.as_ref().map(|(epoch, _)| *epoch)
     }
 
-    fn find(&self, print: Fingerprint) -> Option<bool> {
-        self.fingerprints.iter().find(|(other, _)| *other == print).map(|(_, blank)| *blank)
-    }
-
     /// The ciphertext for this epoch, made only if there is none yet.
     fn seal(
         &mut self,
         epoch: u64,
         sequence: u64,
-        seal: &mut impl FnMut(u64, &[u8], &mut Scope) -> Option<Bytes>,
+        seal: &mut impl FnMut(&[u8], &[u8], &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) -> Option<Bytes> {
         if self.epoch() != Some(epoch) {
-            let blank = self.refused.is_some();
-            let plaintext = if blank { &Content::Blank } else { &self.content }.to_plaintext();
-            let ciphertext = seal(sequence, &plaintext, cx)?;
+            let (content, tag) = match self.refused {
+                Some(_) => (&Content::Blank, !self.tag),
+                None => (&self.content, self.tag),
+            };
+            let ciphertext = seal(&tagged_data(sequence, tag), &content.to_plaintext(), cx)?;
             if self.fingerprints.len() == FINGERPRINTS {
                 self.fingerprints.remove(0);
             }
-            self.fingerprints.push((fingerprint(&ciphertext), blank));
+            self.fingerprints.push(fingerprint(&ciphertext));
             self.sealed = Some((epoch, ciphertext));
             cx.touch(Part::Letter(self.id));
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::feed::Feed;
 use super::offers::Offers;
 use super::outbox::Counters;
-use super::{Copied, Group, Member, Standing};
+use super::{Group, Member, Standing};
 use crate::context::Scope;
 use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
@@ -21,7 +21,6 @@ struct Header {
     cursor: u64,
     read_ms: u64,
     current_ms: u64,
-    copied: bool,
     counters: Counters,
     last_wish: WishId,
     departing: BTreeSet<DeviceId>,
@@ -36,6 +35,7 @@ enum SavedStanding {
         since: u64,
         since_ms: u64,
         last_resort: bool,
+        copied: bool,
         creating: bool,
         rotated_ms: u64,
     },
@@ -58,6 +58,7 @@ impl Group {
                 Some(roster.public().to_checkpoint())
             }
             (Part::Watched | Part::Keys(_), _) => None,
+            (Part::Known, _) => self.known.as_ref().map(encode),
             (Part::Offers, _) => self.offers.save(),
             (Part::Letter(id), _) => self.outbox.letter(*id).map(encode),
             (Part::Wish(id), _) => {
@@ -82,17 +83,8 @@ impl Group {
     /// The group with these parts, which must be in order.
     pub(crate) fn load(parts: &[(Part, &[u8])], cx: &mut Scope) -> Result<Self, LoadError> {
         let [(Part::Header, header), parts @ ..] = parts else { return Err(LoadError::Damaged) };
-        let Header {
-            name,
-            cursor,
-            read_ms,
-            current_ms,
-            copied,
-            counters,
-            last_wish,
-            departing,
-            standing,
-        } = decode(header)?;
+        let Header { name, cursor, read_ms, current_ms, counters, last_wish, departing, standing } =
+            decode(header)?;
         let mut group = Self {
             name,
             feed: Feed::at(cursor),
@@ -101,7 +93,6 @@ impl Group {
             departing,
             ..Self::default()
         };
-        group.copied = copied.then_some(Copied::Somewhere);
         (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
@@ -109,6 +100,7 @@ impl Group {
                 Part::Header => return Err(LoadError::Damaged),
                 Part::Keys(key) => keys.push((key, value)),
                 Part::Watched => watched = value,
+                Part::Known => group.known = Some(decode(value)?),
                 Part::Offers => group.offers = Offers::load(value)?,
                 Part::Letter(_) => group.outbox.letters.push_back(decode(value)?),
                 Part::Wish(_) => group.wishes.pending.push(decode(value)?),
@@ -123,6 +115,7 @@ impl Group {
                 since,
                 since_ms,
                 last_resort,
+                copied,
                 creating,
                 rotated_ms,
             } => {
@@ -135,6 +128,7 @@ impl Group {
                     since,
                     since_ms,
                     last_resort,
+                    copied,
                     creating,
                     rotated_ms,
                     rotate_ms,
@@ -158,13 +152,21 @@ impl Group {
             Standing::Invited => SavedStanding::Invited,
             Standing::Member(ref member) => {
                 let Member {
-                    ref window, since, since_ms, last_resort, creating, rotated_ms, ..
+                    ref window,
+                    since,
+                    since_ms,
+                    last_resort,
+                    copied,
+                    creating,
+                    rotated_ms,
+                    ..
                 } = **member;
                 SavedStanding::Member {
                     window: window.clone(),
                     since,
                     since_ms,
                     last_resort,
+                    copied,
                     creating,
                     rotated_ms,
                 }
@@ -180,7 +182,6 @@ impl Group {
             cursor: self.feed.cursor,
             read_ms: self.read_ms,
             current_ms: self.current_ms,
-            copied: self.copied.is_some(),
             counters: self.outbox.counters,
             last_wish: self.wishes.last_id,
             departing: self.departing.clone(),

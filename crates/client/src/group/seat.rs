@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hawser_mls::{Limits, TreeSource, Welcome};
 use hawser_protocol::limits::{GENERATION_GAP, RETENTION_MS};
-use hawser_protocol::wire::{Entry, Gap, Head, Record, Seat};
+use hawser_protocol::wire::{Entry, Gap, Head, Reason, Record, Seat};
 use hawser_protocol::{DeviceId, Window};
 
 use super::content::{NAME_EXTENSION, name_in};
@@ -13,7 +13,7 @@ use super::{Group, Member, Standing};
 use crate::context::Scope;
 use crate::event::{Entered, Failure, GapCause, GroupEvent, Lie, Via};
 use crate::roster::{Roster, Verdict};
-use crate::shelf::Shelf;
+use crate::shelf::{Pedigree, Shelf};
 use crate::store::Part;
 
 impl Group {
@@ -25,8 +25,10 @@ impl Group {
         creating: bool,
         cx: &mut Scope,
     ) -> Self {
-        let member =
-            Member { creating, ..Member::new(keys, roster, cx.device.log_ms(), false, cx) };
+        let member = Member {
+            creating,
+            ..Member::new(keys, roster, cx.device.log_ms(), Pedigree::default(), cx)
+        };
         if !creating {
             member.announce(0, cx.device.log_ms(), Via::Founding, cx);
         }
@@ -63,9 +65,13 @@ impl Group {
     /// The records before this one have expired unread.
     pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
-            // Rejoining takes the relay's word for the tree, so a liar would welcome the excuse.
-            if cx.device.now_ms.saturating_sub(self.current_ms) < RETENTION_MS / 2 {
-                cx.alarm(self.feed.cursor, Lie::EarlyGap);
+            let is_recent = |now_ms: u64, ms| now_ms.saturating_sub(ms) < RETENTION_MS / 2;
+            if is_recent(cx.device.now_ms, self.current_ms) {
+                self.feed.balk(self.feed.cursor, Lie::EarlyGap, cx);
+                // The device's clock may be wrong, but not if the relay's own agrees with it.
+                if is_recent(cx.device.log_ms(), self.read_ms) {
+                    return;
+                }
             }
             self.stand_lost(epoch, self.feed.cursor, first_kept, cx);
         }
@@ -81,6 +87,8 @@ impl Group {
     }
 
     fn stand_lost(&mut self, epoch: u64, from: u64, cursor: u64, cx: &mut Scope) {
+        self.remember(cx);
+        self.delving = false;
         self.stand(Standing::Lost { epoch }, cx);
         self.offers.clear(cx);
         self.departing.clear();
@@ -89,8 +97,18 @@ impl Group {
         cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
     }
 
+    /// What a device that is lost asks to enter: 0 for the current epoch. It goes back as far as
+    /// it can to look for a witness, or for letters that another copy of it may have sent.
+    pub(super) fn wanted_epoch(&self) -> u64 {
+        match self.standing {
+            Standing::Lost { epoch } if self.delving || self.outbox.is_copied() => epoch.max(1),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn handle_entry(&mut self, entry: &Entry, shelf: &mut Shelf, cx: &mut Scope) {
-        let lost = matches!(self.standing, Standing::Lost { epoch } if epoch <= entry.epoch);
+        let lost = matches!(self.standing, Standing::Lost { epoch } if epoch <= entry.epoch)
+            && entry.asked == self.wanted_epoch();
         let outside = matches!(self.standing, Standing::Invited | Standing::Removed);
         let offered = self.seats.first_key_value() == Some((&entry.record, &entry.epoch));
         // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
@@ -102,6 +120,15 @@ impl Group {
             Ok(roster) => roster,
             Err(denial) => return self.feed.balk(entry.record, Lie::BadEntry(denial), cx),
         };
+        if !lost && self.known.as_ref().is_some_and(|known| entry.epoch <= known.epoch()) {
+            let denial = Reason::Invalid.because("it is older than what this device has seen");
+            return self.feed.balk(entry.record, Lie::BadEntry(denial), cx);
+        }
+        self.believe_if(|known| known.accepts(entry, &roster), cx);
+        if lost && self.known.is_some() && entry.asked == 0 {
+            self.delving = true;
+            return self.restart_at(self.feed.cursor);
+        }
         self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
         self.read_ms = entry.time_ms;
         if lost {
@@ -131,7 +158,8 @@ impl Group {
         let join = |own| hawser_mls::Group::join_by_commit(&verdict.commit, own, key.clone()).ok();
         let standing = match self.offers.held().commits.iter().find_map(join) {
             Some(keys) => {
-                let member = Member::new(keys, roster, record.time_ms, false, cx);
+                let pedigree = Pedigree { copied: self.offers.copied, last_resort: false };
+                let member = Member::new(keys, roster, record.time_ms, pedigree, cx);
                 let via = Via::Rejoining(Arc::clone(&verdict.change));
                 member.announce(record.number, record.time_ms, via, cx);
                 Standing::Member(Box::new(member))
@@ -156,6 +184,7 @@ impl Group {
         self.wishes.end_all(epoch, cx);
         self.offers.clear(cx);
         self.departing.clear();
+        self.remember(cx);
         self.stand(Standing::Removed, cx);
         self.feed.finish(cx);
         self.restart_at(self.feed.cursor);
@@ -194,7 +223,7 @@ impl Member {
         mut keys: hawser_mls::Group,
         roster: Roster,
         since_ms: u64,
-        last_resort: bool,
+        Pedigree { last_resort, copied }: Pedigree,
         cx: &mut Scope,
     ) -> Self {
         keys.set_limits(Limits {
@@ -211,6 +240,7 @@ impl Member {
             since,
             since_ms,
             last_resort,
+            copied,
             creating,
             rotated_ms,
             rotate_ms,
@@ -247,8 +277,8 @@ pub(super) fn open_welcome(
             hawser_mls::Group::join(&welcome, package, key.clone(), tree, &[], &cx.device.trust);
         Some((number, joined.ok()?))
     })?;
-    let last_resort = shelf.spend(number, cx.device);
-    let member = Member::new(keys, roster.clone(), time_ms, last_resort, cx);
+    let pedigree = shelf.spend(number, cx.device);
+    let member = Member::new(keys, roster.clone(), time_ms, pedigree, cx);
     Some((member, info.extensions.get(NAME_EXTENSION).and_then(name_in).unwrap_or_default()))
 }
 

@@ -16,6 +16,8 @@ pub(super) struct Sender {
     last: u64,
     /// The epoch that began its seat, or 0 if that was not seen.
     seated: u64,
+    /// Whether a message of its has proved authentic.
+    heard: bool,
 }
 
 /// A device that sat in the group before this one is listed only once it has been heard.
@@ -31,7 +33,9 @@ impl Senders {
 
     /// Notes an authentic message that is no replay.
     pub(super) fn hear(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) -> Option<Lie> {
-        let known = self.0.entry(sender).or_insert(Sender { last: sequence - 1, seated: 0 });
+        let known =
+            self.0.entry(sender).or_insert(Sender { last: sequence - 1, ..Sender::default() });
+        known.heard = true;
         let missing = sequence - std::mem::replace(&mut known.last, sequence) - 1;
         cx.touch(Part::Sender(sender));
         (missing > 0).then_some(Lie::SkippedMessages { sender, missing })
@@ -44,6 +48,10 @@ impl Senders {
             known.last = sequence;
             cx.touch(Part::Sender(sender));
         }
+    }
+
+    pub(super) fn has_spoken(&self, device: DeviceId) -> bool {
+        self.0.get(&device).is_some_and(|known| known.heard)
     }
 
     /// Whether a Removal that was signed in this epoch is known to be for an earlier seat.
@@ -62,7 +70,7 @@ impl Senders {
     }
 
     pub(super) fn seat(&mut self, device: DeviceId, epoch: u64, cx: &mut Scope) {
-        self.0.insert(device, Sender { last: 0, seated: epoch });
+        self.0.insert(device, Sender { seated: epoch, ..Sender::default() });
         cx.touch(Part::Sender(device));
     }
 

@@ -9,10 +9,12 @@ use hawser_protocol::wire::{Ask, Need, Propose, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
+use super::wishes::Aim;
 use super::{Group, Standing};
 use crate::context::Scope;
 use crate::event::Lie;
 use crate::repeat::Repeat;
+use crate::roster::Roster;
 use crate::wish::WishId;
 
 #[derive(Debug, Default)]
@@ -79,7 +81,7 @@ impl Group {
         let epoch = member.roster.epoch();
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
-        let due = due || (self.copied.is_some() && self.outbox.first().is_some());
+        let due = due || (member.copied && self.outbox.first().is_some());
         let agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         if let Some(turn) = turn {
             let answer = match turn.reseat.is_empty() {
@@ -120,6 +122,18 @@ impl Group {
             self.turns.rewind();
         }
         self.turns.ask(agenda.need(), &agenda, epoch, cx);
+    }
+
+    /// Declines every invitation, as a device that is in doubt must. All that it may do is leave.
+    pub(super) fn stand_aside(&mut self, cx: &mut Scope) {
+        let Some(epoch) = self.roster().map(Roster::epoch) else { return };
+        let (collect, turn) = self.turns.invitations(epoch);
+        if collect || turn.is_some() {
+            pass(cx);
+        }
+        let leaving = self.wishes.pending.iter().any(|wish| matches!(wish.aim, Aim::Leave));
+        let remove = leaving.then_some(cx.device.id).into_iter().collect();
+        self.turns.ask(Need::Nothing, &Agenda { remove, ..Agenda::default() }, epoch, cx);
     }
 
     /// Gives up adding these devices, and answers the same invitation again.

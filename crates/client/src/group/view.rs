@@ -6,7 +6,7 @@ use hawser_protocol::{DeviceId, GroupId};
 
 use super::content::Content;
 use super::{Group, Standing};
-use crate::event::{MessageId, Peer};
+use crate::event::{Doubt, MessageId, Peer};
 use crate::label::Label;
 use crate::roster::Roster;
 use crate::wish::WishId;
@@ -22,6 +22,9 @@ pub enum Status {
     Member,
     /// It has a seat but has lost the keys, and is getting new ones.
     Rejoining,
+    /// It has come back to a group that nobody it knew has vouched for. It holds all that it is
+    /// given to send until one does, or the user [confirms](crate::Device::confirm). It may leave.
+    Unconfirmed,
     /// It has left, or been removed.
     Removed,
 }
@@ -40,6 +43,7 @@ impl Group {
 
     pub(super) fn status(&self) -> Status {
         match &self.standing {
+            _ if self.is_unconfirmed() => Status::Unconfirmed,
             Standing::Member(member) if member.creating => Status::Creating,
             Standing::Member(_) => Status::Member,
             Standing::Watching { .. } | Standing::Lost { .. } => Status::Rejoining,
@@ -68,6 +72,11 @@ impl<'a> GroupView<'a> {
     /// Where the device stands.
     pub fn status(&self) -> Status {
         self.group.status()
+    }
+
+    /// What the user is to judge, while the status is [`Status::Unconfirmed`].
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.group.doubt()
     }
 
     /// The number of the next record to read.

@@ -153,6 +153,11 @@ impl Client {
         Ok(Ticket { group, errand: Errand::Wish(id) })
     }
 
+    /// See [`Device::confirm`].
+    pub async fn confirm(&self, group: GroupId, doubt: u32) -> Result<(), Error> {
+        self.run(move |device, now| device.confirm(group, doubt, now)).await
+    }
+
     /// Waits until the relays have saved what a ticket stands for, and returns the entry that
     /// says so. It is done whether or not anyone waits.
     pub async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {

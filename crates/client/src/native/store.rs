@@ -17,12 +17,15 @@ use rusqlite::{Connection, OptionalExtension, Row, TransactionBehavior, params};
 use zeroize::Zeroizing;
 
 use super::Error;
+use super::freshness::Freshness;
 use super::seal::{Seal, Secret, Seed, create_private_dir, random};
 use crate::LoadError;
 use crate::timeline::{Entry, Errand, Position};
 
 const FILE: &str = "device.db";
 const VERSION: u32 = 1;
+/// The note that holds the digest of the last save's marks.
+const FRESHNESS: &str = "freshness";
 /// How long to wait for another process's transaction.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -40,6 +43,7 @@ pub(super) enum End {
 pub(super) struct Store {
     db: Connection,
     seal: Seal,
+    freshness: Freshness,
 }
 
 impl Store {
@@ -78,7 +82,7 @@ impl Store {
         }
         let seal = secret.derive(&salt)?;
         seal.open(b"", &seed, proof).map_err(|_| Error::WrongSecret)?;
-        Ok(Self { db, seal })
+        Ok(Self { db, seal, freshness: Freshness::new(&dir.join(FILE)) })
     }
 
     /// Deletes the database of a device that was never let in.
@@ -86,11 +90,9 @@ impl Store {
         std::fs::remove_file(dir.join(FILE)).map_err(Error::file(dir))
     }
 
-    /// When the file was made, which a copy of it does not share. Zero if the system cannot say.
-    pub(super) fn birthmark(&self) -> u64 {
-        let made = self.db.path().and_then(|path| std::fs::metadata(path).ok()?.created().ok());
-        let since = made.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
-        since.map_or(0, |since| since.as_nanos() as u64)
+    /// Whether no copy of this database can have been saved to since this one was.
+    pub(super) fn is_latest(&self) -> Result<bool, Error> {
+        Ok(self.note(FRESHNESS)?.is_some_and(|saved| self.freshness.read() == Some(saved)))
     }
 
     pub(super) fn is_empty(&self) -> Result<bool, Error> {
@@ -128,6 +130,7 @@ impl Store {
             tx.prepare_cached("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)")?.execute(row)?;
         }
         notes.iter().try_for_each(|(name, number)| set_note(&tx, name, *number))?;
+        set_note(&tx, FRESHNESS, self.freshness.renew()?)?;
         Ok(tx.commit()?)
     }
 

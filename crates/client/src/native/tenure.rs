@@ -16,7 +16,6 @@ use crate::timeline::Scribe;
 use crate::{Config, Device, Event, GroupEvent, GroupView, Listing, LookupId, MessageId, Status};
 
 const REGION: &str = "region";
-const BIRTHMARK: &str = "birthmark";
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 
@@ -52,7 +51,7 @@ impl Tenure {
     ) -> Result<(), Error> {
         let mut device = Device::enrol(invitation, Config::default(), random())?;
         if let (true, Some(batch)) = (store.is_empty()?, device.poll_batch()) {
-            let notes = [(REGION.into(), region.into()), (BIRTHMARK.into(), store.birthmark())];
+            let notes = [(REGION.into(), region.into())];
             store.save(batch.changes, &[], &notes.into())?;
         }
         Ok(())
@@ -60,8 +59,8 @@ impl Tenure {
 
     pub(super) fn begin(store: &Store, runtime: Handle, bell: Bell) -> Result<Self, Error> {
         let region = store.note(REGION)?.and_then(|it| it.try_into().ok()).unwrap_or_default();
-        let device =
-            Device::load(store.pairs()?, Config { region, ..Config::default() }, random())?;
+        let load = if store.is_latest()? { Device::resume } else { Device::load };
+        let device = load(store.pairs()?, Config { region, ..Config::default() }, random())?;
         let mut tenure = Self {
             scribe: Scribe::new(&device),
             links: Links::new(device.federation(), runtime, bell),
@@ -72,10 +71,6 @@ impl Tenure {
             replies: Vec::new(),
             rejected: None,
         };
-        if store.note(BIRTHMARK)? != Some(store.birthmark()) {
-            tenure.device.mark_copied();
-            tenure.notes.insert(BIRTHMARK.into(), store.birthmark());
-        }
         tenure.device.go_online(tenure.now_ms());
         Ok(tenure)
     }

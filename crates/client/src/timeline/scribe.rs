@@ -117,6 +117,9 @@ impl Scribe {
             GroupEvent::Alarm { record, lie } => {
                 Kind::Alarm { record: *record, reason: lie.to_string() }
             }
+            GroupEvent::Unconfirmed(doubt) => {
+                Kind::Unconfirmed { strangers: doubt.strangers.clone() }
+            }
             GroupEvent::Progress { .. }
             | GroupEvent::Uploaded(_)
             | GroupEvent::CommitRefused { .. } => return None,

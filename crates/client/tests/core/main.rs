@@ -2,6 +2,7 @@
 
 mod connection;
 mod crashes;
+mod doubts;
 mod identity;
 mod lies;
 mod messages;

@@ -180,13 +180,16 @@ fn a_removed_device_reads_up_to_its_removal_and_its_messages_are_moot() {
 }
 
 #[test]
-fn a_removed_device_keeps_nothing_of_the_group_but_its_cursor() {
+fn a_removed_device_keeps_nothing_of_the_group_but_its_cursor_and_whom_it_knew() {
     let (mut world, group) = World::with_group(3);
     world.send(0, group, "hello");
     world.grant(2, group, Wish::Rotate);
     world.grant(0, group, Wish::Remove(vec![world.id(2)]));
     let key = postcard::to_stdvec(&group).unwrap();
-    assert_eq!(world.phones[2].disk.keys().filter(|other| other[1..].starts_with(&key)).count(), 1);
+    let kept = world.phones[2].disk.iter().filter(|(other, _)| other[1..].starts_with(&key));
+    let [_, (_, known)] = kept.collect::<Vec<_>>()[..] else { panic!("it keeps other things") };
+    // An epoch, two lengths, a flag, and half of each member's public signature key.
+    assert_eq!(known.len(), 4 + 3 * 16);
 }
 
 #[test]

@@ -314,3 +314,32 @@ fn a_message_saved_in_a_gap_has_an_epoch_only_if_that_is_certain() {
     assert_eq!(Vec::from_iter(logged), [1, 2, 3]);
     assert_eq!(Vec::from_iter(reported), [None, Some(2)]);
 }
+
+#[test]
+fn a_backup_from_beyond_retention_repeats_nothing_and_swallows_nothing() {
+    // What the original sent has expired too, or was sent late enough to be kept.
+    for days_until_sent in [0, 60] {
+        let (mut world, group) = World::with_group(3);
+        world.send(0, group, "first");
+        world.go_offline(1);
+        world.send(0, group, "missed");
+        world.send(1, group, "queued");
+        world.run(1000);
+        let backup = world.phones[1].disk.clone();
+        world.skip_days(days_until_sent);
+        world.go_online(1);
+        world.settle();
+        world.go_offline(1);
+        world.skip_days(70 - days_until_sent);
+        world.grant(0, group, Wish::Rotate);
+
+        world.phones[1].history.clear();
+        world.restore(1, backup);
+        world.send(1, group, "new");
+        world.restore(1, world.phones[1].disk.clone());
+        assert_whole(&mut world, group);
+        assert_eq!(world.phones[0].heard(group), ["queued", "new", "thanks"]);
+        let unknown = GroupEvent::Failed { id: 1, failure: Failure::Unknown };
+        assert_eq!(world.phones[1].events(group).any(|it| *it == unknown), days_until_sent == 0);
+    }
+}

@@ -196,6 +196,9 @@ impl Seat {
             GroupEvent::Alarm { record, lie } => {
                 self.note_failure(notes, format!("at record {record}, {lie}"))
             }
+            GroupEvent::Unconfirmed(_) => {
+                self.note_failure(notes, "nobody that it knew has vouched for the group".into())
+            }
             GroupEvent::NotCreated(denial) => panic!("{} was not created: {denial}", self.group),
             GroupEvent::Gap { cause: GapCause::Unreadable, .. } => {
                 self.poisoned.get_or_insert_with(Instant::now);

@@ -43,7 +43,10 @@ fn a_hello_must_prove_a_certified_key_for_this_very_challenge() {
     let elsewhere = |it: &Challenge| Challenge { node: "two".into(), ..it.clone() };
     type Attempt<'a> = (&'a dyn Fn(&Challenge) -> Hello, Reason);
     let attempts: [Attempt; 6] = [
-        (&|it| Hello { version: 2, ..hello(&ana, it) }, UnsupportedVersion),
+        (
+            &|it| Hello { version: hawser_protocol::VERSION + 1, ..hello(&ana, it) },
+            UnsupportedVersion,
+        ),
         (&|it| Hello { certificate: "junk".into(), ..hello(&ana, it) }, BadCredential),
         (&|it| Hello { proof: thief.prove(it), ..hello(&ana, it) }, BadCredential),
         (&|_| hello(&ana, &earlier), BadCredential),

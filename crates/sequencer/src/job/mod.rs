@@ -110,7 +110,7 @@ impl Job {
                 Outcome::Replayed { group, epoch, tree: replay::tree(base, &commits).map(Arc::new) }
             }
             Work::Entry { to, about, tree, welcomes } => {
-                match replay::entry(about.group, to.device, &tree, welcomes) {
+                match replay::entry(about, to.device, &tree, welcomes) {
                     Ok(entry) => Outcome::Notice(to, Box::new(entry.into())),
                     Err(denial) => refusal(to, about, denial),
                 }

@@ -9,7 +9,7 @@ use hawser_mls::{
 };
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Certificate, Entry, Message, Reason, Record, record::Body};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::{About, Denial, DeviceId};
 
 use crate::format;
 use crate::history::{Checkpoint, EpochStart, Start, Welcomes};
@@ -57,7 +57,7 @@ pub(super) fn tree(base: Base, commits: &[Bytes]) -> Result<Tree, Denial> {
 
 /// A Welcome for thousands is cut down to the one device's part.
 pub(super) fn entry(
-    group: GroupId,
+    about: About,
     device: DeviceId,
     tree: &Tree,
     welcomes: Option<Bytes>,
@@ -72,7 +72,16 @@ pub(super) fn entry(
     }
     let Start { record, time_ms, group_info } = tree.start.clone();
     let (epoch, tree, welcome) = (tree.epoch(), tree.exported(), own.into());
-    Ok(Entry { group, epoch, record, time_ms, tree, welcome, group_info })
+    Ok(Entry {
+        group: about.group,
+        asked: about.number,
+        epoch,
+        record,
+        time_ms,
+        tree,
+        welcome,
+        group_info,
+    })
 }
 
 fn damaged(error: impl Display) -> Denial {

@@ -19,8 +19,9 @@ impl Sequencer {
     pub(super) fn enter(&mut self, to: Origin, about: About, enter: Enter) -> Result<(), Denial> {
         let group = self.state.group(enter.group).ok_or_else(stranger)?;
         let (epoch, welcomed) = if enter.rejoin {
-            group.seat(to.device)?;
-            (group.epoch(), false)
+            let seat = group.seat(to.device)?;
+            let earliest = enter.epoch.max(seat.epoch).max(group.checkpoints.earliest_epoch());
+            (if enter.epoch == 0 { group.epoch() } else { earliest.min(group.epoch()) }, false)
         } else {
             let mut seats = group.seats_of(to.device).map(|(seat, _)| seat);
             let seat = seats.find(|seat| seat.epoch == enter.epoch).ok_or_else(stranger)?;

@@ -66,6 +66,11 @@ impl Checkpoints {
         self.marks.iter().rev().find(|mark| mark.epoch <= epoch).copied()
     }
 
+    /// The first epoch that can still be entered.
+    pub(crate) fn earliest_epoch(&self) -> u64 {
+        self.marks.first().map_or(0, |first| first.epoch)
+    }
+
     pub(crate) fn newest(&self) -> Option<Mark> {
         self.marks.last().copied()
     }

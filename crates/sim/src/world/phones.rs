@@ -107,8 +107,11 @@ impl World {
             true => {
                 Device::enrol(&phone.invitation, phone.config.clone(), seed).expect("it did before")
             }
-            false => Device::load(phone.store.clone(), phone.config.clone(), seed)
-                .expect("the store loads"),
+            // Half of the time, its driver cannot prove that the store is the latest.
+            false => {
+                let load = if seed[0] % 2 == 0 { Device::resume } else { Device::load };
+                load(phone.store.clone(), phone.config.clone(), seed).expect("the store loads")
+            }
         };
         let online = phone.online;
         self.set_online(index, online);

@@ -1,6 +1,6 @@
 //! A captured relay, played by rewriting what real relays send to handset 1.
 
-use hawser_client::{GapCause, GroupEvent, Lie, Outcome, Status, Wish};
+use hawser_client::{GroupEvent, Lie, Outcome, Status, Wish};
 use hawser_mls::{CommitRequest, KeyPackage, Proposal};
 use hawser_protocol::wire::{
     CommitBody, Gap, MessageBody, Record, Removal, Stock, Warrants, notice::Kind, record::Body,
@@ -33,7 +33,7 @@ fn first_lie(quay: &mut Quay) -> Lie {
     quay.lies(1).remove(0)
 }
 
-fn stock_of(quay: &Quay, at: usize) -> Stock {
+pub(super) fn stock_of(quay: &Quay, at: usize) -> Stock {
     let stock = |it: &request::Kind| {
         if let request::Kind::Stock(it) = it { Some(it.clone()) } else { None }
     };
@@ -212,7 +212,7 @@ fn an_old_removal_does_not_end_a_new_seat() {
 }
 
 #[test]
-fn a_false_claim_that_records_have_expired_raises_an_alarm() {
+fn a_false_claim_that_records_have_expired_raises_an_alarm_and_costs_nothing() {
     let mut quay = Quay::open(3);
     quay.handsets[1].tamper = Box::new(|notice| match notice {
         Kind::Record(it) => vec![Kind::Gap(Gap { group: it.group, first_kept: it.number + 1 })],
@@ -220,5 +220,8 @@ fn a_false_claim_that_records_have_expired_raises_an_alarm() {
     });
     quay.send(0, "not for long");
     assert_eq!(first_lie(&mut quay), Lie::EarlyGap);
-    assert_eq!(quay.gaps(1), [GapCause::Expired]);
+    quay.handsets[1].tamper = Box::new(|notice| vec![notice]);
+    quay.say(0, "after all", 1..3);
+    assert_eq!(quay.heard(1), ["not for long", "after all"]);
+    assert!(quay.gaps(1).is_empty());
 }

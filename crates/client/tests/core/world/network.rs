@@ -71,6 +71,17 @@ impl World {
 
     /// Kills a phone's process, and starts it again from its disk.
     pub(crate) fn crash(&mut self, index: usize) {
+        self.restart(index, true);
+    }
+
+    /// The same, from a disk that its driver cannot vouch for.
+    pub(crate) fn restore(&mut self, index: usize, disk: super::Disk) {
+        self.phones[index].disk = disk;
+        self.restart(index, false);
+    }
+
+    fn restart(&mut self, index: usize, latest: bool) {
+        let load = if latest { Device::resume } else { Device::load };
         let (seed, now_ms) = (self.seed(), self.now_ms);
         let lost: Vec<_> = self.links.extract_if(.., |_, link| link.phone == index).collect();
         for (session, link) in lost {
@@ -79,7 +90,7 @@ impl World {
         let phone = &mut self.phones[index];
         (phone.writing, phone.crashes) = (None, phone.crashes + 1);
         phone.commands.truncate(phone.durable);
-        phone.device = match Device::load(phone.disk.clone(), phone.config.clone(), seed) {
+        phone.device = match load(phone.disk.clone(), phone.config.clone(), seed) {
             Err(_) if phone.disk.is_empty() => {
                 Device::enrol(&self.invitations[index], phone.config.clone(), seed).unwrap()
             }

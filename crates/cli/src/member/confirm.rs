@@ -1,0 +1,42 @@
+//! `hawser confirm`.
+
+use anyhow::Result;
+use serde_json::json;
+
+use super::groups::Which;
+use super::session::Session;
+use super::text::{line, strangers};
+
+/// Accept a group that nobody you knew in it has vouched for
+///
+/// After a long absence, or when you are added again, a relay could offer you a group of its own
+/// making. This device then sends nothing there until a member that it knew signs for the group.
+/// If none is left, ask a member by other means whether the newcomers belong.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    which: Which,
+    /// The number that this command prints without one, along with who is new
+    number: Option<u32>,
+}
+
+pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
+    let group = args.which.find(session).await?;
+    if let Some(number) = args.number {
+        session.client.confirm(group, number).await?;
+    }
+    session.freshen().await?;
+    let (name, doubt) = session.view(group, |it| (line(it.name()), it.doubt())).await?;
+    let text = match &doubt {
+        None => format!("{name} needs no confirming."),
+        Some(doubt) => format!(
+            "Nobody you knew in {name} has vouched for it. New to you: {}.\n\
+             If they belong, run: hawser confirm {group} {}",
+            strangers(&doubt.strangers),
+            doubt.number
+        ),
+    };
+    let new = doubt.iter().flat_map(|doubt| &doubt.strangers).map(super::json::peer);
+    let (new, number) = (Vec::from_iter(new), doubt.map(|doubt| doubt.number));
+    session.say(json!({ "group": group.to_string(), "number": number, "strangers": new }), text)
+}
