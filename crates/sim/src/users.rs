@@ -191,7 +191,8 @@ fn wish(world: &mut World, phone: usize, group: GroupId, wish: Wish) {
     world.narrate(format_args!("phone {phone} wishes {wish:?} in {group}"));
     world.with_device(phone, |phone, now_ms| {
         if let Ok(id) = phone.device.wish(group, wish.clone(), now_ms) {
-            phone.diary.commands.push(Command { group, id, order: Order::Wish(wish) });
+            let order = Order::Wish(wish, phone.diary.epoch_in(group));
+            phone.diary.commands.push(Command { group, id, order });
         }
     });
 }

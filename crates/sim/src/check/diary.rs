@@ -28,7 +28,8 @@ pub(crate) struct Command {
 pub(crate) enum Order {
     Create,
     Send(Bytes),
-    Wish(Wish),
+    /// With the last epoch that the device had shown by then.
+    Wish(Wish, u64),
 }
 
 impl Diary {
@@ -49,6 +50,14 @@ impl Diary {
             Event::Group(id, event) if *id == group => Some((*time_ms, event)),
             _ => None,
         })
+    }
+
+    pub(crate) fn epoch_in(&self, group: GroupId) -> u64 {
+        let entered = self.seen_in(group).filter_map(|(_, event)| match event {
+            GroupEvent::Entered(entered) => Some(entered.epoch),
+            _ => None,
+        });
+        entered.last().unwrap_or(0)
     }
 
     pub(super) fn told_in(&self, group: GroupId) -> impl Iterator<Item = &Command> {

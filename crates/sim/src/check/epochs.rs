@@ -138,9 +138,12 @@ impl<'a> Epochs<'a> {
 
             let mut seated = created;
             for (number, epoch) in &self.all {
-                // With an epoch unseen, only the device itself can say that it kept its seat.
+                // After an unseen epoch, only the device or a commit that names it can say if it
+                // has a seat.
                 let follows = self.all.contains_key(&number.wrapping_sub(1));
-                let Some(change) = epoch.change.filter(|_| follows) else {
+                let names =
+                    |it: &Change| it.added.iter().chain(&it.removed).any(|it| *it == diary.device);
+                let Some(change) = epoch.change.filter(|it| follows || names(it)) else {
                     seated = epoch.witnesses.contains(&diary.device);
                     continue;
                 };
@@ -151,7 +154,8 @@ impl<'a> Epochs<'a> {
                 let end = ledger.next_removal(group, diary.device, record);
                 let entered = epoch.witnesses.contains(&diary.device);
                 let excused = path.gaps.iter().any(|gap| gap.contains(&record))
-                    || end.is_some_and(|end| ledger.may_have_expired(group, end, now_ms))
+                    || !entered
+                        && end.is_some_and(|end| ledger.may_have_expired(group, end, now_ms))
                     || !path.gaps.is_empty() && ledger.may_have_expired(group, record, now_ms);
                 ensure!(
                     entered == seated || excused || entered && !path.gaps.is_empty(),

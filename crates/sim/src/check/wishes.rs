@@ -24,7 +24,7 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
         let mut floor = 0;
         for command in diary.told_in(group) {
             match (&command.order, command.id) {
-                (Order::Wish(wish), id) => {
+                (Order::Wish(wish, made_in), id) => {
                     let Some(outcome) = outcomes.remove(&id) else {
                         ensure!(
                             !drained || diary.revoked,
@@ -33,7 +33,7 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
                         );
                         continue;
                     };
-                    let just = is_just(epochs, diaries, phone, wish, outcome);
+                    let just = is_just(epochs, diaries, phone, wish, *made_in, outcome);
                     ensure!(
                         just,
                         Answered,
@@ -73,6 +73,7 @@ fn is_just(
     diaries: &[&Diary],
     phone: usize,
     wish: &Wish,
+    made_in: u64,
     outcome: &Outcome,
 ) -> bool {
     let (diary, Path { removals, gaps, .. }) = (diaries[phone], &epochs.paths[phone]);
@@ -89,14 +90,14 @@ fn is_just(
         Outcome::Done { epoch } => {
             let change = epochs.all.get(epoch).and_then(|epoch| epoch.change);
             let removed_by = |device| {
-                let mut earlier = epochs.all.range(..=epoch).filter_map(|(_, epoch)| epoch.change);
-                earlier.any(|change| change.removed.contains(device))
+                let since = epochs.all.range(..=epoch).filter(|(number, _)| **number > made_in);
+                since.filter_map(|(_, it)| it.change).any(|it| it.removed.contains(device))
             };
             match wish {
                 Wish::Add(devices) => {
                     devices.iter().all(|device| epochs.has(0, *device) || added_by(*epoch, device))
                 }
-                // Another member may have added back one that was removed first.
+                // Another member may have added back one that was removed first, since the wish.
                 Wish::Remove(devices) => {
                     let is_out = |device| !epochs.has(*epoch, device);
                     devices.iter().copied().any(is_out)

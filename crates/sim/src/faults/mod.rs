@@ -22,6 +22,8 @@ use crate::world::{End, Image, MOMENTS, Moment, World};
 
 /// The longest that a fault lasts.
 const SPELL: Duration = ms(10_000);
+/// Longer than a node counts a peer's last reading of its clock.
+const CLOCK_MEMORY: Duration = ms(3000);
 /// How long a fault waits for its moment.
 const PATIENCE: Duration = ms(4000);
 
@@ -48,8 +50,9 @@ pub(crate) struct Faults {
     ambush: Option<(Fault, Moment, Instant)>,
     backups: BTreeMap<usize, Image>,
     cuts: BTreeMap<u64, Vec<(usize, usize)>>,
-    /// The one server whose clock goes wrong, and whether it is wrong now.
-    bad_timekeeper: Option<usize>,
+    /// The last server whose clock went wrong, when its peers will have forgotten that, and
+    /// whether it is wrong now.
+    bad_timekeeper: Option<(usize, Instant)>,
     wrong_clock: bool,
 }
 
@@ -230,7 +233,8 @@ impl Faults {
             }
             Fault::WrongClock => {
                 // Peers remember a clock for a while, so two in turn could be two at once.
-                let server = *self.bad_timekeeper.get_or_insert(server);
+                let remembered = self.bad_timekeeper.filter(|(_, until)| now < *until);
+                let server = remembered.map_or(server, |(last, _)| last);
                 (!self.wrong_clock && operator.survivors().len() > 2)
                     .then(|| self.wrong_clock = true)?;
                 let error_ms =
@@ -238,6 +242,7 @@ impl Faults {
                 let wrong_ms = error_ms * world.dice.of([1, -1]);
                 let right_ms = std::mem::replace(&mut world.servers[server].clock_ms, wrong_ms);
                 self.agenda.add(end + spell, Sequel::SetClock(server, right_ms));
+                self.bad_timekeeper = Some((server, end + spell + CLOCK_MEMORY));
             }
             Fault::DaysPass => {
                 let jump_ms =
