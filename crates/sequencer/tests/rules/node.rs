@@ -89,6 +89,14 @@ impl Node {
         self.settle();
     }
 
+    /// While stalled, commits the oldest entry alone. Returns whether there was one.
+    pub(crate) fn commit_one(&mut self) -> bool {
+        let Some(entry) = self.uncommitted.pop_front() else { return false };
+        self.sequencer.apply(self.now, 0, &entry).unwrap();
+        self.settle();
+        true
+    }
+
     fn settle(&mut self) {
         loop {
             while let Some(output) = self.sequencer.poll() {

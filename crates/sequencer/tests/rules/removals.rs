@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::{Need, Reason, Turn, Warrants, Who, notice::Kind};
+use hawser_protocol::wire::{Need, Reason, Turn, Warrants, Who, notice::Kind, record::Body};
 
 use crate::dock::Dock;
 
@@ -140,4 +140,18 @@ fn a_revoked_device_halts_its_groups_until_it_is_removed() {
     assert_eq!(dock.post(0, 1), Some(Reason::Halted));
     dock.take(turn);
     assert_eq!((dock.post(0, 1), dock.members()), (None, vec![0, 1]));
+}
+
+#[test]
+fn a_revocation_is_confirmed_only_once_the_halt_is_committed() {
+    let mut dock = Dock::open(3);
+    dock.node.stalled = true;
+    dock.node.request(dock.id(1), dock.authority.revoke(dock.id(2)));
+    let mut steps = Vec::new();
+    while dock.node.commit_one() {
+        let halted = dock.node.records.iter().any(|it| matches!(it.body, Some(Body::Departure(_))));
+        let notices = dock.node.notices(dock.id(1));
+        steps.push((halted, notices.iter().any(|it| matches!(it, Kind::Revoked(_)))));
+    }
+    assert_eq!(steps, [(false, false), (true, true)]);
 }
