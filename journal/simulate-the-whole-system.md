@@ -71,6 +71,14 @@ Its first rules failed runs that were right, and were changed:
   wrong 96 ms apart, as a third then sees both. Either way the logs' time jumps ahead, and it never comes back.
 - The operator went on adding a node that it was declaring dead, and waited on a removed node's status.
 
+A second reader found four of these changes wider than their reasons, and narrowed them. 8,000 fresh seeds then passed.
+- Any earlier removal excused a device that was still seated. It must now have come after the wish.
+- An expired seat also excused a device for entering an epoch in which it had none.
+- After an unseen epoch, a commit that added or removed the device was passed over too.
+- Only one node's clock ever went wrong in a run. Now any may, 3 s after the last was put right.
+
+One is still wide: a seat that ended over thirty days before the run did is excused, even if its device was online meanwhile.
+
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.
 - Capping an idle device's wait between dials at 6 s doubled its dials in a long outage, 58 against a limit of 30.
