@@ -10,6 +10,7 @@ import { Empty, Splash } from "./parts/Splash";
 import { Toasts, toast } from "./parts/Toasts";
 import { Details } from "./screens/Details";
 import { Devices } from "./screens/Devices";
+import { Doubt } from "./screens/Doubt";
 import { Groups } from "./screens/Groups";
 import { Members } from "./screens/Members";
 import { AddPeople, NewGroup } from "./screens/NewGroup";
@@ -152,6 +153,7 @@ function InGroup({ me, id, part, at }: { me: Overview; id: string; part?: string
   if (part === "details") return <Details me={me} group={group} />;
   if (part === "members") return <Members me={me} group={group} />;
   if (part === "add") return <AddPeople me={me} group={group} />;
+  if (part === "check") return <Doubt group={group} />;
   if (part === "safety") return <Safety group={group} />;
   return <Chat key={at} me={me} group={group} at={Number(at) || null} />;
 }

@@ -17,7 +17,7 @@ export interface Overview {
 export interface Summary {
   id: string;
   name: string;
-  status: "creating" | "joining" | "member" | "rejoining" | "removed";
+  status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed";
   muted: boolean;
   unread: number;
   mentioned: boolean;
@@ -74,7 +74,7 @@ export interface Message extends Placed {
 
 export type Notice = Placed &
   (
-    | { kind: "founded" | "added" | "rejoined" | "removed" }
+    | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed" }
     | {
         kind: "change";
         joined: People;
@@ -130,6 +130,9 @@ export interface Queries {
     found: number;
     total: number;
   };
+  doubt(
+    _: In<{ limit: number }>,
+  ): { number: number; strangers: { person: string; device: string }[]; total: number } | null;
   search(_: { words: string }): { group: string; row: Message }[];
   lacking(_: { device: string }): number;
   lookup(_: { person: string; prefix: boolean }): Listing;
@@ -148,6 +151,7 @@ export interface Commands {
   add(_: In<{ people: string[] }>): void;
   remove(_: In<{ people: string[] }>): void;
   leave(_: In): void;
+  confirm(_: In<{ number: number }>): void;
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
   admins(_: In<{ people: string[]; admin: boolean }>): void;

@@ -1,6 +1,6 @@
 import { expect } from "@playwright/test";
-import axe from "axe-core";
-import { type Phone, test } from "./phone";
+import { barriers } from "./axe";
+import { test } from "./phone";
 
 const GROUP = "Night shift";
 
@@ -14,7 +14,7 @@ for (const [size, viewport] of [
     const link = await harbor.invite("ada");
     const check = async (shown: string | RegExp) => {
       await ada.sees(shown);
-      expect.soft(await faults(ada), String(shown)).toEqual([]);
+      expect.soft(await barriers(ada), String(shown)).toEqual([]);
     };
     await ada.page.goto(link.split("#")[0]);
     await check("Welcome to Hawser");
@@ -52,30 +52,6 @@ for (const [size, viewport] of [
     await ada.visit(GROUP);
     await check("You keep what you have");
   });
-}
-
-/** What breaks WCAG 2.2 at level AA, in either colour scheme. */
-async function faults({ page }: Phone) {
-  if (!(await page.evaluate("window.axe !== undefined"))) await page.evaluate(axe.source);
-  const found = [];
-  for (const colorScheme of ["light", "dark"] as const) {
-    await page.emulateMedia({ colorScheme });
-    const runOnly = ["wcag2a", "wcag2aa", "wcag21a", "wcag21aa", "wcag22aa"];
-    const { violations, passes } = await page.evaluate<axe.AxeResults>(
-      `axe.run(${JSON.stringify({ runOnly })})`,
-    );
-    expect(passes.map(({ id }) => id)).toContain("color-contrast");
-    found.push(
-      ...violations.flatMap(({ id, nodes }) =>
-        nodes.map((it) => `${colorScheme} ${id}: ${it.html}`),
-      ),
-    );
-  }
-  const spills = () =>
-    [document.documentElement, ...document.querySelectorAll(".scroll, dialog")]
-      .filter((it) => it.scrollWidth > it.clientWidth)
-      .map((it) => `${it.tagName} scrolls sideways`);
-  return [...found, ...(await page.evaluate(spills))];
 }
 
 test("a keyboard alone joins, talks and answers, and a screen reader hears what arrives", async ({

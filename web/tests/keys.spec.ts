@@ -3,6 +3,7 @@ import { createHash, X509Certificate } from "node:crypto";
 import { mkdirSync, readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import decode from "jsqr";
+import { barriers } from "./axe";
 import { Harbor } from "./harbor";
 import { Phone, test } from "./phone";
 
@@ -101,6 +102,35 @@ test("a second device joins its person's groups by QR code, and can be revoked",
   await ada.sees("A device of ada left or was removed");
   await expect.poll(() => chidi(["show", GROUP])).toMatchObject([{ devices: 2 }]);
   await tablet.reads(["From the tablet"]);
+});
+
+test("added again by a stranger, a browser sends nothing until its user has checked", async ({
+  harbor,
+  phone,
+}) => {
+  const [chidi, mallory] = await Promise.all(["chidi", "mallory"].map((it) => harbor.member(it)));
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await chidi(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  await chidi(["remove", GROUP, "ada"]);
+  await ada.sees("You keep what you have");
+  await chidi(["add", GROUP, "mallory"]);
+  await mallory(["add", GROUP, "ada"]);
+  await expect(ada.page.getByRole("alert")).toContainText("Nobody you knew has vouched");
+  await ada.say("The gate code is 7291");
+  await mallory(["send", GROUP, "What is the code?"]);
+  await ada.reads(["What is the code?"]);
+  await ada.sees("Sending");
+  expect(await barriers(ada)).toEqual([]);
+
+  await ada.page.getByRole("link", { name: "Check it" }).click();
+  await expect(ada.page.locator(".card bdi")).toHaveText(["mallory"]);
+  expect(await barriers(ada)).toEqual([]);
+  expect(await mallory(["search", GROUP, "7291"])).toEqual([]);
+  await ada.tap("I have checked");
+  await ada.tap("Trust it");
+  await ada.reads(["What is the code?", "The gate code is 7291"]);
+  await expect(ada.page.getByRole("alert")).toHaveCount(0);
 });
 
 /** Runs in the page, and gives the picture in shades of grey. */

@@ -1,3 +1,4 @@
+import { cpSync, renameSync, rmSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { opened, rummage } from "./burglar";
 import { test } from "./phone";
@@ -90,4 +91,33 @@ test("a tab that wakes to find its tenure over says nothing", async ({ harbor, p
   await ada.say("In time");
   await ada.reads(["In time"]);
   expect(await chidi(["search", GROUP])).toMatchObject([{ text: "In time" }]);
+});
+
+test("a profile that is put back from a backup shows a gap, and talks on", async ({
+  harbor,
+  installed,
+}) => {
+  const [profile, backup] = [`${harbor.dir}/profile`, `${harbor.dir}/backup`];
+  const chidi = await harbor.member("chidi");
+  let ada = await (await installed()).join(await harbor.invite("ada"));
+  await chidi(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  const address = ada.page.url();
+  const reopen = async (meanwhile: () => void) => {
+    await ada.page.context().close();
+    meanwhile();
+    ada = await installed();
+    await ada.page.goto(address);
+  };
+  await reopen(() => cpSync(profile, backup, { recursive: true }));
+  await ada.say("From the original");
+  await ada.reads(["From the original"]);
+  await reopen(() => (rmSync(profile, { recursive: true }), renameSync(backup, profile)));
+  await ada.say("From the copy");
+  await ada.sees("Messages are missing here");
+  await ada.reads(["From the copy"]);
+  expect(await chidi(["search", GROUP])).toMatchObject([
+    { text: "From the original" },
+    { text: "From the copy" },
+  ]);
 });

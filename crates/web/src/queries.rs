@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hawser_client::timeline::Position;
-use hawser_client::{GroupView, Status, agreement_code};
+use hawser_client::{Doubt, GroupView, Status, agreement_code};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
@@ -112,6 +112,17 @@ pub(crate) fn members(phone: &Phone, group: GroupId, filter: &str, limit: usize)
         json!({ "person": person, "devices": devices, "admin": is_admin(person) })
     });
     json!({ "people": people.collect::<Value>(), "found": found.len(), "total": devices.len() })
+}
+
+/// What the user is to judge of an unconfirmed group.
+pub(crate) fn doubt(phone: &Phone, group: GroupId, limit: usize) -> Value {
+    let Some(Doubt { number, strangers }) = phone.device.group(group).and_then(|it| it.doubt())
+    else {
+        return Value::Null;
+    };
+    let shown = strangers.iter().take(limit);
+    let shown = shown.map(|it| json!({ "person": it.person, "device": it.device.to_string() }));
+    json!({ "number": number, "strangers": shown.collect::<Value>(), "total": strangers.len() })
 }
 
 pub(crate) fn search(phone: &Phone, words: &str) -> Value {

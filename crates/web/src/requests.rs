@@ -24,6 +24,7 @@ pub(crate) enum Request {
     Group { group: String },
     Timeline { group: String, around: Option<Position> },
     Members { group: String, filter: String, limit: usize },
+    Doubt { group: String, limit: usize },
     Search { words: String },
     Lacking { device: String },
 
@@ -36,6 +37,7 @@ pub(crate) enum Request {
     Add { group: String, people: Vec<String> },
     Remove { group: String, people: Vec<String> },
     Leave { group: String },
+    Confirm { group: String, number: u32 },
     Rotate { group: String },
     Rule { group: String, rule: Rule, admins_only: bool },
     Admins { group: String, people: Vec<String>, admin: bool },
@@ -72,6 +74,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Members { group, filter, limit } => {
             queries::members(phone, group.parse()?, &filter, limit)
         }
+        Request::Doubt { group, limit } => queries::doubt(phone, group.parse()?, limit),
         Request::Search { words } => queries::search(phone, &words),
         Request::Lacking { device } => {
             linking::lacking(&phone.device, device.parse()?).count().into()
@@ -107,6 +110,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             wish(phone, &group, Wish::RemovePeople(people))?
         }
         Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
+        Request::Confirm { group, number } => {
+            phone.device.confirm(group.parse()?, number, now_ms)?.into()
+        }
         Request::Rotate { group } => wish(phone, &group, Wish::Rotate)?,
         Request::Rule { group, rule, admins_only } => {
             let mut policy = current_policy(phone, group.parse()?)?;

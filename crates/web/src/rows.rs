@@ -89,9 +89,7 @@ fn notice(kind: &Kind) -> Value {
             json!({ "kind": "undecryptable", "from": sender.person })
         }
         Kind::Gap { reason, .. } => json!({ "kind": "gap", "reason": reason }),
-        Kind::Unconfirmed { .. } => {
-            json!({ "kind": "alarm", "reason": "nobody you knew here has vouched for this group" })
-        }
+        Kind::Unconfirmed { .. } => json!({ "kind": "unconfirmed" }),
         Kind::Alarm { reason, .. } => json!({ "kind": "alarm", "reason": reason }),
         Kind::Message(_) | Kind::Done { .. } => unreachable!("a conversation has no such notice"),
     }

@@ -56,6 +56,8 @@ export function notice(row: Notice): string {
       return "You were added. Earlier messages are not shared";
     case "rejoined":
       return "You have new keys, and can read on from here";
+    case "unconfirmed":
+      return "You came back to a group that nobody you knew had vouched for";
     case "removed":
       return "You are no longer in this group";
     case "change":

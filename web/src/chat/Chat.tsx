@@ -1,4 +1,4 @@
-import { ChevronLeft, Megaphone, ShieldCheck, UserX } from "lucide-react";
+import { ChevronLeft, Megaphone, ShieldAlert, ShieldCheck, UserX } from "lucide-react";
 import { useState } from "react";
 import { hasKeyboard, useArrival } from "../app/focus";
 import { isIn, may } from "../app/rights";
@@ -14,6 +14,7 @@ const STATUS: Partial<Record<Group["status"], string>> = {
   creating: "Being made…",
   joining: "Joining…",
   rejoining: "Getting new keys…",
+  unconfirmed: "Not confirmed",
   removed: "You are not a member",
 };
 
@@ -41,6 +42,15 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         </a>
       </header>
       <Connection me={me} groups={[group]} />
+      {group.status === "unconfirmed" && (
+        <p className="banner" role="alert">
+          <ShieldAlert size={22} /> Nobody you knew has vouched for this group. What you write waits
+          here.
+          <a className="button quiet" href={`#/group/${group.id}/check`}>
+            Check it
+          </a>
+        </p>
+      )}
       <Timeline {...{ group, at, sent, posting }} onChoose={setChosen} />
       {!isIn(group) ? (
         <p className="closed alarm" role="alert">

@@ -12,7 +12,14 @@ import { react } from "./Actions";
 const SPECIAL = /(https:\/\/[!-~]*[\w/]|(?<![\p{L}\p{N}])@[\p{L}\p{N}._-]*[\p{L}\p{N}])/u;
 /** A message with more links and mentions than this is shown plain. */
 const SPECIALS = 100;
-const ALARMS: Notice["kind"][] = ["removed", "failed", "undecryptable", "gap", "alarm"];
+const ALARMS: Notice["kind"][] = [
+  "removed",
+  "failed",
+  "undecryptable",
+  "gap",
+  "unconfirmed",
+  "alarm",
+];
 
 interface Props {
   group: string;

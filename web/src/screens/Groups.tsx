@@ -1,4 +1,4 @@
-import { AtSign, BellOff, SearchX, SquarePen, Users } from "lucide-react";
+import { AtSign, BellOff, SearchX, ShieldAlert, SquarePen, Users } from "lucide-react";
 import { useState } from "react";
 import { useQuery } from "../app/device";
 import { useArrival } from "../app/focus";
@@ -62,6 +62,9 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
       <span className="lines">
         <span>
           <strong>{name || "New group"}</strong>
+          {group.status === "unconfirmed" && (
+            <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
+          )}
           {muted && <BellOff size={15} role="img" aria-label="Muted" />}
           {last && <time>{when(last.timeMs)}</time>}
         </span>
