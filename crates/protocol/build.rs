@@ -5,13 +5,14 @@ use prost_types::field_descriptor_proto::Label;
 const FILES: [&str; 5] = ["identity", "group", "request", "notice", "payload"];
 const IDS: [&str; 2] = [".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
-const NEVER_OPTIONAL: [&str; 6] = [
+const NEVER_OPTIONAL: [&str; 7] = [
     ".hawser.v1.DeviceId",
     ".hawser.v1.GroupId",
     ".hawser.v1.Grant",
     ".hawser.v1.Federation",
     ".hawser.v1.Shelf",
     ".hawser.v1.Warrants",
+    ".hawser.v1.Post",
 ];
 /// These are also kept in relays' snapshots and devices' databases.
 const STORED: [&str; 8] =
@@ -29,7 +30,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let mut config = prost_build::Config::new();
-    config.bytes(["."]).skip_debug([IDS[0], IDS[1], ".hawser.v1.Invitation"]);
+    config.bytes(["."]).skip_debug([
+        IDS[0],
+        IDS[1],
+        ".hawser.v1.Invitation",
+        ".hawser.v1.Attachment",
+    ]);
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

@@ -6,17 +6,17 @@ use std::cell::RefCell;
 
 use hawser_client::{Action, Config, Device, LinkId};
 use hawser_fuzz::cast::{self, NOW_MS};
-use hawser_protocol::VERSION;
+use hawser_protocol::{GroupId, VERSION};
 use hawser_protocol::wire::{
-    Challenge, Invitation, Message, Notice, Payload, Policy, Ready, RelayFrame, Warrants,
+    Attachment, Challenge, Receipt, Slice, Text, notice::Kind, Invitation, Message, Notice, Payload, Policy, Ready, RelayFrame, Warrants,
 };
 
 /// Making a device is slow, so each takes this many inputs, unless one costs it its link.
 const INPUTS: usize = 2000;
 
-thread_local!(static PHONE: RefCell<Option<(Device, LinkId, usize)>> = const { RefCell::new(None) });
+thread_local!(static PHONE: RefCell<Option<(Device, LinkId, Attachment, usize)>> = const { RefCell::new(None) });
 
-fn connected() -> (Device, LinkId, usize) {
+fn connected() -> (Device, LinkId, Attachment, usize) {
     let mut device =
         cast::member(Config { persistent: false, key_packages: None, ..<_>::default() });
     device.go_online(NOW_MS);
@@ -26,17 +26,36 @@ fn connected() -> (Device, LinkId, usize) {
     let notices: Vec<Notice> = vec![challenge.into(), ready.into()];
     device.handle_frame(link, RelayFrame { notices }.encode_to_vec().into(), NOW_MS);
     assert!(device.relay().is_some());
-    (device, link, INPUTS)
+    let group = GroupId::default();
+    let (_, payload) = device.send_file(group, Text::default(), &[0; 20_000], NOW_MS).unwrap();
+    let file = Payload::parse(&payload).unwrap().as_file().unwrap().clone();
+    device.fetch(group, file.clone(), NOW_MS).unwrap();
+    (device, link, file, INPUTS)
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    if let Some(file) = Payload::parse(data).as_ref().and_then(Payload::as_file) {
+        let name = file.safe_name();
+        assert!(!name.starts_with('.') && !name.contains(['/', '\\']) && (1..255).contains(&name.len()));
+        assert!(file.open(0, data.to_vec()).is_err());
+    }
     drop((Payload::parse(data), Policy::decode(data), Warrants::decode(data)));
     drop((Invitation::decode(data), String::from_utf8_lossy(data).parse::<Invitation>()));
     // A frame that does not decode costs the link and nothing else.
     if RelayFrame::decode(data).is_ok() {
-        let (mut device, link, left) = PHONE.take().unwrap_or_else(connected);
+        let (mut device, link, file, left) = PHONE.take().unwrap_or_else(connected);
         device.handle_frame(link, data.to_vec().into(), NOW_MS);
+        // A fuzzer cannot guess a part's hash, so its receipts and slices are given the right one.
+        let mut frame = RelayFrame::decode(data).unwrap();
+        frame.notices.retain_mut(|notice| match &mut notice.kind {
+            Some(Kind::Receipt(Receipt { digest, .. }) | Kind::Slice(Slice { digest, .. })) => {
+                *digest = file.digests.clone();
+                true
+            }
+            _ => false,
+        });
+        device.handle_frame(link, frame.encode_to_vec().into(), NOW_MS);
         while device.poll_action().is_some() || device.poll_event().is_some() {}
-        PHONE.set((left > 0 && device.relay().is_some()).then(|| (device, link, left - 1)));
+        PHONE.set((left > 0 && device.relay().is_some()).then(|| (device, link, file, left - 1)));
     }
 });

@@ -1,18 +1,23 @@
 //! The archive's face: it takes the host's calls, and routes events between the parts.
 
-use std::time::Duration;
+mod blobs;
+
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 
 use crate::{
     audit::Audit,
+    blob::BlobName,
+    cache::Cache,
     config::Config,
     context::Context,
     control::Control,
+    deposits::Deposits,
     fetch::Fetches,
     format::FormatError,
     holder::Holder,
-    ids::{NodeId, SegmentId, ShardId, Stream},
+    ids::{Extent, NodeId, SegmentId, ShardId, Stream},
     job::{Done, Outcome},
     keeper::Keeper,
     message::Message,
@@ -58,6 +63,9 @@ pub struct Archive {
     keeper: Keeper,
     survey: Survey,
     steward: Steward,
+    deposits: Deposits,
+    blob_reads: BTreeMap<Extent, BlobName>,
+    blob_cache: Cache<BlobName>,
 }
 
 impl Archive {
@@ -67,7 +75,12 @@ impl Archive {
     /// An archive of `shards` empty shards on node `me`. Call [`tick`](Self::tick) and
     /// [`set_nodes`](Self::set_nodes) next.
     pub fn new(config: Config, me: NodeId, shards: u16, seed: u64) -> Self {
+        // Each has an annex.
+        let shards = 2 * shards;
         Self {
+            deposits: Deposits::default(),
+            blob_reads: BTreeMap::new(),
+            blob_cache: Cache::new(config.blob_cache_bytes),
             next_tick: Duration::ZERO,
             reads: Reads::new(&config),
             fetches: Fetches::default(),
@@ -94,6 +107,7 @@ impl Archive {
     /// but name this node itself only once it has applied all that earlier leaders logged.
     pub fn set_leader(&mut self, shard: ShardId, leader: Option<NodeId>) {
         self.context.leaders[shard.index()] = leader;
+        self.context.leaders[shard.annex().index()] = leader;
     }
 
     /// Adds a record to a stream. Its number must be above every earlier one of that stream.
@@ -126,6 +140,19 @@ impl Archive {
                     self.retire_stored(shard);
                 }
             }
+            Control::Reserve { blob, since_ms } => {
+                shards[shard.annex().index()].reserve(blob, since_ms);
+                self.deposits.advance(&mut self.steward, &mut self.context);
+            }
+            Control::AnnexManifest { segment, manifest } => {
+                let (annex, first) = (&mut shards[shard.annex().index()], manifest.generation == 1);
+                if annex.store(segment, manifest) {
+                    self.audit.touch(SegmentId { shard: shard.annex(), number: segment });
+                    if let Some(blob) = annex.register().get(segment).filter(|_| first) {
+                        outbox.push(Output::BlobStored(shard, blob.name));
+                    }
+                }
+            }
         }
         Ok(())
     }
@@ -149,9 +176,10 @@ impl Archive {
     }
 
     /// The shard's replicated state, if its tail is empty, as it is right after a seal is applied.
-    /// This copies a few hundred pointers at most.
+    /// This copies a few hundred pointers at most, and 48 bytes for each blob.
     pub fn capture(&self, shard: ShardId) -> Option<Snapshot> {
-        self.context.shards[shard.index()].capture()
+        let shards = &self.context.shards;
+        shards[shard.index()].capture(&shards[shard.annex().index()])
     }
 
     /// Whether the records before a snapshot captured here no longer need the log. Ask right after
@@ -162,9 +190,11 @@ impl Archive {
 
     /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node. Forget
     /// any snapshot of the shard that was captured earlier and is not yet safe.
-    pub fn restore(&mut self, shard: ShardId, snapshot: Snapshot) {
+    pub fn restore(&mut self, shard: ShardId, mut snapshot: Snapshot) {
         let Context { shards, outbox, .. } = &mut self.context;
+        shards[shard.annex().index()].restore_annex(std::mem::take(&mut snapshot.annex), outbox);
         shards[shard.index()].restore(snapshot, outbox);
+        self.audit.restart(shard.annex(), &self.context);
         self.audit.restart(shard, &self.context);
         self.keeper.evict(&mut self.context);
     }
@@ -282,6 +312,7 @@ impl Archive {
         self.scrub.tick(context);
         self.survey.tick(|shard, context| self.steward.horizon(shard, context), context);
         self.steward.tick(&self.survey, &mut self.fetches, context);
+        self.deposits.advance(&mut self.steward, context);
     }
 
     /// The next thing for the host to do.
@@ -290,18 +321,22 @@ impl Archive {
         self.context.outbox.outputs.pop_front()
     }
 
-    /// How safe the shard's history is under the present node list, if its leader has said lately
-    /// and no node that it counted on is known to have been down since.
+    /// How safe the shard's history and blobs are under the present node list, if its leader has
+    /// said lately and no node that it counted on is known to have been down since.
     pub fn health(&self, shard: ShardId) -> Option<Health> {
-        let (health, _) = self.survey.health(shard, &self.context)?;
-        Some(Health { settled: health.settled && self.audit.whole(shard).is_some(), ..health })
+        let [records, blobs] = [shard, shard.annex()].map(|shard| {
+            let (health, _) = self.survey.health(shard, &self.context)?;
+            Some(Health { settled: health.settled && self.audit.whole(shard).is_some(), ..health })
+        });
+        let spare_nodes = records?.spare_nodes.min(blobs?.spare_nodes);
+        Some(Health { spare_nodes, settled: records?.settled && blobs?.settled })
     }
 
     /// How old the shard's [`health`](Self::health) is. It allows for every disk that was lost
     /// before then, so to act on it, wait for one that is younger than the question: a second or two.
     pub fn health_age(&self, shard: ShardId) -> Option<Duration> {
-        let (_, as_of) = self.survey.health(shard, &self.context)?;
-        Some(self.context.now.saturating_sub(as_of))
+        let as_of = |shard| Some(self.survey.health(shard, &self.context)?.1);
+        Some(self.context.now.saturating_sub(as_of(shard)?.min(as_of(shard.annex())?)))
     }
 
     /// How much of a shard only its log keeps safe. Stop appending if this grows without end.
@@ -315,7 +350,9 @@ impl Archive {
         for shard in &self.context.shards {
             shard.add_to(&mut stats);
         }
-        stats.cache_bytes = (self.context.recent.bytes() + self.reads.cache_bytes()) as u64;
+        stats.cache_bytes = (self.context.recent.bytes()
+            + self.reads.cache_bytes()
+            + self.blob_cache.bytes()) as u64;
         stats.keeper_bytes = self.keeper.bytes();
         stats.lacking_fragments = self.audit.lacking_count();
         stats.pending_reads = self.reads.pending_count();
@@ -336,7 +373,8 @@ impl Archive {
             }
         } else if let Some((extent, bytes)) = self.fetches.poll(context) {
             self.steward.fetched(&extent, bytes.as_ref(), context);
-            self.reads.fetched(extent, bytes, &mut self.fetches, context);
+            self.reads.fetched(extent, bytes.clone(), &mut self.fetches, context);
+            self.blob_fetched(&extent, bytes.as_ref());
         } else {
             return false;
         }
@@ -354,6 +392,6 @@ impl Archive {
                 context.outbox.discard(evicted);
             }
         }
-        context.outbox.push(Output::Stored(shard));
+        context.outbox.push(Output::Stored(shard.owner()));
     }
 }

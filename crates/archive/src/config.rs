@@ -15,6 +15,8 @@ pub struct Config {
     pub recent_bytes: usize,
     /// Memory for runs and index pages that were fetched, over all shards.
     pub cache_bytes: usize,
+    /// Memory for the blobs that were read last.
+    pub blob_cache_bytes: usize,
     /// Disk for the whole segments that this node keeps for its region. Zero turns keepers off.
     pub keeper_bytes: u64,
     /// Bytes being fetched at once. Further fetches queue.
@@ -36,6 +38,7 @@ impl Default for Config {
             seal_age: Duration::from_secs(3600),
             recent_bytes: 256 << 20,
             cache_bytes: 128 << 20,
+            blob_cache_bytes: 128 << 20,
             keeper_bytes: 2 << 30,
             fetch_bytes: 64 << 20,
             peer_timeout: Duration::from_millis(500),

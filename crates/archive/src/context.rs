@@ -47,7 +47,7 @@ impl Context {
             roster: Roster::default(),
             lapses: BTreeMap::new(),
             leaders: vec![None; shards.into()],
-            shards: (0..shards).map(|id| Shard::new(ShardId(id))).collect(),
+            shards: (0..shards.into()).map(|index| Shard::new(ShardId::at(index))).collect(),
             recent: Cache::new(config.recent_bytes),
             transfers: Transfers::new(config.peer_timeout, seed),
             outbox: Outbox::new(me),
@@ -82,7 +82,7 @@ impl Context {
     }
 
     pub(crate) fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards.len() as u16).map(ShardId)
+        (0..self.shards.len()).map(ShardId::at)
     }
 
     pub(crate) fn leads(&self, shard: ShardId) -> bool {

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    blob::Blob,
     format::{self, FormatError},
+    ids::SegmentId,
     layout::Manifest,
 };
 
@@ -16,9 +18,23 @@ pub(crate) enum Control {
     Seal { segment: u64 },
     /// Enough nodes have synced these fragments. Ignored unless it is the next generation.
     Manifest { segment: u64, manifest: Manifest },
+    /// The blob becomes the annex's next segment, unless it has been one since `since_ms`.
+    Reserve { blob: Blob, since_ms: u64 },
+    /// Like `Manifest`, for a segment of the annex.
+    AnnexManifest { segment: u64, manifest: Manifest },
 }
 
 impl Control {
+    pub(crate) fn manifest(
+        SegmentId { shard, number: segment }: SegmentId,
+        manifest: Manifest,
+    ) -> Self {
+        match shard.is_annex() {
+            true => Self::AnnexManifest { segment, manifest },
+            false => Self::Manifest { segment, manifest },
+        }
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         format::versioned(self).into()
     }
@@ -27,8 +43,10 @@ impl Control {
         format::take_version("log entry", &mut entry)?;
         format::take(&mut entry)
             .filter(|control| match control {
-                Self::Seal { .. } => true,
-                Self::Manifest { manifest, .. } => manifest.is_valid(),
+                Self::Seal { .. } | Self::Reserve { .. } => true,
+                Self::Manifest { manifest, .. } | Self::AnnexManifest { manifest, .. } => {
+                    manifest.is_valid()
+                }
             })
             .ok_or(FormatError::Malformed("log entry"))
     }

@@ -10,9 +10,31 @@ pub struct NodeId(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u16);
 
+/// Within the archive, each shard has a twin that holds its blobs: its *annex*, marked by this bit.
+const ANNEX: u16 = 1 << 15;
+
 impl ShardId {
+    /// Its place among all shards and annexes.
     pub(crate) fn index(self) -> usize {
-        self.0.into()
+        2 * usize::from(self.owner().0) + usize::from(self.is_annex())
+    }
+
+    pub(crate) fn at(index: usize) -> Self {
+        let shard = Self((index / 2) as u16);
+        if index % 2 == 1 { shard.annex() } else { shard }
+    }
+
+    pub(crate) fn annex(self) -> Self {
+        Self(self.0 | ANNEX)
+    }
+
+    pub(crate) fn is_annex(self) -> bool {
+        self.0 & ANNEX != 0
+    }
+
+    /// The shard whose log this one uses.
+    pub(crate) fn owner(self) -> Self {
+        Self(self.0 & !ANNEX)
     }
 }
 

@@ -15,11 +15,12 @@ use crate::{
     job::{Source, Work},
 };
 
-/// The keeper of a stored segment in this node's region. One whose fragments are whole needs none.
+/// The keeper of a stored segment in this node's region. One whose fragments are whole needs none,
+/// and a blob has none.
 pub(crate) fn keeper_of(segment: SegmentId, context: &Context) -> Option<NodeId> {
     let coded = context.manifest(segment)?.layout.needed > 1;
     let keeper = context.roster.keeper(context.me, segment)?;
-    (coded && context.config.keeper_bytes > 0).then_some(keeper.id)
+    (coded && !segment.shard.is_annex() && context.config.keeper_bytes > 0).then_some(keeper.id)
 }
 
 #[derive(Default)]

@@ -16,16 +16,21 @@
 //! fragments. Each node audits and scrubs what it should hold. The leader rebuilds what is lacking,
 //! and codes a segment afresh when the node list has moved away from its layout.
 //!
+//! A [`Blob`] is bytes too large for a log. The leader hands out its fragments, the log takes only
+//! its name and manifest, and from then on it is a segment like any other.
+//!
 //! [`Archive`] does no I/O, reads no clock, and is deterministic. Whatever is slow leaves it as a
 //! [`Job`], to be run against a [`Disk`] on any thread. Its documentation has the calling contract.
 
 mod archive;
 mod audit;
+mod blob;
 mod cache;
 mod catalog;
 mod config;
 mod context;
 mod control;
+mod deposits;
 mod disk;
 mod erasure;
 mod fetch;
@@ -62,6 +67,7 @@ mod transfer;
 mod walk;
 
 pub use archive::Archive;
+pub use blob::{Blob, BlobName};
 pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::sim::SimDisk;

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, io};
 use bytes::Bytes;
 
 use crate::{
+    blob::BlobName,
     control::Control,
     ids::{NodeId, ShardId},
     job::{Job, Work},
@@ -38,6 +39,15 @@ pub enum Output {
         ticket: Ticket,
         /// The records as of now, which may be later than the call.
         result: Result<Page, Unavailable>,
+    },
+    /// A blob would now outlast any minority. Every node is told.
+    BlobStored(ShardId, BlobName),
+    /// The end of a [`read_blob`](crate::Archive::read_blob) that had to wait.
+    BlobRead {
+        /// Which.
+        name: BlobName,
+        /// Its bytes.
+        result: Result<Bytes, Unavailable>,
     },
     /// A snapshot of this shard may have become [safe](crate::Archive::is_safe).
     Stored(ShardId),
@@ -79,7 +89,7 @@ impl Outbox {
     }
 
     pub(crate) fn propose(&mut self, shard: ShardId, control: &Control) {
-        self.push(Output::Propose { shard, entry: control.encode() });
+        self.push(Output::Propose { shard: shard.owner(), entry: control.encode() });
     }
 
     pub(crate) fn send(&mut self, to: NodeId, message: &Message) {

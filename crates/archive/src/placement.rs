@@ -34,6 +34,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) enum Purpose {
     /// The first generation, which every node computes from its own memory.
     Seal,
+    /// The first generation of a blob, which only the leader has.
+    Deposit,
     /// A later generation.
     Recode,
     /// The present generation, for the nodes that lack their fragments.
@@ -177,10 +179,8 @@ impl Placement {
                 self.proposed.map_or(silent.is_empty() || waited >= GRACE, |at| now >= at + RETRY);
             if due {
                 self.proposed = Some(now);
-                let (segment, manifest) = (self.segment.number, self.manifest.clone());
-                context
-                    .outbox
-                    .propose(self.segment.shard, &Control::Manifest { segment, manifest });
+                let control = Control::manifest(self.segment, self.manifest.clone());
+                context.outbox.propose(self.segment.shard, &control);
             }
             Progress::Going
         } else if waited >= PATIENCE {

@@ -64,7 +64,7 @@ impl Scrub {
                 self.rest_until = Some(context.now + context.config.scrub_rest);
                 return None;
             }
-            let shard = ShardId(((self.seed % shards + finished) % shards) as u16);
+            let shard = ShardId::at(((self.seed % shards + finished) % shards) as usize);
             let retained = context.catalog(shard).retained();
             let number = next.max(retained.start);
             self.place =

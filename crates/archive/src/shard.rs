@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
+    blob::{Blob, Register},
     catalog::Catalog,
     ids::{SegmentId, ShardId, Stream},
     index::Index,
@@ -21,7 +22,7 @@ use crate::{
     output::{Fault, Outbox, Output},
     page::Record,
     segment::{Build, Built, Segment},
-    snapshot::{IndexSlot, Snapshot},
+    snapshot::{Annex, IndexSlot, Snapshot},
     stats::Stats,
     tail::Tail,
 };
@@ -38,6 +39,8 @@ pub(crate) struct Shard {
     id: ShardId,
     incarnation: u64,
     catalog: Catalog,
+    /// Empty unless this is an annex, which has nothing else but its catalogue.
+    register: Register,
     tail: Tail,
     /// The first is being built.
     sealed: VecDeque<Sealed>,
@@ -52,6 +55,7 @@ impl Shard {
             id,
             incarnation: 0,
             catalog: Catalog::default(),
+            register: Register::default(),
             tail: Tail::default(),
             sealed: VecDeque::new(),
             index: Arc::default(),
@@ -61,6 +65,10 @@ impl Shard {
 
     pub(crate) fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    pub(crate) fn register(&self) -> &Register {
+        &self.register
     }
 
     pub(crate) fn tail(&self) -> &Tail {
@@ -99,6 +107,13 @@ impl Shard {
         }
     }
 
+    pub(crate) fn reserve(&mut self, blob: Blob, since_ms: u64) {
+        if self.register.since(blob.name, since_ms).is_none() {
+            self.catalog.push(blob.time_ms);
+            self.register.push(blob);
+        }
+    }
+
     /// Accepts a manifest if it is the segment's next. Nodes delete a generation's rivals only
     /// after this, so the fragments that a manifest was proposed for are still there.
     pub(crate) fn store(&mut self, number: u64, manifest: Manifest) -> bool {
@@ -115,7 +130,9 @@ impl Shard {
         if !self.tail.is_empty() && self.tail.latest_time_ms() < before_time_ms {
             self.cut(outbox);
         }
-        self.catalog.expire(before_time_ms)
+        let expired = self.catalog.expire(before_time_ms);
+        self.register.raise_floor(self.catalog.floor());
+        expired
     }
 
     pub(crate) fn built(&mut self, built: Built, outbox: &mut Outbox) {
@@ -145,9 +162,10 @@ impl Shard {
         stored
     }
 
-    pub(crate) fn capture(&self) -> Option<Snapshot> {
+    pub(crate) fn capture(&self, annex: &Self) -> Option<Snapshot> {
         self.tail.is_empty().then(|| Snapshot {
             catalog: self.catalog.clone(),
+            annex: Annex { catalog: annex.catalog.clone(), blobs: annex.register.blobs().clone() },
             index: match self.sealed.back() {
                 Some(sealed) => sealed.index.clone(),
                 None => Arc::new(self.index.clone().into()),
@@ -170,6 +188,11 @@ impl Shard {
         outbox.discard(mem::replace(self, restored));
     }
 
+    pub(crate) fn restore_annex(&mut self, Annex { catalog, blobs }: Annex, outbox: &mut Outbox) {
+        let register = Register::rebuild(catalog.floor(), blobs);
+        outbox.discard(mem::replace(self, Self { catalog, register, ..Self::new(self.id) }));
+    }
+
     pub(crate) fn unstored_bytes(&self) -> usize {
         let tails: usize = self.tails().map(|(_, tail)| tail.bytes()).sum();
         tails + self.built.values().map(|segment| segment.bytes.len()).sum::<usize>()
@@ -177,6 +200,12 @@ impl Shard {
 
     pub(crate) fn add_to(&self, stats: &mut Stats) {
         let retained = self.catalog.retained();
+        if self.id.is_annex() {
+            stats.index_bytes += (self.register.bytes() + self.catalog.bytes()) as u64;
+            stats.blobs += retained.end - retained.start;
+            stats.blob_bytes += self.catalog.stored_bytes();
+            return;
+        }
         stats.unstored_bytes += self.unstored_bytes() as u64;
         stats.index_bytes += (self.index.bytes() + self.catalog.bytes()) as u64;
         stats.segments += retained.end - retained.start;

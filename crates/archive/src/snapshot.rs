@@ -1,10 +1,14 @@
 //! A shard's replicated state at one point of its log, and its encoding.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    blob::Blob,
     catalog::{Catalog, Entry},
     format::{self, FormatError},
     fragment::Content,
@@ -21,9 +25,18 @@ pub(crate) type IndexSlot = Arc<OnceLock<Arc<Index>>>;
 pub struct Snapshot {
     pub(crate) catalog: Catalog,
     pub(crate) index: IndexSlot,
+    pub(crate) annex: Annex,
 }
 
-/// After the version byte come this, the index, and a checksum of all that precedes it.
+/// A shard's blobs, one for each segment of this catalogue.
+#[derive(Clone, Default)]
+pub(crate) struct Annex {
+    pub catalog: Catalog,
+    pub blobs: VecDeque<Blob>,
+}
+
+/// After the version byte come this, the index, the annex if the shard has ever had a blob, and a
+/// checksum of all that precedes it.
 #[derive(Serialize, Deserialize)]
 struct SavedCatalog {
     floor: u64,
@@ -40,14 +53,8 @@ struct SavedEntry {
     manifest: Option<(u32, Content, usize)>,
 }
 
-impl Snapshot {
-    /// About 16 bytes for each segment, 20 for each stream, and 20 for each pointer to its runs.
-    ///
-    /// # Panics
-    ///
-    /// If it was captured and has not yet been found [safe](crate::Archive::is_safe).
-    pub fn encode(&self) -> Vec<u8> {
-        let catalog = &self.catalog;
+impl SavedCatalog {
+    fn of(catalog: &Catalog) -> Self {
         let layouts: Vec<_> = catalog.layouts().cloned().collect();
         let mut time_ms = 0;
         let save = |entry: &Entry| SavedEntry {
@@ -59,8 +66,39 @@ impl Snapshot {
         };
         let entries = catalog.retained().filter_map(|n| catalog.entry(n)).map(save).collect();
         let (floor, manifests) = (catalog.floor(), catalog.manifests());
-        let mut out = format::versioned(&SavedCatalog { floor, manifests, layouts, entries });
+        Self { floor, manifests, layouts, entries }
+    }
+
+    fn load(self) -> Option<Catalog> {
+        self.floor.checked_add(self.entries.len() as u64 + 1)?;
+        let mut time_ms = 0u64;
+        let mut entries = Vec::with_capacity(self.entries.len());
+        for entry in self.entries {
+            time_ms = time_ms.wrapping_add(entry.elapsed_ms);
+            let manifest = match entry.manifest {
+                Some((generation, content, place)) => {
+                    Some(Manifest { generation, content, layout: self.layouts.get(place)?.clone() })
+                }
+                None => None,
+            };
+            entries.push(Entry { time_ms, manifest });
+        }
+        Some(Catalog::rebuild(self.floor, self.manifests, entries))
+    }
+}
+
+impl Snapshot {
+    /// About 16 bytes for each segment, 65 for each blob, 20 for each stream, and 20 for each pointer to its runs.
+    ///
+    /// # Panics
+    ///
+    /// If it was captured and has not yet been found [safe](crate::Archive::is_safe).
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = format::versioned(&SavedCatalog::of(&self.catalog));
         format::put(&mut out, self.built_index());
+        if self.annex.catalog.retained().end > 0 {
+            format::put(&mut out, &(SavedCatalog::of(&self.annex.catalog), &self.annex.blobs));
+        }
         out.extend(format::checksum(&out).to_le_bytes());
         out
     }
@@ -76,22 +114,13 @@ impl Snapshot {
         let mut input =
             body.get(1..).filter(|_| format::checksum(body).to_le_bytes() == *checksum)?;
         let (saved, index): (SavedCatalog, Arc<Index>) = format::take(&mut input)?;
-        let mut time_ms = 0u64;
-        let mut entries = Vec::with_capacity(saved.entries.len());
-        for entry in saved.entries {
-            time_ms = time_ms.wrapping_add(entry.elapsed_ms);
-            let manifest = match entry.manifest {
-                Some((generation, content, place)) => Some(Manifest {
-                    generation,
-                    content,
-                    layout: saved.layouts.get(place)?.clone(),
-                }),
-                None => None,
-            };
-            entries.push(Entry { time_ms, manifest });
+        let mut annex = Annex::default();
+        if !input.is_empty() {
+            let (saved, blobs): (SavedCatalog, VecDeque<Blob>) = format::take(&mut input)?;
+            (saved.entries.len() == blobs.len()).then_some(())?;
+            annex = Annex { catalog: saved.load()?, blobs };
         }
-        let catalog = Catalog::rebuild(saved.floor, saved.manifests, entries);
-        Some(Self { catalog, index: Arc::new(index.into()) })
+        Some(Self { catalog: saved.load()?, annex, index: Arc::new(index.into()) })
     }
 
     pub(crate) fn built_index(&self) -> &Arc<Index> {

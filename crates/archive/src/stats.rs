@@ -20,7 +20,7 @@ pub struct Health {
 pub struct Stats {
     /// Gauge: bytes in memory that only the log keeps safe. It grows while archiving is stalled.
     pub unstored_bytes: u64,
-    /// Gauge: memory for recent segments and fetched runs.
+    /// Gauge: memory for recent segments, and fetched runs and blobs.
     pub cache_bytes: u64,
     /// Gauge: memory for the catalogues of segments and the indexes of streams.
     pub index_bytes: u64,
@@ -28,6 +28,10 @@ pub struct Stats {
     pub segments: u64,
     /// Gauge: the size of the stored segments before coding. It is the same on every node.
     pub stored_bytes: u64,
+    /// Gauge: blobs retained.
+    pub blobs: u64,
+    /// Gauge: their size before coding.
+    pub blob_bytes: u64,
     /// Gauge: disk for the segments that this node keeps for its region.
     pub keeper_bytes: u64,
     /// Gauge: fragments that this node should hold and does not.

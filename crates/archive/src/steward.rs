@@ -16,7 +16,8 @@ use crate::{
     context::Context,
     control::Control,
     fetch::Fetches,
-    fragment::Fragment,
+    format,
+    fragment::{Content, Fragment},
     ids::{Extent, NodeId, SegmentId, ShardId},
     layout::{Layout, Manifest},
     message::Piece,
@@ -149,6 +150,20 @@ impl Steward {
         }
     }
 
+    /// Starts to place a blob, unless that is under way.
+    pub(crate) fn deposit(&mut self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
+        self.review_nodes(context);
+        if !self.placements.contains_key(&segment)
+            && let Some(layout) = self.plan(context)
+        {
+            let content = Content { length: bytes.len() as u32, checksum: format::checksum(bytes) };
+            let manifest = Manifest { generation: 1, content, layout: Arc::new(layout) };
+            let mut placement = Placement::new(segment, Purpose::Deposit, manifest);
+            placement.fetched(bytes.clone(), context);
+            self.placements.insert(segment, placement);
+        }
+    }
+
     pub(crate) fn fetched(
         &mut self,
         extent: &Extent,
@@ -247,12 +262,14 @@ impl Steward {
 
     /// Gives each shard that this node leads a turn, until none has work or a limit is reached.
     fn start_rebuilds(&mut self, survey: &Survey, fetches: &mut Fetches, context: &mut Context) {
-        let is_rebuild = |placement: &&Placement| *placement.purpose() != Purpose::Seal;
+        let is_rebuild = |placement: &&Placement| {
+            !matches!(placement.purpose(), Purpose::Seal | Purpose::Deposit)
+        };
         let mut rebuilds = self.placements.values().filter(is_rebuild).count();
         let mut idle = 0;
         while rebuilds < MAX_REBUILDS && idle < self.duties.len() && self.pace.allows(context.now) {
             self.turn = (self.turn + 1) % self.duties.len();
-            let shard = ShardId(self.turn as u16);
+            let shard = ShardId::at(self.turn);
             let Some((segment, purpose, manifest)) = self.next_rebuild(shard, survey, context)
             else {
                 idle += 1;

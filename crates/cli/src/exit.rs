@@ -93,6 +93,8 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         Error::Load(_) | Error::Database(_) => {
             (6, "Check that the disk has room, and that --home is right.")
         }
+        Error::NoFile => (2, "It has been deleted, or has disappeared."),
+        Error::Fetch(_) => (3, "Ask its sender to send it again."),
         Error::File(..) => (6, "Check --home and --key-file."),
         Error::Rejected(denial) if denial.reason == Reason::UnsupportedVersion => {
             (3, "Update hawser.")

@@ -5,6 +5,7 @@ mod chat;
 mod confirm;
 mod devices;
 mod enrol;
+mod files;
 mod groups;
 mod habits;
 mod json;
@@ -41,6 +42,10 @@ pub(crate) enum Enrolled {
     Show(groups::Which),
     Chat(chat::Args),
     Send(send::Args),
+    Attach(files::Attach),
+    Save(files::Save),
+    /// Give up the files that are still queued for a group, so that later messages can go
+    Cancel(groups::Which),
     Read(read::Args),
     Search(messages::Search),
     React(messages::React),
@@ -104,6 +109,9 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Show(which) => groups::show(which.find(session).await?, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,
+        Enrolled::Attach(args) => files::attach(args, session).await,
+        Enrolled::Save(args) => files::save(args, session).await,
+        Enrolled::Cancel(which) => files::cancel(which.find(session).await?, session).await,
         Enrolled::Read(args) => read::run(args, session).await,
         Enrolled::Search(args) => messages::search(args, session).await,
         Enrolled::React(args) => messages::react(args, session).await,

@@ -8,6 +8,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId, Identity, Trust};
 use crate::chance::Chance;
 use crate::config::Config;
 use crate::event::{Event, GroupEvent, Lie};
+use crate::files::Uploads;
 use crate::outlet::Outlet;
 use crate::repeat::Repeat;
 use crate::roster::{Roster, Verdict};
@@ -25,6 +26,8 @@ pub(crate) struct Context {
     pub(crate) skew_ms: i64,
     /// Whether a relay has accepted the device. If not, there is no point in making requests.
     pub(crate) connected: bool,
+    /// The files of the groups' queued messages.
+    pub(crate) uploads: Uploads,
 }
 
 impl Context {

@@ -11,7 +11,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::wire::{Attachment, Payload, payload};
 
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
 use said::Source;
@@ -89,7 +89,8 @@ impl Conversation {
     }
 
     /// Entries to store in place of those that hold deleted or expired words. A conversation made
-    /// from the timeline reads the same afterwards.
+    /// from the timeline reads the same afterwards. Any copy of a file that is kept for one of
+    /// these positions must go with it.
     pub fn take_erasures(&mut self) -> Vec<(Position, Entry)> {
         std::mem::take(&mut self.erasures)
     }
@@ -104,6 +105,12 @@ impl Conversation {
         &self.items[self.items.partition_point(|item| item.position <= position)..]
     }
 
+    /// The file of the message at this position, unless that is gone.
+    pub fn file(&self, position: Position) -> Option<&Attachment> {
+        let index = self.items.binary_search_by_key(&position, |item| item.position).ok()?;
+        self.items[index].said()?.file.as_deref()
+    }
+
     /// The message in this record, unless the device never had it or it has disappeared.
     pub fn message(&self, record: u64) -> Option<&Item> {
         self.items.get(self.index_of(record)?)
@@ -115,11 +122,12 @@ impl Conversation {
         said.filter(move |said| said.sender.person != me && said.words != Words::Deleted)
     }
 
-    /// The messages that hold every one of these words, in any case, newest first.
+    /// The messages that hold every one of these words, in any case and in their file's name too,
+    /// newest first.
     pub fn search(&self, words: &str) -> impl Iterator<Item = &Item> + use<'_> {
         let words: Vec<_> = words.split_whitespace().map(str::to_lowercase).collect();
         self.items.iter().rev().filter(move |item| {
-            let text = item.said().and_then(Said::text).map(str::to_lowercase);
+            let text = item.said().and_then(Said::searchable);
             !words.is_empty() && text.is_some_and(|it| words.iter().all(|word| it.contains(word)))
         })
     }
@@ -131,6 +139,7 @@ impl Conversation {
             None => {}
             Some(payload::Kind::Text(text)) => {
                 said.words = Words::Text(text.body);
+                said.file = text.file.filter(Attachment::is_sound).map(Box::new);
                 said.reply_to = (text.reply_to != 0).then_some(text.reply_to);
                 let lifetime_ms = u64::from(text.lifetime_s) * 1000;
                 said.expires_ms =

@@ -1,6 +1,7 @@
 //! The device as its driver sees it.
 
 mod commands;
+mod files;
 mod notices;
 mod saved;
 
@@ -17,6 +18,7 @@ use crate::connection::{Action, Connection, LinkId, Wait};
 use crate::context::{Context, Scope};
 use crate::directory::Directory;
 use crate::event::Event;
+use crate::files::{Downloads, Uploads};
 use crate::group::Group;
 use crate::outlet::Outlet;
 use crate::shelf::Shelf;
@@ -53,6 +55,7 @@ pub struct Device {
     groups: BTreeMap<GroupId, Box<Group>>,
     shelf: Shelf,
     directory: Directory,
+    downloads: Downloads,
     /// The groups that the current call has changed.
     stirred: Vec<GroupId>,
     /// The groups that need something from the relay, and those in which the user is waiting.
@@ -128,11 +131,13 @@ impl Device {
                 now_ms: 0,
                 skew_ms: 0,
                 connected: false,
+                uploads: Uploads::default(),
             },
             federation,
             groups: BTreeMap::new(),
             shelf: Shelf::default(),
             directory: Directory::default(),
+            downloads: Downloads::default(),
             stirred: Vec::new(),
             unsettled: BTreeSet::new(),
             errands: BTreeSet::new(),
@@ -228,7 +233,7 @@ impl Device {
             self.directory.rewind();
         }
         let silences = self.groups.values_mut().map(|group| group.expire(now_ms)).max();
-        if silences >= Some(SILENCES) {
+        if silences.unwrap_or(0).max(self.repeat_files()) >= SILENCES {
             self.connection.move_on(&mut self.cx.chance, now_ms);
         }
         self.stirred.extend(self.groups.keys());
@@ -254,6 +259,7 @@ impl Device {
         if self.cx.connected {
             self.shelf.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);
+            self.advance_files();
             self.repeat_by(self.shelf.repeat.deadline());
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
@@ -271,6 +277,7 @@ impl Device {
     fn advance_group(&mut self, id: GroupId) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.advance(&mut self.cx.scope(id));
+        self.cx.uploads.retain(id, |message| group.means_to_send(message), &mut self.cx.outlet);
         let list =
             |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
         list(&mut self.unsettled, !group.is_settled());
@@ -282,7 +289,7 @@ impl Device {
     fn wait(&self) -> Wait {
         if !self.errands.is_empty() || self.directory.is_waiting() {
             Wait::Errand
-        } else if self.cx.connected && !self.unsettled.is_empty() {
+        } else if self.cx.connected && !(self.unsettled.is_empty() && self.downloads.is_empty()) {
             Wait::Download
         } else {
             Wait::Nothing

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::Policy;
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::{BadPart, Denial, DeviceId, GroupId};
 
 use crate::wish::{Outcome, WishId};
 
@@ -15,6 +15,9 @@ pub type MessageId = u64;
 
 /// Names a directory lookup.
 pub type LookupId = u64;
+
+/// Names the fetching of a file.
+pub type FetchId = u64;
 
 /// Something that happened to a device.
 #[derive(Debug, Clone, PartialEq)]
@@ -45,6 +48,15 @@ pub enum Event {
         device: DeviceId,
         /// `Ok` once the revocation is saved.
         result: Result<(), Denial>,
+    },
+    /// A file has come further.
+    Transfer(Transfer),
+    /// The end of a fetch.
+    Fetched {
+        /// Which.
+        id: FetchId,
+        /// The file, or the parts that were asked for, exactly as sent.
+        result: Result<Bytes, FetchError>,
     },
 }
 
@@ -340,4 +352,47 @@ pub struct Listing {
     pub devices: Vec<Peer>,
     /// Whether there were too many to list.
     pub more: bool,
+}
+
+/// How far a file has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Transfer {
+    /// Whose file it is.
+    pub group: GroupId,
+    /// Which way it is going.
+    pub task: Task,
+    /// Sealed bytes that have arrived. This can fall, if a relay dies before it has stored them.
+    pub done: u64,
+    /// Sealed bytes in all.
+    pub total: u64,
+}
+
+/// What a [`Transfer`] is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Task {
+    /// Sending this message.
+    Sending(MessageId),
+    /// This fetch.
+    Fetching(FetchId),
+}
+
+impl Transfer {
+    /// Whether it has moved by a hundredth, which is worth an event.
+    pub(crate) fn is_news_after(&self, before: &Self) -> bool {
+        100 * self.done / self.total != 100 * before.done / before.total
+    }
+}
+
+/// Why a file could not be had. Being offline is no reason: a fetch waits.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    /// It has expired, or this device may not have it.
+    #[error(transparent)]
+    Refused(Denial),
+    /// Its bytes are not the ones that its message names, on three tries; or its key is wrong.
+    #[error(transparent)]
+    Bad(#[from] BadPart),
+    /// Its owner said to stop.
+    #[error("it was cancelled")]
+    Cancelled,
 }

@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::{Padding, Write};
 use hawser_protocol::wire::{Create, Enter, Follow, Reason};
-use hawser_protocol::{DeviceId, Window};
+use hawser_protocol::{Denial, DeviceId, Window};
 
 use crate::context::Scope;
 use crate::error::CommandError;
@@ -129,6 +129,16 @@ impl Group {
     ) -> Result<MessageId, CommandError> {
         self.check_open(self.outbox.is_full())?;
         Ok(self.outbox.push(content, self.wishes.last_id, cx))
+    }
+
+    /// Has a blank take the place of a queued message.
+    pub(crate) fn withdraw(&mut self, id: MessageId, denial: Denial, cx: &mut Scope) {
+        self.outbox.withdraw(id, denial, cx);
+    }
+
+    /// Whether a message is queued, and has not been refused or withdrawn.
+    pub(crate) fn means_to_send(&self, id: MessageId) -> bool {
+        self.outbox.letter(id).is_some_and(|letter| letter.refused.is_none())
     }
 
     pub(crate) fn wish(&mut self, wish: Wish, cx: &mut Scope) -> Result<WishId, CommandError> {

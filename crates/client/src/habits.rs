@@ -65,7 +65,10 @@ impl Habits {
                 (Words::Deleted, _) => return None,
                 _ if self.muted && !mention => return None,
                 (_, Some(_)) => "A disappearing message".into(),
-                _ => excerpt(said.text()?),
+                _ => match (said.text()?, &said.file) {
+                    ("", Some(file)) => file.safe_name(),
+                    (text, _) => excerpt(text),
+                },
             };
             Some(Alert { position: item.position, from: said.sender.person.clone(), text, mention })
         })

@@ -23,6 +23,7 @@ mod device;
 mod directory;
 mod error;
 mod event;
+mod files;
 mod group;
 pub mod habits;
 mod label;
@@ -43,8 +44,8 @@ pub use connection::{Action, LinkId};
 pub use device::{Device, PAYLOAD_BYTES};
 pub use error::CommandError;
 pub use event::{
-    Change, Doubt, Entered, Event, Failure, GapCause, GroupEvent, Lie, Listing, LookupId,
-    MessageId, Peer, Received, Upload, Via,
+    Change, Doubt, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Lie,
+    Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Upload, Via,
 };
 pub use group::{GroupView, NAME_BYTES, Status};
 pub use label::Label;

@@ -35,6 +35,7 @@ mod alerts;
 mod client;
 mod driver;
 mod error;
+mod files;
 mod freshness;
 mod habits;
 mod handle;

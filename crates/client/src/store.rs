@@ -53,6 +53,8 @@ pub(crate) enum Key {
     Package(u64),
     Revocations,
     Group(GroupId, Part),
+    /// A sealed part of a queued message's file.
+    FilePart(GroupId, MessageId, usize),
 }
 
 /// Names a part of one group's state. New variants go last.

@@ -12,7 +12,7 @@ mod scribe;
 
 use bytes::Bytes;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Policy};
+use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde::{Deserialize, Serialize};
 
 use crate::event::{MessageId, Peer};
@@ -162,6 +162,12 @@ impl Entry {
     /// The entry that was stored so.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, LoadError> {
         decode(bytes)
+    }
+
+    /// The file that it carries, if it is a message with one.
+    pub fn file(&self) -> Option<Attachment> {
+        let Kind::Message(message) = &self.kind else { return None };
+        Payload::parse(&message.payload)?.as_file().cloned()
     }
 
     /// The message, if it is one that another device sent.

@@ -8,6 +8,7 @@
 //! - [`rules`] judges commits, and the [`Window`] says which epochs' messages are still taken.
 //!   The relay and every member run this same code, so they cannot disagree.
 
+mod attachment;
 mod authority;
 mod certificate;
 mod id;
@@ -26,6 +27,7 @@ mod trust;
 mod window;
 pub mod wire;
 
+pub use attachment::{BadPart, digest_number};
 pub use authority::{Authority, Terms};
 pub use certificate::BadCredential;
 pub use id::BadId;

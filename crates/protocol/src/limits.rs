@@ -71,3 +71,18 @@ pub const FOUND_DEVICES: usize = 200;
 
 /// The most relays that a device remembers, the retired ones included.
 pub const RELAYS: usize = 256;
+
+/// The largest file.
+pub const FILE_BYTES: usize = 25 << 20;
+
+/// The largest sealed part of a file. All but the last are this large.
+pub const PART_BYTES: usize = 1 << 20;
+
+/// The most of a part in one Upload or Slice.
+pub const SLICE_BYTES: usize = 16 << 10;
+
+/// The most parts that one person may be uploading to one node.
+pub const PERSON_UPLOADS: usize = 8;
+
+/// The largest thumbnail.
+pub const THUMBNAIL_BYTES: usize = 16 << 10;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::wire::{Deletion, Edit, Message, Payload, Reaction, Text, payload::Kind};
+use crate::wire::{Attachment, Deletion, Edit, Message, Payload, Reaction, Text, payload::Kind};
 
 const VERSION: u32 = 1;
 
@@ -41,6 +41,14 @@ impl Payload {
     pub fn as_text(&self) -> Option<&str> {
         match &self.kind {
             Some(Kind::Text(text)) => Some(&text.body),
+            _ => None,
+        }
+    }
+
+    /// The file that it carries, if it has one that makes sense.
+    pub fn as_file(&self) -> Option<&Attachment> {
+        match &self.kind {
+            Some(Kind::Text(text)) => text.file.as_ref().filter(|file| file.is_sound()),
             _ => None,
         }
     }

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use crate::wire::{GroupId, Notice, Reason, Refusal, Request, Subject, request::Kind};
+use crate::attachment::digest_number;
+use crate::wire::{DatedPost, GroupId, Notice, Reason, Refusal, Request, Subject, request::Kind};
 
 /// Why something was refused, before it is known of which request.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -82,7 +83,7 @@ impl Request {
         let (subject, group, number) = match &self.kind {
             None | Some(Kind::Ping(_) | Kind::Credit(_)) => (Subject::Connection, none, 0),
             Some(Kind::Hello(_)) => (Subject::Hello, none, 0),
-            Some(Kind::Post(post)) => {
+            Some(Kind::Post(post) | Kind::DatedPost(DatedPost { post, .. })) => {
                 (Subject::Post, post.group, post.header().map_or(0, |header| header.sequence))
             }
             Some(Kind::Follow(follow)) => (Subject::Follow, follow.group, 0),
@@ -95,6 +96,8 @@ impl Request {
             Some(Kind::Claim(claim)) => (Subject::Claim, none, claim.id),
             Some(Kind::Lookup(lookup)) => (Subject::Lookup, none, lookup.id),
             Some(Kind::Revoke(_)) => (Subject::Revoke, none, 0),
+            Some(Kind::Upload(it)) => (Subject::Upload, it.group, digest_number(&it.digest)),
+            Some(Kind::Fetch(it)) => (Subject::Fetch, it.group, digest_number(&it.digest)),
         };
         About { subject, group, number }
     }

@@ -24,12 +24,13 @@ macro_rules! envelope {
 
 envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit), Follow(Follow),
     Enter(Enter), Create(Create), Ask(Ask), Propose(Propose), Commit(Commit), Stock(Stock),
-    Claim(Claim), Lookup(Lookup), Revoke(Revocation));
+    Claim(Claim), Lookup(Lookup), Revoke(Revocation), Upload(Upload), Fetch(Fetch),
+    DatedPost(DatedPost));
 
 envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong),
     Head(Head), Gap(Gap), Seat(Seat), Entry(Entry), Collect(Collect), Turn(Turn), Shelf(Shelf),
     Claimed(Claimed), Found(Found), Revoked(Revoked), Retry(Retry), Refusal(Refusal),
-    Relays(Relays), Stalled(Stalled), Resumed(Resumed));
+    Relays(Relays), Stalled(Stalled), Resumed(Resumed), Receipt(Receipt), Slice(Slice));
 
 /// Writes what must precede an encoded [`Record`] of this length to make it a [`RelayFrame`].
 ///

@@ -47,6 +47,8 @@ pub struct File {
     #[serde(default)]
     pub archive: Archive,
     #[serde(default)]
+    pub files: node::FileLimits,
+    #[serde(default)]
     pub web: Web,
 }
 
@@ -110,6 +112,7 @@ table!(Archive, "The `[archive]` table.":
     backlog_mib: u32 = 64,
     recent_mib: u32 = 256,
     cache_mib: u32 = 128,
+    file_cache_mib: u32 = 128,
     keeper_mib: u32 = 2048,
     repair_mib_per_s: u32 = 32,
     scrub_mib_per_s: u32 = 8,
@@ -176,7 +179,7 @@ impl Config {
 
     /// The node core's settings.
     pub fn node(&self) -> node::Settings {
-        let File { cluster, archive, .. } = &self.file;
+        let File { cluster, archive, files, .. } = &self.file;
         node::Settings {
             layout: self.federation.layout(),
             regions: self.federation.regions.clone(),
@@ -187,11 +190,13 @@ impl Config {
             uncommitted_bytes: (cluster.uncommitted_kib as usize) << 10,
             backlog_bytes: ((archive.backlog_mib as usize) << 20)
                 .max((archive.seal_kib as usize) << 11),
+            files: files.clone(),
             archive: hawser_archive::Config {
                 seal_bytes: (archive.seal_kib as usize) << 10,
                 seal_age: Duration::from_secs(archive.seal_age_s.into()),
                 recent_bytes: (archive.recent_mib as usize) << 20,
                 cache_bytes: (archive.cache_mib as usize) << 20,
+                blob_cache_bytes: (archive.file_cache_mib as usize) << 20,
                 keeper_bytes: u64::from(archive.keeper_mib) << 20,
                 repair_bytes_per_s: u64::from(archive.repair_mib_per_s) << 20,
                 scrub_bytes_per_s: u64::from(archive.scrub_mib_per_s) << 20,
@@ -229,7 +234,7 @@ impl File {
         if self.web.certificate.is_some() != self.web.key.is_some() {
             return Err("`web.certificate` and `web.key` go together".into());
         }
-        let Self { limits, cluster, archive, threads, .. } = self;
+        let Self { limits, cluster, archive, threads, files, .. } = self;
         let any = u32::MAX.into();
         let elections = 3 * u64::from(cluster.heartbeat_ms)..=any;
         for (key, value, range) in [
@@ -239,6 +244,7 @@ impl File {
             ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
             ("limits.requests_per_s", limits.requests_per_s.into(), 1..=any),
             ("limits.request_kib_per_s", limits.request_kib_per_s.into(), 1..=any),
+            ("limits.file_kib_per_s", limits.file_kib_per_s.into(), 1..=any),
             ("limits.burst_s", limits.burst_s.into(), 1..=any),
             ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
             ("limits.idle_s", limits.idle_s.into(), 1..=any),
@@ -248,6 +254,9 @@ impl File {
             ("cluster.election_timeout_ms", cluster.election_timeout_ms.into(), elections),
             ("cluster.snapshot_kib", cluster.snapshot_kib.into(), 1..=any),
             ("cluster.uncommitted_kib", cluster.uncommitted_kib.into(), 1..=any),
+            ("files.person_mib_per_day", files.person_mib_per_day.into(), 1..=any),
+            ("files.upload_mib", files.upload_mib.into(), 1..=any),
+            ("archive.file_cache_mib", archive.file_cache_mib.into(), 2..=any),
             ("archive.seal_kib", archive.seal_kib.into(), 1..=1 << 20),
             ("archive.repair_mib_per_s", archive.repair_mib_per_s.into(), 1..=any),
             ("archive.scrub_mib_per_s", archive.scrub_mib_per_s.into(), 1..=any),

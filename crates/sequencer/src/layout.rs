@@ -50,6 +50,8 @@ impl Layout {
     pub fn route(self, request: &Request, device: DeviceId) -> Route {
         Route::Leader(match &request.kind {
             Some(Kind::Post(post)) => self.group_shard(post.group),
+            Some(Kind::DatedPost(dated)) => self.group_shard(dated.post.group),
+            Some(Kind::Upload(upload)) => self.group_shard(upload.group),
             Some(Kind::Create(create)) => self.group_shard(create.group),
             Some(Kind::Ask(ask)) => self.group_shard(ask.group),
             Some(Kind::Propose(propose)) => self.group_shard(propose.group),
@@ -57,7 +59,7 @@ impl Layout {
             Some(Kind::Hello(_) | Kind::Stock(_)) => self.device_shard(device),
             Some(Kind::Claim(claim)) => self.device_shard(claim.device),
             Some(Kind::Revoke(revocation)) => self.device_shard(revocation.device),
-            Some(Kind::Enter(_) | Kind::Lookup(_))
+            Some(Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_))
             | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_))
             | None => return Route::Local,
         })

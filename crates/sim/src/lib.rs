@@ -17,6 +17,7 @@ mod check;
 mod coverage;
 mod dice;
 mod faults;
+mod files;
 mod operator;
 mod run;
 mod shape;

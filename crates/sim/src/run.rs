@@ -10,6 +10,7 @@ use crate::check::{self, Diary};
 use crate::coverage::Coverage;
 use crate::dice::{Dice, ms};
 use crate::faults::Faults;
+use crate::files;
 use crate::operator::Operator;
 use crate::shape::{Shape, Variant};
 use crate::users::Users;
@@ -61,6 +62,7 @@ fn play(world: &mut World) -> Verdict {
     let took = [5, 10, 20, 40, 90].into_iter().find(|s| world.now() - healed <= ms(s * 1000));
     world.coverage.hit(&format!("run: drained within {:2} s", took.unwrap_or(99)));
     users.all_talk(world);
+    files::fetch_all(world);
     drain(world, &mut operator)?;
     for group in world.ledger.groups() {
         let server = world.dice.pick(operator.survivors()).expect("a majority survives");

@@ -75,6 +75,7 @@ impl Shape {
             recent_bytes: dice.of([0, 0, 16 << 10, 1 << 20]),
             cache_bytes: dice.of([0, 16 << 10, 1 << 20]),
             keeper_bytes: dice.of([0, 0, 16 << 10, 1 << 20]),
+            blob_cache_bytes: dice.of([0, 4 << 20]),
             fetch_bytes: dice.of([4 << 10, 64 << 20]),
             scrub_rest: ms(dice.of([3000, 3_600_000])),
             ..Default::default()

@@ -9,6 +9,7 @@ use hawser_protocol::wire::{Policy, Who};
 
 use crate::check::{Command, Order};
 use crate::dice::ms;
+use crate::files;
 use crate::world::World;
 
 const GROUPS: usize = 3;
@@ -16,6 +17,8 @@ const GROUPS: usize = 3;
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Deed {
     Talk,
+    Attach,
+    Fetch,
     Create,
     Add,
     Remove,
@@ -29,8 +32,10 @@ enum Deed {
 }
 
 /// Each deed, and its weights in different runs.
-const HABITS: [(Deed, [usize; 3]); 11] = [
+const HABITS: [(Deed, [usize; 3]); 13] = [
     (Deed::Talk, [20, 40, 80]),
+    (Deed::Attach, [0, 3, 10]),
+    (Deed::Fetch, [0, 3, 10]),
     (Deed::Create, [1, 2, 2]),
     (Deed::Add, [6, 10, 14]),
     (Deed::Remove, [0, 2, 6]),
@@ -91,11 +96,16 @@ impl Users {
         match (deed, group) {
             (Deed::Sleep | Deed::Wake, _) => world.set_online(phone, deed == Deed::Wake),
             (Deed::Revoke, _) => revoke(world, phone),
+            (Deed::Fetch, _) => files::fetch_one(world, phone),
             (Deed::Create, _) => self.create(world, phone),
             (_, None) if self.groups == 0 => self.create(world, phone),
             (_, None) => {}
             (Deed::Talk, Some(group)) => {
                 (0..world.dice.of([1, 1, 2, 6])).for_each(|_| self.talk(world, phone, group));
+            }
+            (Deed::Attach, Some(group)) => {
+                self.messages += 1;
+                files::attach(world, phone, group, format!("f{}", self.messages));
             }
             (Deed::Add, Some(group)) => add(world, phone, group),
             (Deed::Remove, Some(group)) => remove(world, phone, group),

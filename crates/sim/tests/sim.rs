@@ -27,6 +27,8 @@ fn every_promise_holds_under_every_fault() {
     for path in [
         "archive: fetches from a keeper",
         "archive: fetches that had to be decoded",
+        "device: files fetched",
+        "device: files found expired",
         "device: seats lost",
         "fault: a node is lost for good",
         "fault: a phone dies just after a write",

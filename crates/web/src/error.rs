@@ -14,6 +14,8 @@ pub(crate) enum Error {
     Behind,
     #[error("with no admin the rules could never change again; make someone else an admin first")]
     LastAdmin,
+    #[error("that message has no file")]
+    NoFile,
     #[error("nothing was done: the group has no {0}")]
     Stranger(String),
 }

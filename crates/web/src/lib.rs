@@ -4,6 +4,7 @@
 //! Bytes cross as typed arrays, and all else as JSON in the shapes of `web/src/model.ts`.
 
 mod error;
+mod files;
 mod linking;
 mod notes;
 mod phone;
@@ -75,6 +76,22 @@ impl Core {
         Ok(())
     }
 
+    /// Queues a file, of which `about` says the rest. It is a command, as for [`Self::call`].
+    pub fn send_file(
+        &mut self,
+        about: &str,
+        file: Vec<u8>,
+        thumbnail: Vec<u8>,
+        now_ms: f64,
+    ) -> Result<(), JsError> {
+        Ok(self.0.send_file(
+            serde_json::from_str(about)?,
+            file.into(),
+            thumbnail.into(),
+            now_ms as u64,
+        )?)
+    }
+
     /// Says whether the browser has a network.
     pub fn set_online(&mut self, online: bool, now_ms: f64) {
         if online { self.0.device.go_online(now_ms as u64) } else { self.0.device.go_offline() }
@@ -100,7 +117,7 @@ impl Core {
         self.0.poll_timeout().map(|time_ms| time_ms as f64)
     }
 
-    /// `[changes, entries, notes]`, to save in one transaction before any other call.
+    /// `[changes, entries, notes, files]`, to save in one transaction before any other call.
     pub fn poll_batch(&mut self, now_ms: f64) -> Option<Array> {
         let batch = self.0.poll_batch(now_ms as u64)?;
         let changes = batch.changes.iter().map(|(key, value)| {
@@ -110,7 +127,10 @@ impl Core {
             Array::of2(&(*position as f64).into(), &bytes(&entry.to_bytes()))
         });
         let (changes, entries) = (changes.collect::<Array>(), entries.collect::<Array>());
-        Some(Array::of3(&changes, &entries, &batch.notes.into()))
+        let files = batch.files.iter().map(|(position, file)| {
+            Array::of2(&(*position as f64).into(), &file.as_deref().map_or(JsValue::NULL, bytes))
+        });
+        Some(Array::of4(&changes, &entries, &batch.notes.into(), &files.collect::<Array>()))
     }
 
     /// The last batch is durable.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use hawser_client::conversation::Conversation;
 use hawser_client::timeline::{Entry, Position, Scribe};
 use hawser_client::{CommandError, Device, Event, GroupEvent, LoadError};
@@ -9,6 +10,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
 
+use crate::files::Files;
 use crate::notes::Notes;
 use crate::rows;
 
@@ -20,7 +22,8 @@ pub(crate) struct Phone {
     pub(crate) backlogs: BTreeMap<GroupId, (u64, u64)>,
     /// Why the relays will not have this device.
     pub(crate) rejection: Option<String>,
-    scribe: Scribe,
+    pub(crate) files: Files,
+    pub(crate) scribe: Scribe,
     newest: Position,
     saved_notes: String,
     /// Whether the batch that is being saved holds one of the device's.
@@ -34,6 +37,8 @@ pub(crate) struct Batch {
     /// New entries, and then any that replace what is at their position.
     pub(crate) entries: Vec<(Position, Entry)>,
     pub(crate) notes: String,
+    /// Copies of files to keep or drop, in order.
+    pub(crate) files: Vec<(Position, Option<Bytes>)>,
 }
 
 impl Phone {
@@ -46,6 +51,7 @@ impl Phone {
             conversations: BTreeMap::new(),
             backlogs: BTreeMap::new(),
             rejection: None,
+            files: Files::default(),
             newest: 0,
             saved_notes: String::new(),
             saving_device: false,
@@ -73,7 +79,9 @@ impl Phone {
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let expiries = self.conversations.values().filter_map(Conversation::next_expiry_ms);
         let linking = self.notes.linking.as_ref().map(|linking| linking.wake_ms);
-        expiries.chain(linking).chain(self.device.poll_timeout()).min()
+        // A fetch ends between batches, and its copy needs one.
+        let copies = (!self.files.copies.is_empty()).then_some(0);
+        expiries.chain(copies).chain(linking).chain(self.device.poll_timeout()).min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
@@ -88,17 +96,24 @@ impl Phone {
         let (mut entries, told) = (Vec::new(), self.newest);
         for entry in self.scribe.write(&self.device, &batch.events, now_ms) {
             self.append(entry.clone());
+            self.files.note(self.newest, &entry);
             entries.push((self.newest, entry));
         }
+        let added = entries.len();
         for conversation in self.conversations.values_mut() {
             conversation.expire(now_ms);
             entries.extend(conversation.take_erasures());
         }
         self.alert(told);
+        let mut files = std::mem::take(&mut self.files.copies);
+        files.extend(entries[added..].iter().map(|(position, _)| (*position, None)));
         let notes = json!(self.notes).to_string();
-        let changed = self.saving_device || !entries.is_empty() || notes != self.saved_notes;
+        let changed = self.saving_device
+            || !entries.is_empty()
+            || !files.is_empty()
+            || notes != self.saved_notes;
         self.saved_notes.clone_from(&notes);
-        changed.then_some(Batch { changes: batch.changes, entries, notes })
+        changed.then_some(Batch { changes: batch.changes, entries, notes, files })
     }
 
     pub(crate) fn handle_saved(&mut self) {
@@ -111,6 +126,11 @@ impl Phone {
         let mut news: Vec<_> = std::mem::take(&mut self.alerts).into_values().collect();
         while let Some(event) = self.device.poll_event() {
             news.push(self.notice(event).unwrap_or_else(|| json!({ "news": "changed" })));
+        }
+        if self.files.copies.is_empty() {
+            news.extend(self.files.ended.drain(..).map(|(id, result)| {
+                answer(id.to_string(), result.map(|()| Value::Null).map_err(|it| it.to_string()))
+            }));
         }
         news.dedup();
         news
@@ -152,7 +172,8 @@ impl Phone {
                 self.backlogs.retain(|_, (done, total)| done < total);
             }
             Event::Group(group, GroupEvent::Removed { .. }) => drop(self.backlogs.remove(&group)),
-            Event::Group(..) => {}
+            Event::Group(..) | Event::Transfer(_) => {}
+            Event::Fetched { id, result } => self.handle_fetched(id, result),
             Event::Found { id, result } => {
                 if let Some(linking) = &mut self.notes.linking {
                     linking.handle_found(id, result.as_ref().ok());

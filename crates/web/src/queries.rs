@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hawser_client::timeline::Position;
-use hawser_client::{Doubt, GroupView, Status, agreement_code};
+use hawser_client::{Doubt, GroupView, Status, Task, agreement_code};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
 
 use crate::phone::Phone;
-use crate::rows;
+use crate::{files, rows};
 
 /// How many rows of a timeline the page has at once.
 const WINDOW: usize = 120;
@@ -81,11 +81,17 @@ pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) 
     let middle = items.partition_point(|item| item.position < around.unwrap_or(Position::MAX));
     let end = (middle + WINDOW / 2).max(WINDOW).min(items.len());
     let (start, me) = (end.saturating_sub(WINDOW), phone.device.person());
-    let shown = items[start..end].iter().filter_map(|it| Some(rows::row(conversation?, it, me)));
+    let shown = items[start..end].iter().filter_map(|item| {
+        let mut row = rows::row(conversation?, item, me);
+        row["progress"] = json!(phone.fetch_progress(item.position));
+        Some(row)
+    });
     let unsent = phone.device.group(group).into_iter().flat_map(|group| group.unsent());
     let unsent = unsent.filter_map(|(id, bytes)| {
         let payload = Payload::parse(bytes)?;
-        Some(json!({ "id": id, "text": payload.as_text() }))
+        let (file, progress) =
+            (payload.as_file().map(files::describe), phone.progress(group, Task::Sending(id)));
+        Some(json!({ "id": id, "text": payload.as_text(), "file": file, "progress": progress }))
     });
     json!({
         "rows": shown.collect::<Value>(),

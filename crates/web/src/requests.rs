@@ -33,6 +33,8 @@ pub(crate) enum Request {
     React { group: String, record: u64, emoji: String },
     Edit { group: String, record: u64, text: String },
     Delete { group: String, record: u64 },
+    Cancel { group: String, id: u64 },
+    CancelFetch { position: Position },
     Label { group: String, name: String, topic: String },
     Add { group: String, people: Vec<String> },
     Remove { group: String, people: Vec<String> },
@@ -50,6 +52,7 @@ pub(crate) enum Request {
     // These answer with a ticket, and the news brings the rest.
     Lookup { person: String, prefix: bool },
     Revoke { device: String },
+    Fetch { group: String, position: Position },
 }
 
 #[derive(Deserialize)]
@@ -92,7 +95,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Send { group, text, reply_to } => {
             let lifetime_s = phone.notes.habits(group.parse()?).lifetime_s;
-            let text = Text { body: text, reply_to: reply_to.unwrap_or_default(), lifetime_s };
+            let text =
+                Text { body: text, reply_to: reply_to.unwrap_or_default(), lifetime_s, file: None };
             send(phone, &group, text.into())?
         }
         Request::React { group, record, emoji } => {
@@ -100,6 +104,14 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Edit { group, record, text } => send(phone, &group, Payload::edit(record, text))?,
         Request::Delete { group, record } => send(phone, &group, Payload::deletion(record))?,
+        Request::Cancel { group, id } => {
+            phone.device.cancel_file(group.parse()?, id, now_ms);
+            Value::Null
+        }
+        Request::CancelFetch { position } => {
+            phone.cancel_fetch(position);
+            Value::Null
+        }
         Request::Label { group, name, topic } => {
             let label = Label { name: &name, topic: &topic }.to_string();
             phone.device.rename(group.parse()?, &label, now_ms)?.into()
@@ -165,6 +177,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
 
         Request::Lookup { person, prefix } => {
             json!({ "ticket": phone.device.lookup(&person, prefix, now_ms).to_string() })
+        }
+        Request::Fetch { group, position } => {
+            json!({ "ticket": phone.fetch(group.parse()?, position, now_ms)?.to_string() })
         }
         Request::Revoke { device } => {
             phone.device.revoke(device.parse()?, now_ms);

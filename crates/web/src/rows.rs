@@ -9,6 +9,8 @@ use hawser_client::{Label, Listing, Peer};
 use hawser_protocol::wire::{Payload, Policy, Who};
 use serde_json::{Value, json};
 
+use crate::files;
+
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
 
@@ -51,6 +53,7 @@ fn message(conversation: &Conversation, said: &Said, me: &str) -> Value {
         "mine": said.sender.person == me,
         "record": said.record,
         "text": said.text(),
+        "file": said.file.as_deref().map(files::describe),
         "deleted": said.words == Words::Deleted,
         "edited": said.is_edited(),
         "mentionsMe": said.mentions(me),
@@ -83,7 +86,8 @@ fn notice(kind: &Kind) -> Value {
         Kind::Failed { reason, payload } => {
             let payload = payload.as_deref().and_then(Payload::parse);
             let text = payload.as_ref().and_then(Payload::as_text);
-            json!({ "kind": "failed", "reason": reason, "text": text })
+            let file = payload.as_ref().and_then(Payload::as_file).map(files::describe);
+            json!({ "kind": "failed", "reason": reason, "text": text, "file": file })
         }
         Kind::Undecryptable { sender, .. } => {
             json!({ "kind": "undecryptable", "from": sender.person })

@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use hawser_archive::{
-    Archive, Config, Disk, Done, Fault, Job, Node, NodeId, Output, Page, Record, Role, ShardId,
-    Snapshot, Stream, Ticket, Unavailable,
+    Archive, BlobName, Config, Disk, Done, Fault, Job, Node, NodeId, Output, Page, Record, Role,
+    ShardId, Snapshot, Stream, Ticket, Unavailable,
 };
 
 #[derive(Clone)]
@@ -20,6 +20,7 @@ pub(crate) enum Entry {
     Records(Vec<(Stream, Record)>),
     Control(Bytes),
     Expire { before_time_ms: u64 },
+    ExpireBlobs { before_time_ms: u64 },
 }
 
 #[derive(Clone, Default)]
@@ -42,6 +43,7 @@ pub(crate) struct Process {
     pub applied: Vec<u64>,
     /// Each with the `applied` of when it was given.
     pub answers: BTreeMap<Ticket, (Vec<u64>, Result<Page, Unavailable>)>,
+    pub blobs_read: BTreeMap<BlobName, Result<Bytes, Unavailable>>,
     pub paused_until: Duration,
     captured: Vec<VecDeque<(u64, Snapshot)>>,
     serial: u64,
@@ -127,6 +129,7 @@ impl<D: Disk> Cluster<D> {
             archive,
             applied: vec![0; shards],
             answers: BTreeMap::new(),
+            blobs_read: BTreeMap::new(),
             paused_until: Duration::ZERO,
             captured: vec![VecDeque::new(); shards],
             serial: self.serial,
@@ -248,6 +251,9 @@ impl<D: Disk> Cluster<D> {
                 }
                 Entry::Control(entry) => archive.apply(shard, entry).unwrap(),
                 Entry::Expire { before_time_ms } => archive.expire(shard, *before_time_ms),
+                Entry::ExpireBlobs { before_time_ms } => {
+                    archive.expire_blobs(shard, *before_time_ms)
+                }
             }
             applied[index] += 1;
             let snapshot = archive.capture(shard).filter(|_| self.trims);
@@ -302,6 +308,10 @@ impl<D: Disk> Cluster<D> {
                     let answer = (process.applied.clone(), result);
                     assert!(process.answers.insert(ticket, answer).is_none(), "answered twice");
                 }
+                Output::BlobRead { name, result } => {
+                    drop(self.process(node).blobs_read.insert(name, result))
+                }
+                Output::BlobStored(..) => {}
                 Output::Stored(shard) => self.trim(node, shard),
                 Output::Fault(fault) => self.faults.push(fault),
             }

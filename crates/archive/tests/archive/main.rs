@@ -1,5 +1,6 @@
 //! Archives in a simulated cluster, with every answer checked against what was appended.
 
+mod blobs;
 mod chaos;
 mod cluster;
 mod disk;

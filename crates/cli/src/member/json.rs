@@ -3,7 +3,7 @@
 use hawser_client::timeline::{Cause, Entry, Kind, Position};
 use hawser_client::{GroupView, Label, Peer};
 use hawser_protocol::wire::payload::Kind as Says;
-use hawser_protocol::wire::{Payload, Policy};
+use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde_json::{Value, json};
 
 use super::text::{status, who};
@@ -31,6 +31,11 @@ pub(super) fn group(group: GroupView) -> Value {
         "devices": group.member_count(),
         "unsent": group.unsent().count(),
     })
+}
+
+pub(super) fn file(file: &Attachment) -> Value {
+    let Attachment { media_type, size, width, height, .. } = file;
+    json!({ "name": file.safe_name(), "media_type": media_type, "size": size, "width": width, "height": height })
 }
 
 pub(super) fn hex(bytes: &[u8]) -> String {
@@ -83,6 +88,7 @@ fn payload(bytes: &[u8]) -> Value {
         Some(Says::Text(it)) => json!({
             "kind": "message",
             "text": it.body,
+            "file": it.file.as_ref().filter(|it| it.is_sound()).map(file),
             "reply_to": (it.reply_to != 0).then_some(it.reply_to),
             "lifetime_s": (it.lifetime_s != 0).then_some(it.lifetime_s),
         }),

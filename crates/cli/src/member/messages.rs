@@ -43,6 +43,7 @@ pub(super) async fn search(args: Search, session: &Session) -> Result<()> {
             "time_ms": time_ms,
             "sender": shape::peer(&said.sender),
             "text": said.text(),
+            "file": said.file.as_deref().map(shape::file),
             "edited": said.is_edited(),
             "reply_to": said.reply_to,
             "reactions": said.reactions,

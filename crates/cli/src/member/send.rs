@@ -3,7 +3,9 @@
 use std::io::{IsTerminal, stdin};
 
 use anyhow::{Context, Result};
+use hawser_client::native::Ticket;
 use hawser_client::timeline::Kind;
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -25,6 +27,13 @@ pub(crate) struct Args {
     which: Which,
     /// What to say. With none, each line of standard input is a message
     text: Vec<String>,
+    #[command(flatten)]
+    manner: Manner,
+}
+
+/// How a message is sent.
+#[derive(clap::Args)]
+pub(super) struct Manner {
     /// Answer the message with this number, which `hawser search` shows
     #[arg(long, value_name = "NUMBER")]
     reply_to: Option<u64>,
@@ -33,21 +42,40 @@ pub(crate) struct Args {
     disappear: Option<u32>,
     /// Make the command safe to repeat: a repeat with the same key sends nothing twice
     #[arg(long, value_name = "KEY")]
-    once: Option<String>,
+    pub(super) once: Option<String>,
     /// Only queue it, for the next command that connects
     #[arg(long)]
     no_wait: bool,
 }
 
+impl Manner {
+    /// A message with no words yet.
+    pub(super) async fn blank(&self, group: GroupId, session: &Session) -> Result<Text> {
+        let lifetime_s = self.disappear.unwrap_or(session.client.habits(group).await?.lifetime_s);
+        Ok(Text { reply_to: self.reply_to.unwrap_or(0), lifetime_s, ..Text::default() })
+    }
+
+    /// Waits until a message is saved, if that is wanted.
+    pub(super) async fn see_off(&self, ticket: Ticket, session: &Session) -> Result<()> {
+        if !self.no_wait
+            && let Kind::Message(message) =
+                session.finish(session.client.outcome(ticket)).await?.kind
+        {
+            let (group, record, epoch) = (ticket.group.to_string(), message.record, message.epoch);
+            session.say(json!({ "group": group, "record": record, "epoch": epoch }), "")?;
+        }
+        Ok(())
+    }
+}
+
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (group, client) = (args.which.find(session).await?, &session.client);
     let (mut lines, mut tickets) = (lines(args.text), Vec::new());
-    let lifetime_s = args.disappear.unwrap_or(client.habits(group).await?.lifetime_s);
-    let reply_to = args.reply_to.unwrap_or(0);
-    let payload = |body| Text { body, reply_to, lifetime_s }.into();
+    let blank = args.manner.blank(group, session).await?;
+    let payload = |body| Text { body, ..blank.clone() }.into();
     let mut batch = Vec::new();
     while lines.recv_many(&mut batch, BATCH).await > 0 {
-        let key = |number| args.once.as_ref().map(|key| format!("{key}/{number}"));
+        let key = |number| args.manner.once.as_ref().map(|key| format!("{key}/{number}"));
         let numbered = (tickets.len() + 1..).zip(batch.drain(..));
         let queueing = async {
             let messages = numbered.map(|(number, line)| Ok((key(number), payload(line?))));
@@ -63,12 +91,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             }
         }
     }
-    for ticket in tickets.into_iter().filter(|_| !args.no_wait) {
-        if let Kind::Message(message) = session.finish(client.outcome(ticket)).await?.kind {
-            let (record, epoch) = (message.record, message.epoch);
-            session
-                .say(json!({ "group": group.to_string(), "record": record, "epoch": epoch }), "")?;
-        }
+    for ticket in tickets {
+        args.manner.see_off(ticket, session).await?;
     }
     Ok(())
 }

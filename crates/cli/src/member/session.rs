@@ -7,7 +7,7 @@ use hawser_client::native::{Client, Error, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Errand, Kind};
 use hawser_client::{CommandError, Device, GroupView};
 use hawser_protocol::GroupId;
-use indicatif::ProgressBar;
+use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -103,7 +103,7 @@ impl Session {
     async fn wait<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
         let (patience, state) = (self.options.timeout.unwrap_or(patience), self.client.state());
         let (mut work, began) = (std::pin::pin!(work), Instant::now());
-        let (mut since, mut backlog) = (began, (0, 0));
+        let (mut since, mut backlog) = (began, Default::default());
         let spinner = ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
         loop {
             tokio::select! {
@@ -112,7 +112,7 @@ impl Session {
                 () = sleep(SPIN.min(patience)) => {}
             }
             let state = state.borrow();
-            let now = progress(&state);
+            let now = (progress(&state), transferred(&state));
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }
@@ -143,10 +143,19 @@ pub(super) fn progress(state: &State) -> (u64, u64) {
     state.backlogs.values().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
 }
 
+/// Bytes done and in all, over the files that are on their way.
+fn transferred(state: &State) -> (u64, u64) {
+    state.transfers.iter().fold((0, 0), |sum, it| (sum.0 + it.done, sum.1 + it.total))
+}
+
 fn doing(state: &State) -> String {
     match (&state.relay, progress(state)) {
         _ if !state.running => "Waiting for the other hawser that is using this device".into(),
         (None, _) => "Looking for a relay".into(),
+        (Some(_), (_, 0)) if !state.transfers.is_empty() => {
+            let (done, total) = transferred(state);
+            format!("Transferring: {} of {}", HumanBytes(done), HumanBytes(total))
+        }
         (Some(relay), (_, 0)) => format!("Waiting for {relay}"),
         (Some(_), (done, total)) => format!("Catching up: {done} of {total}"),
     }

@@ -8,7 +8,8 @@ use hawser_client::conversation::{Said, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
 use hawser_client::{Label, Peer, Status};
 use hawser_protocol::wire::payload::Kind as Says;
-use hawser_protocol::wire::{Payload, Policy, Who};
+use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
+use indicatif::HumanBytes;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
@@ -98,7 +99,9 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
     let (style, words) = match &entry.kind {
         Kind::Message(message) => {
             let (name, ink) = (line(&message.sender.person), ink(&message.sender.person));
-            (Style::new(), format!("{ink}{name}:{ink:#} {}", payload(&message.payload)))
+            let number = entry.file().and(message.record).map(|it| format!("{DIM}#{it}{DIM:#} "));
+            let (number, words) = (number.unwrap_or_default(), payload(&message.payload));
+            (Style::new(), format!("{ink}{name}:{ink:#} {number}{words}"))
         }
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
         Kind::Done { .. } => return None,
@@ -132,8 +135,10 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
 /// What a message says. Its later lines are marked as such.
 pub(super) fn payload(bytes: &[u8]) -> String {
     match Payload::parse(bytes).and_then(|it| it.kind) {
-        Some(Says::Text(text)) if text.reply_to == 0 => lines(&text.body),
-        Some(Says::Text(text)) => format!("[to #{}] {}", text.reply_to, lines(&text.body)),
+        Some(Says::Text(text)) => {
+            let words = captioned(text.file.as_ref().filter(|it| it.is_sound()), &text.body);
+            if text.reply_to == 0 { words } else { format!("[to #{}] {words}", text.reply_to) }
+        }
         Some(Says::Edit(edit)) => format!("[edits #{}] {}", edit.record, lines(&edit.body)),
         Some(Says::Reaction(it)) => format!("[reacts to #{}] {}", it.record, line(&it.emoji)),
         Some(Says::Deletion(it)) => format!("[deletes #{}]", it.record),
@@ -144,7 +149,7 @@ pub(super) fn payload(bytes: &[u8]) -> String {
 /// A message as it now reads, with its number and its reactions.
 pub(super) fn said(time_ms: u64, said: &Said) -> String {
     let words = match &said.words {
-        Words::Text(text) => lines(text),
+        Words::Text(text) => captioned(said.file.as_deref(), text),
         Words::Deleted => "[deleted]".into(),
         Words::Unreadable => UNREADABLE.into(),
     };
@@ -155,6 +160,11 @@ pub(super) fn said(time_ms: u64, said: &Said) -> String {
     let number = said.record.map_or("?".into(), |record| record.to_string());
     let (time, name, ink) = (time(time_ms), line(&said.sender.person), ink(&said.sender.person));
     format!("{DIM}#{number} {time}{DIM:#} {ink}{name}:{ink:#} {words}{DIM}{notes}{DIM:#}")
+}
+
+fn captioned(file: Option<&Attachment>, text: &str) -> String {
+    let file = file.map(|it| format!("[file {}, {}] ", it.safe_name(), HumanBytes(it.size.into())));
+    file.unwrap_or_default() + &lines(text)
 }
 
 fn lines(text: &str) -> String {

@@ -6,6 +6,7 @@ mod bad_input;
 mod commands;
 mod crashes;
 mod faults;
+mod files;
 mod fleet;
 mod foreign;
 mod history;

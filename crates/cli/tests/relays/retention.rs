@@ -19,7 +19,7 @@ fn archived(fleet: &Fleet) -> u64 {
 }
 
 /// Moves the clocks, and waits until every shard has swept out what has expired by then.
-fn skip_to(fleet: &Fleet, days: f64) {
+pub(crate) fn skip_to(fleet: &Fleet, days: f64) {
     let applied = || -> Vec<_> {
         let shards = fleet.status(0)["shards"].take();
         shards.as_array().unwrap().iter().map(|shard| shard["applied"].as_u64()).collect()
@@ -34,7 +34,7 @@ fn skip_to(fleet: &Fleet, days: f64) {
 }
 
 /// Leaves nothing in any node's memory.
-fn restart(fleet: &mut Fleet) {
+pub(crate) fn restart(fleet: &mut Fleet) {
     (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
     (0..3).for_each(|node| fleet.launch(node));
     (0..3).for_each(|node| fleet.await_ready(node));

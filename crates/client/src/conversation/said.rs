@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use hawser_protocol::wire::Attachment;
+
 use crate::event::Peer;
 use crate::timeline::{Errand, Message, Position};
 
@@ -16,6 +18,8 @@ pub struct Said {
     pub epoch: Option<u64>,
     /// What it says now.
     pub words: Words,
+    /// The file that it carries, of which the words are the caption.
+    pub file: Option<Box<Attachment>>,
     /// The record of the message that it answers.
     pub reply_to: Option<u64>,
     /// Each person's reaction.
@@ -52,6 +56,7 @@ impl Said {
             record: message.record,
             epoch: message.epoch,
             words: Words::Unreadable,
+            file: None,
             reply_to: None,
             reactions: BTreeMap::new(),
             expires_ms: None,
@@ -65,6 +70,14 @@ impl Said {
             Words::Text(text) => Some(text),
             Words::Deleted | Words::Unreadable => None,
         }
+    }
+
+    pub(super) fn searchable(&self) -> Option<String> {
+        let text = self.text()?.to_lowercase();
+        Some(match &self.file {
+            Some(file) => format!("{text} {}", file.name.to_lowercase()),
+            None => text,
+        })
     }
 
     /// Whether its sender has changed it.

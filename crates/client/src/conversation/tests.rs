@@ -59,7 +59,7 @@ fn only_its_sender_edits_or_deletes_a_message() {
 #[test]
 fn a_deleted_message_leaves_none_of_its_words() {
     let mut entries = timeline([
-        ("ada", Text { body: "secret one".into(), reply_to: 0, lifetime_s: 1 }.into()),
+        ("ada", Text { body: "secret one".into(), reply_to: 0, lifetime_s: 1, file: None }.into()),
         ("ada", Payload::edit(1, "secret two")),
         ("bram", Payload::reaction(1, "👍")),
         ("ada", Payload::deletion(1)),
@@ -72,9 +72,9 @@ fn a_deleted_message_leaves_none_of_its_words() {
 #[test]
 fn a_message_disappears_on_time_with_its_edits() {
     let mut entries = timeline([
-        ("ada", Text { body: "secret one".into(), reply_to: 0, lifetime_s: 60 }.into()),
+        ("ada", Text { body: "secret one".into(), reply_to: 0, lifetime_s: 60, file: None }.into()),
         ("ada", Payload::edit(1, "secret two")),
-        ("bram", Text { body: "Noted".into(), reply_to: 1, lifetime_s: 0 }.into()),
+        ("bram", Text { body: "Noted".into(), reply_to: 1, lifetime_s: 0, file: None }.into()),
     ]);
     assert_eq!(words(&read(&mut entries, 60_999)), [Some("secret two"), Some("Noted")]);
     assert!(holds(&entries, "secret"));

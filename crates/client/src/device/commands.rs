@@ -197,7 +197,7 @@ impl Device {
         Ok(id)
     }
 
-    fn command<T>(
+    pub(super) fn command<T>(
         &mut self,
         id: GroupId,
         now_ms: u64,
@@ -210,12 +210,12 @@ impl Device {
         result
     }
 
-    fn hurry(&mut self) {
+    pub(super) fn hurry(&mut self) {
         self.connection.hurry(self.cx.now_ms);
         self.settle();
     }
 }
 
-fn check_length(length: usize, limit: usize) -> Result<(), CommandError> {
+pub(super) fn check_length(length: usize, limit: usize) -> Result<(), CommandError> {
     if length <= limit { Ok(()) } else { Err(CommandError::TooLarge { limit }) }
 }

@@ -95,6 +95,8 @@ impl Device {
             Kind::Revoked(revoked) => {
                 self.directory.handle_revoked(revoked.device, Ok(()), &mut self.cx)
             }
+            Kind::Receipt(receipt) => self.handle_receipt(&receipt),
+            Kind::Slice(slice) => self.handle_slice(&slice),
             Kind::Retry(_) => self.retry(),
             Kind::Stalled(stall) => {
                 self.connection.stalled(stall.dial_every_ms, &mut self.cx.chance, self.cx.now_ms)
@@ -111,6 +113,7 @@ impl Device {
     }
 
     fn retry(&mut self) {
+        self.cx.uploads.rewind();
         self.shelf.rewind();
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
@@ -144,6 +147,7 @@ impl Device {
         self.shelf.repeat.reset();
         self.directory.rewind();
         self.directory.repeat.reset();
+        self.restart_files();
         let cursors =
             self.groups.iter_mut().filter_map(|(id, group)| group.greet(&self.cx.scope(*id)));
         let hello = Hello {
@@ -200,6 +204,8 @@ impl Device {
     fn handle_refusal(&mut self, refusal: &Refusal) {
         let group = match refusal.subject() {
             Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
+            Subject::Upload => return self.handle_upload_refusal(refusal),
+            Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
             Subject::Claim | Subject::Lookup => self.asker(refusal.number),
             Subject::Revoke => None,
             _ => Some(refusal.group),

@@ -56,6 +56,10 @@ impl Device {
                 Key::Package(number) => device.shelf.load_package(number, value)?,
                 Key::Revocations => device.directory.revocations = decode(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
+                Key::FilePart(group, message, _) => {
+                    let (digest, part) = decode(value)?;
+                    device.cx.uploads.push(group, message, digest, part, false);
+                }
             }
         }
         for (id, parts) in groups {
@@ -108,6 +112,9 @@ impl Device {
             Key::Package(number) => self.shelf.save_package(*number),
             Key::Revocations => Some(encode(&self.directory.revocations)),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
+            &Key::FilePart(group, message, index) => {
+                Some(encode(&self.cx.uploads.part(group, message, index)?))
+            }
         }
     }
 }

@@ -9,13 +9,14 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hawser_protocol::limits::RETENTION_MS;
-use hawser_protocol::wire::{MessageBody, Post, Reason, Record, Refusal};
+use hawser_protocol::wire::{DatedPost, MessageBody, Post, Reason, Record, Refusal};
 use hawser_protocol::{Denial, Window, tag_in, tagged_data};
 use serde::{Deserialize, Serialize};
 
 use super::content::Content;
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
+use crate::files::Clearance;
 use crate::repeat::Repeat;
 use crate::store::Part;
 use crate::wish::WishId;
@@ -48,7 +49,7 @@ pub(super) struct Letter {
     fingerprints: Vec<Fingerprint>,
     /// Set once the relay has refused it for good. A blank then goes in its place.
     #[serde(with = "crate::store::denial")]
-    refused: Option<Denial>,
+    pub(super) refused: Option<Denial>,
 }
 
 /// The outbox's share of the group's header.
@@ -117,8 +118,8 @@ impl Outbox {
         id
     }
 
-    /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`.
-    /// `seal` encrypts for `epoch`, given the authenticated data and a plaintext.
+    /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`, or
+    /// for its file. `seal` encrypts for `epoch`, given the authenticated data and a plaintext.
     pub(super) fn post(
         &mut self,
         epoch: u64,
@@ -133,10 +134,20 @@ impl Outbox {
             if held_by.is_some_and(|wish| wish <= letter.after) {
                 break;
             }
+            let until_ms = match cx.device.uploads.clearance(cx.group, letter.id) {
+                _ if letter.refused.is_some() => None,
+                Clearance::NoFile => None,
+                Clearance::Until(until_ms) => Some(until_ms),
+                Clearance::NotYet => break,
+            };
             let sequence = self.counters.taken + 1 + self.posted as u64;
             let Some(ciphertext) = letter.seal(epoch, sequence, &mut seal, cx) else { break };
             bytes += ciphertext.len();
-            cx.device.request(Post { group: cx.group, ciphertext }, &mut self.repeat);
+            let post = Post { group: cx.group, ciphertext };
+            match until_ms {
+                Some(until_ms) => cx.device.request(DatedPost { post, until_ms }, &mut self.repeat),
+                None => cx.device.request(post, &mut self.repeat),
+            }
             self.posted += 1;
         }
         if self.posted > 0 {
@@ -257,11 +268,24 @@ impl Outbox {
             // The commit that explains these is on its way, and the timer is there if it is not.
             Reason::WrongEpoch | Reason::Forbidden => {}
             reason if reason.is_final() && letter.refused.is_none() => {
-                (letter.refused, letter.sealed) = (Some(reason.because(&refusal.detail)), None);
-                cx.touch(Part::Letter(letter.id));
-                self.rewind();
+                let id = letter.id;
+                self.withdraw(id, reason.because(&refusal.detail), cx);
+            }
+            Reason::Unavailable => {
+                cx.device.uploads.doubt(cx.group, letter.id);
+                cx.device.put_off(refusal, &mut self.repeat);
             }
             _ => cx.device.put_off(refusal, &mut self.repeat),
+        }
+    }
+
+    /// Has a blank go in a letter's place. A ciphertext that was made before may still get in first.
+    pub(super) fn withdraw(&mut self, id: MessageId, denial: Denial, cx: &mut Scope) {
+        if let Some(letter) = self.letters.iter_mut().find(|it| it.id == id && it.refused.is_none())
+        {
+            (letter.refused, letter.sealed) = (Some(denial), None);
+            cx.touch(Part::Letter(id));
+            self.rewind();
         }
     }
 

@@ -23,7 +23,7 @@ const PAGE: usize = 1000;
 /// An open device. Clones share it, and it stays connected until the last is dropped.
 #[derive(Clone)]
 pub struct Client {
-    handle: Handle,
+    pub(super) handle: Handle,
 }
 
 /// Stands for something that is on disk and will be done. See [`Client::outcome`].
@@ -309,6 +309,9 @@ fn queue(
     payload: &Payload,
 ) -> Result<Ticket, Error> {
     let note = key.map(|key| format!("sent/{group}/{key}"));
-    let id = tenure.send(store, group, payload.to_bytes(), note)?;
+    let id = tenure.send(store, group, note, |device, now_ms| {
+        let bytes = payload.to_bytes();
+        Ok((device.send(group, bytes.clone(), now_ms)?, bytes))
+    })?;
     Ok(Ticket { group, errand: Errand::Message(id) })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hawser_protocol::{BadCredential, Denial};
 
-use crate::{CommandError, LoadError};
+use crate::{CommandError, FetchError, LoadError};
 
 /// Why a call to a [`Client`](super::Client) failed. Being offline is never an error.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -38,6 +38,12 @@ pub enum Error {
     /// The relay or the group's rules turned it down.
     #[error("{0}")]
     Refused(String),
+    /// The message has no file, or has been erased.
+    #[error("that message has no file")]
+    NoFile,
+    /// A file could not be had.
+    #[error("cannot fetch the file: {0}")]
+    Fetch(FetchError),
     /// The database is not what this version wrote.
     #[error(transparent)]
     Load(#[from] LoadError),

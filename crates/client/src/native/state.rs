@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hawser_protocol::GroupId;
 
 use super::Error;
+use crate::Transfer;
 use crate::timeline::Position;
 
 /// How a [`Client`](super::Client) stands, for a status line or a progress bar.
@@ -18,6 +19,8 @@ pub struct State {
     pub relay: Option<String>,
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
+    /// The files that this process is sending or fetching.
+    pub transfers: Vec<Transfer>,
     /// Why nothing more will come from the relays, if nothing will.
     pub failure: Option<Error>,
 }
@@ -26,5 +29,6 @@ impl State {
     pub(super) fn differs_from(&self, other: &Self) -> bool {
         (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
             != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
+            || self.transfers != other.transfers
     }
 }

@@ -4,6 +4,7 @@
 //! has returned, no file holds the seed of a value that it replaced. That is why the journal is
 //! a truncated one: a write-ahead log keeps old pages.
 
+mod copies;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,8 @@ use crate::LoadError;
 use crate::timeline::{Entry, Errand, Position};
 
 const FILE: &str = "device.db";
-const VERSION: u32 = 1;
+/// The first had no copies of files, and is given their table when it is opened.
+const VERSION: u32 = 2;
 /// The note that holds the digest of the last save's marks.
 const FRESHNESS: &str = "freshness";
 /// How long to wait for another process's transaction.
@@ -72,6 +74,10 @@ impl Store {
         let db = connect(dir)?;
         match version(&db)? {
             0 => return Err(Error::NotEnrolled(dir.into())),
+            1 => {
+                db.execute_batch(include_str!("store/schema.sql"))?;
+                db.pragma_update(None, "user_version", VERSION)?;
+            }
             VERSION => {}
             other => return Err(LoadError::Format(other).into()),
         }
@@ -134,13 +140,15 @@ impl Store {
         Ok(tx.commit()?)
     }
 
-    /// Puts entries in place of those at their positions. Any process may do this.
+    /// Puts entries in place of those at their positions, and drops their files. Any process may
+    /// do this.
     pub(super) fn replace(&self, entries: &[(Position, Entry)]) -> Result<(), Error> {
         let tx = self.db.unchecked_transaction()?;
         for (position, entry) in entries {
             let (seed, sealed) = self.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
             tx.prepare_cached("UPDATE timeline SET seed = ?, sealed = ? WHERE position = ?")?
                 .execute(params![seed, sealed, position])?;
+            tx.prepare_cached("DELETE FROM copies WHERE position = ?")?.execute([position])?;
         }
         Ok(tx.commit()?)
     }

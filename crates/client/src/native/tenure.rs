@@ -13,11 +13,16 @@ use super::seal::random;
 use super::store::{Notes, Store};
 use super::{Error, State};
 use crate::timeline::Scribe;
-use crate::{Config, Device, Event, GroupEvent, GroupView, Listing, LookupId, MessageId, Status};
+use crate::{
+    CommandError, Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId,
+    MessageId, Status,
+};
 
 const REGION: &str = "region";
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
+/// The same for a part of a file, which would otherwise start again.
+const FETCH_LEASE: Duration = Duration::from_secs(15);
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, Error>>;
 
@@ -28,6 +33,7 @@ pub(super) enum Question {
     CaughtUp(Reply<()>),
     Lookup(LookupId, Reply<Listing>),
     Revoke(DeviceId, Reply<()>),
+    Fetch(FetchId, Reply<Bytes>),
 }
 
 pub(super) struct Tenure {
@@ -86,7 +92,10 @@ impl Tenure {
     }
 
     pub(super) fn may_end(&self) -> bool {
-        self.questions.is_empty() || self.began.0.elapsed() > LEASE
+        let fetching =
+            self.device.relay().is_some() && self.questions.iter().any(|it| it.fetch().is_some());
+        self.questions.is_empty()
+            || self.began.0.elapsed() > if fetching { FETCH_LEASE } else { LEASE }
     }
 
     /// Replies once all that has been done so far is saved.
@@ -99,15 +108,16 @@ impl Tenure {
         &mut self,
         store: &Store,
         group: GroupId,
-        payload: Bytes,
         note: Option<String>,
+        send: impl FnOnce(&mut Device, u64) -> Result<(MessageId, Bytes), CommandError>,
     ) -> Result<MessageId, Error> {
         if let Some(note) = &note
             && let Some(id) = self.notes.get(note).copied().or(store.note(note)?)
         {
             return Ok(id);
         }
-        let id = self.device.send(group, payload.clone(), self.now_ms())?;
+        let now_ms = self.now_ms();
+        let (id, payload) = send(&mut self.device, now_ms)?;
         self.scribe.queued(group, id, payload);
         self.notes.extend(note.map(|note| (note, id)));
         Ok(id)
@@ -130,6 +140,7 @@ impl Tenure {
         }
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
+        state.transfers = self.device.transfers().collect();
         Ok(())
     }
 
@@ -179,12 +190,19 @@ impl Tenure {
                     question.conclude(result.clone().map_err(refused));
                 }
             }
-            Event::Group(..) | Event::Stocked => {}
+            Event::Fetched { id, result } => {
+                let asked = self.questions.extract_if(.., |it| it.fetch() == Some(id)).next();
+                if let Some(Question::Fetch(_, reply)) = asked {
+                    drop(reply.send(result.map_err(Error::Fetch)));
+                }
+            }
+            Event::Group(..) | Event::Stocked | Event::Transfer(_) => {}
         }
     }
 
     fn review_questions(&mut self) {
-        self.questions.retain(|question| !question.is_abandoned());
+        let abandoned = self.questions.extract_if(.., |question| question.is_abandoned());
+        abandoned.filter_map(|it| it.fetch()).for_each(|id| self.device.cancel_fetch(id));
         if let Some(denial) = &self.rejected {
             self.questions
                 .drain(..)
@@ -211,8 +229,12 @@ impl Question {
     fn lookup(&self) -> Option<LookupId> {
         match self {
             Self::Seats(id, _) | Self::Lookup(id, _) => Some(*id),
-            Self::CaughtUp(_) | Self::Revoke(..) => None,
+            Self::CaughtUp(_) | Self::Revoke(..) | Self::Fetch(..) => None,
         }
+    }
+
+    fn fetch(&self) -> Option<FetchId> {
+        if let Self::Fetch(id, _) = self { Some(*id) } else { None }
     }
 
     fn is_abandoned(&self) -> bool {
@@ -221,16 +243,18 @@ impl Question {
                 reply.is_closed()
             }
             Self::Lookup(_, reply) => reply.is_closed(),
+            Self::Fetch(_, reply) => reply.is_closed(),
         }
     }
 
-    /// Ends it without a listing.
+    /// Ends it without a listing or a file.
     fn conclude(self, result: Result<(), Error>) {
         match self {
             Self::Seats(_, reply) | Self::CaughtUp(reply) | Self::Revoke(_, reply) => {
                 drop(reply.send(result))
             }
             Self::Lookup(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
+            Self::Fetch(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
         }
     }
 }

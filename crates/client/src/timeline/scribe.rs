@@ -35,7 +35,7 @@ impl Scribe {
         scribe
     }
 
-    /// Must follow each [`Device::send`].
+    /// Must follow each [`Device::send`] and [`Device::send_file`].
     pub fn queued(&mut self, group: GroupId, id: MessageId, payload: Bytes) {
         self.unsent.insert((group, id), payload);
     }

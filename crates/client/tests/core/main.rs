@@ -3,6 +3,7 @@
 mod connection;
 mod crashes;
 mod doubts;
+mod files;
 mod identity;
 mod lies;
 mod messages;

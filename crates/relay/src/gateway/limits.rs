@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use hawser_protocol::limits::SLICE_BYTES;
 use serde::Deserialize;
 
 /// An operator's limits on devices: the `[limits]` table of the config.
@@ -18,6 +19,8 @@ pub struct Limits {
     pub requests_per_s: u32,
     /// Kibibytes of requests a second, likewise.
     pub request_kib_per_s: u32,
+    /// Kibibytes of files a second, sent or fetched. They use none of the other allowances.
+    pub file_kib_per_s: u32,
     /// How many seconds of its allowance a device may use at once.
     pub burst_s: u32,
     /// Seconds from connecting until the Hello must have been accepted.
@@ -36,6 +39,7 @@ impl Default for Limits {
             subscriptions: 4096,
             requests_per_s: 1000,
             request_kib_per_s: 2048,
+            file_kib_per_s: 4096,
             burst_s: 20,
             handshake_s: 20,
             idle_s: 180,
@@ -67,14 +71,31 @@ impl Meter {
         bytes: usize,
         limits: &Limits,
     ) -> Result<(), Duration> {
+        let by_count = 1_000_000_000 / u64::from(limits.requests_per_s);
+        self.spend(now, by_count.max(nanos(bytes, limits.request_kib_per_s)), limits)
+    }
+
+    /// The same for one slice of a file.
+    pub(super) fn charge_slice(
+        &mut self,
+        now: Instant,
+        bytes: usize,
+        limits: &Limits,
+    ) -> Result<(), Duration> {
+        self.spend(now, nanos(bytes.max(SLICE_BYTES), limits.file_kib_per_s), limits)
+    }
+
+    fn spend(&mut self, now: Instant, nanos: u64, limits: &Limits) -> Result<(), Duration> {
         let debt = self.spent_until.saturating_duration_since(now);
         let burst = Duration::from_secs(limits.burst_s.into());
         if debt >= burst {
             return Err(debt - burst + Duration::from_secs(1));
         }
-        let by_count = 1_000_000_000 / u64::from(limits.requests_per_s);
-        let by_size = bytes as u64 * 1_000_000_000 / (u64::from(limits.request_kib_per_s) << 10);
-        self.spent_until = now + debt + Duration::from_nanos(by_count.max(by_size));
+        self.spent_until = now + debt + Duration::from_nanos(nanos);
         Ok(())
     }
+}
+
+fn nanos(bytes: usize, kib_per_s: u32) -> u64 {
+    bytes as u64 * 1_000_000_000 / (u64::from(kib_per_s) << 10)
 }

@@ -89,6 +89,8 @@ pub struct Gateway {
     proven: usize,
     /// Each device's requests that reach the node. Reconnecting does not renew its allowance.
     meters: HashMap<DeviceId, Meter>,
+    /// The same for its files, so that they cannot use up what its messages need.
+    file_meters: HashMap<DeviceId, Meter>,
     feed: Feed,
     lanes: Lanes,
     commands: VecDeque<Command>,
@@ -110,6 +112,7 @@ impl Gateway {
             devices: HashMap::default(),
             proven: 0,
             meters: HashMap::default(),
+            file_meters: HashMap::default(),
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
             commands: VecDeque::new(),
@@ -218,6 +221,7 @@ impl Gateway {
         self.next_tick = now.instant + TICK;
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
+        self.file_meters.retain(|_, meter| !meter.is_rested(now.instant));
         self.meters.retain(|_, meter| !meter.is_rested(now.instant));
         let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);
         share.filter_map(|slot| self.inspect(now, slot)).collect()

@@ -66,6 +66,13 @@ impl Gateway {
             (Some(kind), Phase::Open, Some(caller)) => {
                 let admitted = match self.congested && !is_removal(&request) {
                     true => Err(Duration::from_secs(1)),
+                    false if matches!(kind, Kind::Upload(_) | Kind::Fetch(_)) => {
+                        let meter = self
+                            .file_meters
+                            .entry(caller.device)
+                            .or_insert(Meter::new(now.instant));
+                        meter.charge_slice(now.instant, bytes, limits)
+                    }
                     false => {
                         let meter =
                             self.meters.entry(caller.device).or_insert(Meter::new(now.instant));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_protocol::wire::{Follow, Notice, Reason, Relay, Relays, Seat, Subject, notice::Kind};
-use hawser_protocol::{About, DeviceId, GroupId, relays_digest};
+use hawser_protocol::{About, DeviceId, GroupId, digest_number, relays_digest};
 use hawser_sequencer::Now;
 use rand::seq::IteratorRandom;
 
@@ -134,6 +134,11 @@ impl Gateway {
             (Some(Kind::Found(found)), _) if backed_up => {
                 About { number: found.id, ..About::subject(Subject::Lookup) }
             }
+            (Some(Kind::Slice(slice)), _) if backed_up => About {
+                subject: Subject::Fetch,
+                group: slice.group,
+                number: digest_number(&slice.digest),
+            },
             _ => return self.tell(now, id, notice),
         };
         let refusal = overloaded(about, "earlier answers are still unread", Duration::from_secs(1));

@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use hawser_cluster::Lane;
 use hawser_protocol::limits::MESSAGE_BYTES;
-use hawser_protocol::wire::{Message, Notice, Request};
+use hawser_protocol::wire::{Message, Notice, Request, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::link::{Caller, SessionId};
@@ -42,7 +42,11 @@ impl Datagram {
             }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
-        (if out.len() > MESSAGE_BYTES + 1024 { Lane::Bulk } else { Lane::Log }, out.into())
+        let is_upload = matches!(self, Self::Request(_, Request { kind: Some(Kind::Upload(_)) }));
+        (
+            if is_upload || out.len() > MESSAGE_BYTES + 1024 { Lane::Bulk } else { Lane::Log },
+            out.into(),
+        )
     }
 
     pub(crate) fn decode(mut bytes: Bytes) -> Result<Self, Unreadable> {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use hawser_archive::Disk;
 
+use super::files::UploadId;
 use super::snapshots::Capture;
 
 /// Work to run on any thread, in any order. Every job's result must be handed back.
@@ -28,12 +29,15 @@ pub(super) enum Work {
     Sequencer(hawser_sequencer::Job),
     Archive(hawser_archive::Job),
     Snapshot(u16, Box<Capture>),
+    /// Hashes a part of a file.
+    Digest(UploadId, Bytes),
 }
 
 pub(super) enum Outcome {
     Sequencer(hawser_sequencer::Done),
     Archive(hawser_archive::Done),
     Snapshot { shard: u16, index: u64, bytes: Bytes },
+    Digest(UploadId, Bytes, [u8; 32]),
 }
 
 impl Job {
@@ -41,7 +45,7 @@ impl Job {
     pub fn class(&self) -> Class {
         match &self.0 {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
-            Work::Sequencer(_) => Class::Checking,
+            Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
             Work::Archive(job) if job.is_urgent() => Class::Reading,
             Work::Archive(_) | Work::Snapshot(..) => Class::Storing,
         }
@@ -52,6 +56,10 @@ impl Job {
         Done(match self.0 {
             Work::Sequencer(job) => Outcome::Sequencer(job.run()),
             Work::Archive(job) => Outcome::Archive(job.run(disk)),
+            Work::Digest(id, part) => {
+                let digest = hawser_mls::hash(&[&part]);
+                Outcome::Digest(id, part, digest)
+            }
             Work::Snapshot(shard, capture) => {
                 Outcome::Snapshot { shard, index: capture.index, bytes: capture.encode() }
             }

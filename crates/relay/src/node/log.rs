@@ -94,6 +94,7 @@ impl Node {
                 }
                 Output::Expire { shard, before_ms } => {
                     self.archive.expire(hawser_archive::ShardId(shard), before_ms);
+                    self.expire_files(shard, before_ms);
                     self.shards[usize::from(shard)].snapshots.expired = true;
                 }
                 Output::Revoked(device) => self.updates.push_back(Update::Revoked(device)),
@@ -151,6 +152,8 @@ impl Node {
                         self.drain_sequencer();
                     }
                 }
+                Output::BlobStored(shard, name) => self.part_stored(shard, name),
+                Output::BlobRead { name, result } => self.part_read(name, result),
                 Output::Stored(shard) => self.encode_if_safe(shard.0),
                 Output::Fault(error @ Fault::Disk(_)) => {
                     self.stats.disk_faults += 1;

@@ -1,6 +1,7 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
 pub(crate) mod datagram;
+mod files;
 mod job;
 mod log;
 mod members;
@@ -23,6 +24,8 @@ use hawser_protocol::wire::Relay;
 use hawser_sequencer::{CANVASS_SAMPLE, Layout, Now, Sequencer, Stream};
 
 use self::datagram::Datagram;
+pub use self::files::FileLimits;
+use self::files::Files;
 use self::job::Outcome;
 pub use self::job::{Class, Done, Job};
 use self::pulse::{Batch, Pulse};
@@ -54,6 +57,8 @@ pub struct Settings {
     pub backlog_bytes: usize,
     /// The archive's sizes and rates.
     pub archive: hawser_archive::Config,
+    /// The operator's limits on files.
+    pub files: FileLimits,
 }
 
 /// Why a node must stop. The others carry on without it.
@@ -141,6 +146,7 @@ pub struct Node {
     /// The relays that the gateways were last told of.
     relays: Vec<Relay>,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
+    files: Files,
     service: Service,
     started: Instant,
     now: Now,
@@ -166,6 +172,7 @@ impl Node {
             neighbours: Vec::new(),
             relays: Vec::new(),
             readers: BTreeMap::new(),
+            files: Files::default(),
             service: Service::Closed,
             started: now.instant,
             now,
@@ -254,6 +261,7 @@ impl Node {
                 self.drain_sequencer();
             }
             Outcome::Archive(done) => self.archive.handle_done(done),
+            Outcome::Digest(id, part, digest) => self.part_hashed(id, &part, digest),
             Outcome::Snapshot { shard, index, bytes } => self.save_snapshot(shard, index, bytes),
         }
     }
@@ -387,6 +395,7 @@ impl Node {
             }
             self.hasten_snapshot(shard);
         }
+        self.forget_idle_transfers();
         self.complete_changes();
     }
 }

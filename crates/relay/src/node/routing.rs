@@ -77,6 +77,8 @@ impl Node {
             Some(leader) if leader != me && ours => self.forward(leader, origin, request),
             // Its own node will hear of the new leader too, and tell the device.
             Some(leader) if leader != me => {}
+            // A Retry will bring it again, and it must not take the room of a Post.
+            _ if matches!(request.kind, Some(Kind::Upload(_))) => {}
             _ if state.traffic.held_bytes < HELD_BYTES => {
                 state.traffic.held_bytes += request.encoded_len();
                 state.traffic.held.push_back((now, origin, request));
@@ -100,7 +102,7 @@ impl Node {
     /// Gives a request to the sequencer, unless there is too much to do already.
     fn admit(&mut self, shard: Option<u16>, origin: Origin, request: Request) {
         let slack = if is_removal(&request) { 4 } else { 1 };
-        let is_post = matches!(request.kind, Some(Kind::Post(_)));
+        let is_post = matches!(request.kind, Some(Kind::Post(_) | Kind::DatedPost(_)));
         if shard.is_some_and(|shard| self.is_backed_up(shard, slack))
             || (!is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64)
         {
@@ -110,8 +112,14 @@ impl Node {
             self.stats.backlog_refusals += 1;
             return self.turn_away(origin, request.about());
         }
-        self.sequencer.handle_request(self.now, origin, request);
-        self.drain_sequencer();
+        match request.kind {
+            Some(Kind::Upload(upload)) => self.upload(origin, upload),
+            Some(Kind::Fetch(fetch)) => self.fetch(origin, fetch),
+            _ => {
+                self.sequencer.handle_request(self.now, origin, request);
+                self.drain_sequencer();
+            }
+        }
     }
 
     fn is_backed_up(&mut self, shard: u16, slack: usize) -> bool {

@@ -11,7 +11,8 @@ use super::service::Service;
 use super::{Node, NodeError};
 use crate::link::Update;
 
-const VERSION: u8 = 1;
+/// The first had no blobs, and reads as the second does. Its release would pass over them.
+const VERSION: u8 = 2;
 
 /// The sequencer's and the archive's state at one entry of one log.
 pub(super) struct Capture {
@@ -104,7 +105,7 @@ impl Node {
         state.snapshots = Schedule { snapshot_bytes, encoding, ..Schedule::default() };
 
         let len = match (bytes.try_get_u8(), bytes.try_get_u64()) {
-            (Ok(VERSION), Ok(len)) if len <= bytes.len() as u64 => len as usize,
+            (Ok(1..=VERSION), Ok(len)) if len <= bytes.len() as u64 => len as usize,
             _ => return Err(NodeError::unreadable(shard, "a snapshot is of an unknown version")),
         };
         let archive = hawser_archive::Snapshot::decode(&bytes[len..]);

@@ -125,6 +125,7 @@ impl Sequencer {
         }
         match request.kind {
             Some(Kind::Post(post)) => self.post(origin, post),
+            Some(Kind::DatedPost(dated)) => self.post_by(origin, dated),
             Some(Kind::Ask(ask)) => self.ask(origin, ask),
             Some(Kind::Propose(propose)) => self.take_proposals(origin, propose),
             Some(Kind::Commit(commit)) => self.offer(origin, about, commit),
@@ -138,9 +139,9 @@ impl Sequencer {
                 self.notify(origin, self.state.look_up(&lookup));
                 Ok(())
             }
-            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_)) | None => {
-                Err(Reason::Malformed.because("not a request that the sequencer handles"))
-            }
+            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_))
+            | Some(Kind::Upload(_) | Kind::Fetch(_))
+            | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }
     }
 

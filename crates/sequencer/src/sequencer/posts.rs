@@ -1,14 +1,44 @@
 //! A message's way into the log.
 
 use hawser_protocol::limits::MESSAGE_BYTES;
-use hawser_protocol::wire::{Message, MessageBody, Post, Reason, Record, Who, record::Body};
-use hawser_protocol::{Denial, GroupId};
+use hawser_protocol::wire::{
+    DatedPost, Message, MessageBody, Post, Reason, Record, Who, record::Body,
+};
+use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use crate::entry::{Action, Transition};
 use crate::origin::Origin;
+use crate::state::stranger;
 
 impl Sequencer {
+    /// Whose device this is, if it may post in the group, as far as this node has applied.
+    pub fn poster(&self, device: DeviceId, group: GroupId) -> Result<String, Denial> {
+        let group = self.state.group(group).ok_or_else(stranger)?;
+        group.seat(device).ok().filter(|_| !group.is_departing(device)).ok_or_else(stranger)?;
+        let person = self.owner(device)?;
+        let forbidden = || Reason::Forbidden.because("only admins may post in this group");
+        group.policy.may_post(&person).then_some(person).ok_or_else(forbidden)
+    }
+
+    /// Whose device this is, if it is enrolled and not revoked.
+    pub fn owner(&self, device: DeviceId) -> Result<String, Denial> {
+        match self.state.active(device) {
+            // The device's own shard may be behind on this node.
+            Err(denial) if denial.reason == Reason::UnknownDevice => {
+                Err(Reason::Unavailable.because(denial))
+            }
+            found => Ok(found?.parsed().grant.person),
+        }
+    }
+
+    pub(super) fn post_by(&mut self, origin: Origin, dated: DatedPost) -> Result<(), Denial> {
+        if self.log_time_ms(self.state.layout.group_shard(dated.post.group)) > dated.until_ms {
+            return Err(Reason::Unavailable.because("the file must be stored again first"));
+        }
+        self.post(origin, dated.post)
+    }
+
     pub(super) fn post(&mut self, origin: Origin, post: Post) -> Result<(), Denial> {
         if post.ciphertext.len() > MESSAGE_BYTES {
             return Err(Reason::TooLarge.because(format!("the limit is {MESSAGE_BYTES} bytes")));

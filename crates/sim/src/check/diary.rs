@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use hawser_client::{Event, Failure, GroupEvent, Outcome, Via, Wish};
+use hawser_client::{Event, Failure, FetchId, GroupEvent, Outcome, Via, Wish};
+use hawser_protocol::wire::Attachment;
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::coverage::Coverage;
@@ -12,6 +13,8 @@ pub(crate) struct Diary {
     pub(crate) device: DeviceId,
     /// The commands that it took, less those that a crash undid before they were saved.
     pub(crate) commands: Vec<Command>,
+    /// The files that it was told to fetch, less those that a crash cut short.
+    pub(crate) fetches: Vec<Fetch>,
     /// What it saved or showed, each with the latest time that a sound clock then showed.
     pub(crate) events: Vec<(u64, Event)>,
     /// Its owner has tried to revoke it, so it is owed nothing more.
@@ -25,6 +28,13 @@ pub(crate) struct Command {
     pub(crate) order: Order,
 }
 
+pub(crate) struct Fetch {
+    pub(crate) id: FetchId,
+    pub(crate) file: Attachment,
+    /// The time of its message.
+    pub(crate) logged_ms: u64,
+}
+
 pub(crate) enum Order {
     Create,
     Send(Bytes),
@@ -34,7 +44,21 @@ pub(crate) enum Order {
 
 impl Diary {
     pub(crate) fn new(device: DeviceId) -> Self {
-        Self { device, commands: Vec::new(), events: Vec::new(), revoked: false }
+        Self {
+            device,
+            commands: Vec::new(),
+            fetches: Vec::new(),
+            events: Vec::new(),
+            revoked: false,
+        }
+    }
+
+    /// A fetch is not saved, so a crash ends it without a word.
+    pub(crate) fn forget_fetches(&mut self) {
+        let events = || self.events.iter().map(|(_, event)| event);
+        self.fetches.retain(|it| {
+            events().any(|event| matches!(event, Event::Fetched { id, .. } if *id == it.id))
+        });
     }
 
     pub(super) fn groups(&self) -> BTreeSet<GroupId> {
@@ -69,6 +93,8 @@ impl Diary {
             match event {
                 Event::Group(_, event) => self.count_in_group(event, coverage),
                 Event::Connected { .. } => coverage.hit("device: connections"),
+                Event::Fetched { result: Ok(_), .. } => coverage.hit("device: files fetched"),
+                Event::Fetched { .. } => coverage.hit("device: files found expired"),
                 Event::Revoked { .. } => coverage.hit("device: revocations"),
                 _ => {}
             }

@@ -5,6 +5,7 @@
 
 mod diary;
 mod epochs;
+mod files;
 mod ledger;
 mod messages;
 mod wishes;
@@ -13,8 +14,9 @@ use std::collections::BTreeSet;
 
 use hawser_client::Event;
 
-pub(crate) use self::diary::{Command, Diary, Order};
+pub(crate) use self::diary::{Command, Diary, Fetch, Order};
 use self::epochs::Epochs;
+pub(crate) use self::files::file_content;
 pub(crate) use self::ledger::Ledger;
 use crate::violation::{Verdict, ensure};
 
@@ -30,6 +32,7 @@ pub(crate) fn in_full(diaries: &[&Diary], ledger: &Ledger, now_ms: u64) -> Verdi
 
 fn check(diaries: &[&Diary], ledger: &Ledger, drained_ms: Option<u64>) -> Verdict {
     for (phone, diary) in diaries.iter().enumerate() {
+        files::check(phone, diary, drained_ms.is_some())?;
         for (_, event) in &diary.events {
             let refused =
                 matches!(event, Event::Rejected(_) | Event::Revoked { result: Err(_), .. });

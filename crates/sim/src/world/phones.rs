@@ -103,6 +103,7 @@ impl World {
         let (seed, phone) = (self.dice.seed(), &mut self.phones[index]);
         (phone.run, phone.saving, phone.alarm) = (phone.run + 1, None, Alarm::default());
         phone.diary.commands.truncate(phone.durable);
+        phone.diary.forget_fetches();
         phone.device = match phone.store.is_empty() {
             true => {
                 Device::enrol(&phone.invitation, phone.config.clone(), seed).expect("it did before")

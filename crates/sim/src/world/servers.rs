@@ -122,6 +122,7 @@ impl World {
             timing: shape.timing,
         };
         let settings = Settings {
+            files: Default::default(),
             pulse_ms: shape.pulse_ms,
             layout: shape.layout,
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),

@@ -24,3 +24,9 @@ CREATE INDEX IF NOT EXISTS timeline_by_errand ON timeline (group_id, errand)
 -- Numbers that are no secret: the region, bookmarks, habits, and the messages sent under each key.
 CREATE TABLE IF NOT EXISTS notes (name TEXT PRIMARY KEY, number INTEGER NOT NULL)
     STRICT, WITHOUT ROWID;
+
+-- The parts that have been fetched of the file in each entry. They go when the entry is replaced.
+CREATE TABLE IF NOT EXISTS copies (
+    position INTEGER NOT NULL, part INTEGER NOT NULL, seed BLOB NOT NULL, sealed BLOB NOT NULL,
+    PRIMARY KEY (position, part)
+) STRICT;

@@ -40,6 +40,8 @@ const NODE: &[Metric<Report>] = &[
     ("archive_unstored_bytes", "History that only the log keeps safe.", |it| it.archive.unstored_bytes),
     ("archive_stored_bytes", "Stored history, before coding.", |it| it.archive.stored_bytes),
     ("archive_segments", "Segments retained.", |it| it.archive.segments),
+    ("archive_file_bytes", "Stored files, before coding.", |it| it.archive.blob_bytes),
+    ("archive_file_parts", "Parts of files retained.", |it| it.archive.blobs),
     ("archive_cache_bytes", "Memory for cached history.", |it| it.archive.cache_bytes),
     ("archive_index_bytes", "Memory for catalogues and indexes.", |it| it.archive.index_bytes),
     ("archive_keeper_bytes", "Disk for segments kept for the region.", |it| it.archive.keeper_bytes),

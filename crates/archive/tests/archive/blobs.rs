@@ -1,0 +1,98 @@
+//! Blobs are as safe as segments, without passing through the log.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_archive::{Blob, Durability, NodeId, ShardId, SimDisk};
+
+use crate::cluster::Entry;
+use crate::world::{World, seconds, uncached};
+
+const SHARD: ShardId = ShardId(0);
+
+fn content(name: u8) -> Bytes {
+    let mut bytes = vec![0; 300_000];
+    fastrand::Rng::with_seed(name.into()).fill(&mut bytes);
+    bytes.into()
+}
+
+/// Returns at the first instant at which the leader has it as stored.
+fn put(world: &mut World, name: u8, time_ms: u64) {
+    let (blob, bytes) = (Blob { name: [name; 32], time_ms, mark: 7 }, content(name));
+    for _ in 0..12_000 {
+        let leader = world.cluster.leaders[0].unwrap();
+        let archive = world.cluster.archive(leader);
+        if archive.blobs(SHARD, blob.name).any(|stored| stored == blob) {
+            return;
+        }
+        archive.put_blob(SHARD, blob, time_ms, bytes.clone());
+        world.cluster.run_for(Duration::from_millis(10));
+    }
+    panic!("blob {name} was never stored");
+}
+
+fn is_readable(world: &mut World, node: NodeId, name: u8) -> bool {
+    world.cluster.archive(node).read_blob(SHARD, [name; 32]);
+    world.cluster.run_for(seconds(30));
+    let read = world.cluster.process(node).blobs_read.remove(&[name; 32]).expect("an answer");
+    read.inspect(|bytes| assert!(*bytes == content(name))).is_ok()
+}
+
+fn disk_bytes(world: &World) -> u64 {
+    world.cluster.disks.values().map(|disk| disk.bytes(Durability::Synced)).sum()
+}
+
+#[test]
+fn any_minority_can_be_lost_as_soon_as_a_blob_is_stored() {
+    for seed in 0..48 {
+        let nodes = [1, 3, 4, 5, 9, 40][seed as usize % 6];
+        let mut world = World::new(nodes, 1, uncached(), seed);
+        let (mut all, minority) = (world.cluster.nodes(), (nodes as usize - 1) / 2);
+        world.cluster.rng.shuffle(&mut all);
+        // Some take no fragment, and the minority is then drawn from those that do.
+        let deaf = all.iter().rev().filter(|it| Some(**it) != world.cluster.leaders[0]);
+        world.cluster.deaf = deaf.take(world.cluster.rng.usize(..=minority)).copied().collect();
+        world.cluster.loss = 0.03;
+        put(&mut world, 1, 1000);
+        all[..minority].iter().for_each(|node| world.crash(*node));
+        (world.cluster.deaf, world.cluster.loss) = (Vec::new(), 0.0);
+        world.cluster.leaders[0] = None;
+        world.cluster.run_for(seconds(1));
+        assert!(is_readable(&mut world, all[minority], 1), "seed {seed}");
+        assert!(world.cluster.logs[0].snapshot.len() < 300, "the log holds only its manifest");
+    }
+}
+
+#[test]
+fn history_is_not_settled_while_a_blob_lacks_fragments() {
+    for repairs in [false, true] {
+        let repair_bytes_per_s = if repairs { 32 << 20 } else { 0 };
+        let config = hawser_archive::Config { repair_bytes_per_s, ..uncached() };
+        let mut world = World::new(5, 1, config, 1);
+        put(&mut world, 1, 1000);
+        world.run_until("it is settled", |world| world.is_settled());
+        let whole = disk_bytes(&world);
+        for node in [NodeId(1), NodeId(2)] {
+            world.swap_disk(node, SimDisk::default());
+            world.cluster.start(node);
+        }
+        world.cluster.elect();
+        world.cluster.run_for(seconds(30));
+        assert_eq!((world.is_settled(), disk_bytes(&world) == whole), (repairs, repairs));
+    }
+}
+
+#[test]
+fn a_blob_that_is_stored_again_outlasts_its_first_time_and_then_leaves_nothing() {
+    let mut world = World::new(5, 1, uncached(), 1);
+    for (name, time_ms) in [(1, 1000), (2, 2000), (1, 3000)] {
+        put(&mut world, name, time_ms);
+    }
+    world.cluster.commit(SHARD, Entry::ExpireBlobs { before_time_ms: 3000 });
+    world.cluster.run_for(seconds(1));
+    assert_eq!([1, 2].map(|name| is_readable(&mut world, NodeId(3), name)), [true, false]);
+    assert!((750_000..760_000).contains(&disk_bytes(&world)));
+    world.cluster.commit(SHARD, Entry::ExpireBlobs { before_time_ms: 3001 });
+    world.cluster.run_for(seconds(1));
+    assert_eq!((disk_bytes(&world), world.total(|stats| stats.blobs)), (0, 0));
+}

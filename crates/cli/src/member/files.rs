@@ -1,0 +1,132 @@
+//! Sending files, and saving those that others sent.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use hawser_client::Task;
+use hawser_client::native::Ticket;
+use hawser_client::timeline::Errand;
+use hawser_protocol::GroupId;
+use hawser_protocol::limits::FILE_BYTES;
+use hawser_protocol::wire::{Attachment, Text};
+use serde_json::json;
+
+use super::groups::Which;
+use super::send::Manner;
+use super::session::Session;
+use super::text::count;
+use crate::exit::usage;
+
+/// Send a photo or any other file of up to 25 MiB, and wait until the relays have saved it
+///
+/// It is encrypted here and queued like a message. Later messages to the group wait behind it.
+#[derive(clap::Args)]
+pub(crate) struct Attach {
+    #[command(flatten)]
+    which: Which,
+    /// The file
+    path: PathBuf,
+    /// What to say with it
+    caption: Vec<String>,
+    #[command(flatten)]
+    manner: Manner,
+}
+
+pub(super) async fn attach(args: Attach, session: &Session) -> Result<()> {
+    let (group, path, mut bytes) = (args.which.find(session).await?, &args.path, Vec::new());
+    let reading =
+        File::open(path).and_then(|it| it.take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
+    reading.with_context(|| format!("cannot read {}", path.display()))?;
+    if bytes.len() > FILE_BYTES {
+        return Err(usage(format!("{} is larger than {} MiB", path.display(), FILE_BYTES >> 20)));
+    }
+    let (body, file) = (args.caption.join(" "), Some(describe(path, &bytes)));
+    let text = Text { body, file, ..args.manner.blank(group, session).await? };
+    let key = args.manner.once.as_ref().map(|key| format!("{key}/1"));
+    let ticket = session.client.send_file(group, key.as_deref(), text, bytes.into()).await?;
+    args.manner.see_off(ticket, session).await
+}
+
+/// Fetch the file in a message, check it, and save it
+///
+/// It never replaces a file that exists.
+#[derive(clap::Args)]
+pub(crate) struct Save {
+    #[command(flatten)]
+    which: Which,
+    /// The message's number, which `hawser read` shows beside its file
+    number: u64,
+    /// The file to make, or the folder in which to save it under its own name
+    #[arg(default_value = ".")]
+    to: PathBuf,
+}
+
+pub(super) async fn save(Save { which, number, to }: Save, session: &Session) -> Result<()> {
+    let (group, client) = (which.find(session).await?, &session.client);
+    session.freshen().await?;
+    let conversation = client.conversation(group).await?;
+    let position = conversation.message(number).map(|item| item.position);
+    let Some((position, file)) = position.and_then(|at| Some((at, conversation.file(at)?))) else {
+        return Err(usage(format!("there is no file in a message #{number} on this device")));
+    };
+    let bytes = session.ask(client.file(position)).await?;
+    let path = if to.is_dir() {
+        write_in(&to, &file.safe_name(), &bytes)
+    } else {
+        write_new(&to, &bytes).map(|()| to.clone())
+    };
+    let path = path.with_context(|| format!("cannot save to {}", to.display()))?;
+    let shown = path.display().to_string();
+    session.say(json!({ "path": shown, "size": bytes.len() }), format!("Saved {shown}"))
+}
+
+pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
+    let queued = session.client.inspect(move |device| {
+        let here = device.transfers().filter(|transfer| transfer.group == group);
+        let ticket = |task| match task {
+            Task::Sending(id) => Some(Ticket { group, errand: Errand::Message(id) }),
+            Task::Fetching(_) => None,
+        };
+        Vec::from_iter(here.filter_map(|transfer| ticket(transfer.task)))
+    });
+    let tickets = queued.await?;
+    for ticket in &tickets {
+        session.client.cancel_file(*ticket).await?;
+    }
+    session.say(
+        json!({ "cancelled": tickets.len() }),
+        format!("Gave up {}.", count(tickets.len(), "file")),
+    )
+}
+
+/// Only the last part of the path is told to the group.
+fn describe(path: &Path, bytes: &[u8]) -> Attachment {
+    let size = imagesize::blob_size(bytes).ok();
+    let [width, height] = size.map_or([0; 2], |it| [it.width, it.height].map(|it| it as u32));
+    let media_type = mime_guess::from_path(path).first_or_octet_stream().to_string();
+    let name = path.file_name().unwrap_or_default().to_string_lossy().into();
+    Attachment { name, media_type, width, height, ..Attachment::default() }
+}
+
+/// Saves under a name, or if that is taken, under the first that is free of `name-2.ext` and so on.
+fn write_in(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<PathBuf> {
+    let (stem, extension) = name.split_at(name.rfind('.').unwrap_or(name.len()));
+    let (mut path, mut number) = (folder.join(name), 1);
+    loop {
+        match write_new(&path, bytes) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            result => return result.map(|()| path),
+        }
+        path = folder.join(format!("{stem}-{number}{extension}"));
+    }
+}
+
+/// Follows no link, and leaves no part of a file that it could not finish.
+fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    let written = file.write_all(bytes).and_then(|()| file.sync_all());
+    written.inspect_err(|_| drop(std::fs::remove_file(path)))
+}

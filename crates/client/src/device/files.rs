@@ -1,0 +1,161 @@
+//! Sending and fetching files.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use hawser_protocol::limits::{FILE_BYTES, THUMBNAIL_BYTES};
+use hawser_protocol::wire::{Attachment, Payload, Reason, Receipt, Refusal, Slice, Text};
+use hawser_protocol::{Denial, GroupId};
+
+use super::commands::check_length;
+use super::{Device, PAYLOAD_BYTES};
+use crate::context::Context;
+use crate::error::CommandError;
+use crate::event::{FetchError, FetchId, MessageId, Transfer};
+use crate::group::Content;
+use crate::store::Key;
+
+/// Queued files are in memory as well as in the store, so there may be only this much of them.
+const QUEUED_BYTES: usize = 4 * FILE_BYTES;
+
+impl Device {
+    /// Queues a file, as [`Self::send`] does a message. `text` is its caption, and `text.file`
+    /// says what is known of it: its name, type, dimensions and thumbnail. Returns the payload too.
+    ///
+    /// The file is sealed now and saved with the next batch. Its message enters the log once the
+    /// relays have stored all of it, and later messages to the same group wait their turn.
+    pub fn send_file(
+        &mut self,
+        group: GroupId,
+        mut text: Text,
+        file: &[u8],
+        now_ms: u64,
+    ) -> Result<(MessageId, Bytes), CommandError> {
+        let attachment = text.file.get_or_insert_default();
+        check_length(file.len(), FILE_BYTES)?;
+        check_length(attachment.thumbnail.len(), THUMBNAIL_BYTES)?;
+        if self.cx.uploads.transfers().map(|it| it.total as usize).sum::<usize>() + file.len()
+            > QUEUED_BYTES
+        {
+            return Err(CommandError::OutboxFull);
+        }
+        let parts = attachment.seal(file, self.cx.chance.rng());
+        let parts: Vec<_> = attachment.parts().zip(parts).collect();
+        let payload = Payload::from(text).to_bytes();
+        check_length(payload.len(), PAYLOAD_BYTES)?;
+        self.command(group, now_ms, |state, cx| {
+            let id = state.send(Content::Payload(payload.clone()), cx)?;
+            for (index, ((digest, _), part)) in parts.into_iter().enumerate() {
+                cx.device.uploads.push(group, id, digest, part, true);
+                cx.device.outlet.touch(Key::FilePart(group, id, index));
+            }
+            Ok((id, payload))
+        })
+    }
+
+    /// Gives up a queued file, so that the messages behind it can go. It ends in
+    /// [`Failed`](crate::GroupEvent::Failed), unless it was already on its way into the log.
+    pub fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) {
+        self.set_time(now_ms);
+        if self.cx.uploads.part(group, id, 0).is_some() {
+            self.withdraw(group, id, Reason::Invalid.because("it was cancelled"));
+        }
+        self.hurry();
+    }
+
+    /// Fetches the file of a message in this group. It ends in [`Fetched`](crate::Event::Fetched),
+    /// and is not saved.
+    pub fn fetch(
+        &mut self,
+        group: GroupId,
+        file: Attachment,
+        now_ms: u64,
+    ) -> Result<FetchId, CommandError> {
+        self.fetch_parts(group, file, 0..usize::MAX, now_ms)
+    }
+
+    /// Like [`Self::fetch`], for some of its [parts](Attachment::parts). A driver that saves each
+    /// as it comes can go on after a crash.
+    pub fn fetch_parts(
+        &mut self,
+        group: GroupId,
+        file: Attachment,
+        parts: Range<usize>,
+        now_ms: u64,
+    ) -> Result<FetchId, CommandError> {
+        self.set_time(now_ms);
+        let cursor = self.group(group).ok_or(CommandError::UnknownGroup)?.cursor();
+        if !file.is_sound() {
+            return Err(Reason::Malformed.because("this describes no file").into());
+        }
+        let id = self.downloads.push(group, cursor, file, parts, &mut self.cx);
+        self.hurry();
+        Ok(id)
+    }
+
+    /// Ends a fetch, unless it has ended.
+    pub fn cancel_fetch(&mut self, id: FetchId) {
+        self.downloads.fail(id, FetchError::Cancelled, &mut self.cx);
+        self.settle();
+    }
+
+    /// How far each file has come that is queued or being fetched.
+    pub fn transfers(&self) -> impl Iterator<Item = Transfer> {
+        self.cx.uploads.transfers().chain(self.downloads.transfers())
+    }
+
+    pub(super) fn advance_files(&mut self) {
+        let Context { uploads, outlet, chance, now_ms, .. } = &mut self.cx;
+        let ready = |id| self.groups.get(&id).is_some_and(|group| group.view(id).is_caught_up());
+        uploads.advance(ready, outlet, chance, *now_ms);
+        self.downloads.advance(&mut self.cx);
+        self.repeat_by(self.cx.uploads.repeat.deadline());
+        self.repeat_by(self.downloads.repeat.deadline());
+    }
+
+    /// Returns the most repeats in a row that the relay has now ignored.
+    pub(super) fn repeat_files(&mut self) -> u8 {
+        self.cx.uploads.expire(self.cx.now_ms);
+        self.downloads.expire(self.cx.now_ms);
+        self.cx.uploads.repeat.silences().max(self.downloads.repeat.silences())
+    }
+
+    /// There is a new link.
+    pub(super) fn restart_files(&mut self) {
+        self.cx.uploads.rewind();
+        self.cx.uploads.repeat.reset();
+        self.downloads.rewind();
+        self.downloads.repeat.reset();
+    }
+
+    pub(super) fn handle_receipt(&mut self, receipt: &Receipt) {
+        self.cx.uploads.handle_receipt(receipt, &mut self.cx.outlet, self.cx.now_ms);
+        if receipt.until_ms > 0 {
+            self.stir(receipt.group);
+        }
+    }
+
+    pub(super) fn handle_slice(&mut self, slice: &Slice) {
+        if !self.downloads.handle_slice(slice, &mut self.cx) {
+            self.connection.move_on(&mut self.cx.chance, self.cx.now_ms);
+        }
+    }
+
+    pub(super) fn handle_upload_refusal(&mut self, refusal: &Refusal) {
+        let Context { uploads, chance, now_ms, .. } = &mut self.cx;
+        let Some(id) = uploads.message_of(refusal.group, refusal.number) else { return };
+        match refusal.reason() {
+            // If the policy forbids it, the commit that says so will fail the message.
+            reason if reason.is_final() && reason != Reason::Forbidden => {
+                self.withdraw(refusal.group, id, reason.because(&refusal.detail));
+            }
+            _ => uploads.repeat.refused(refusal, chance, *now_ms),
+        }
+    }
+
+    fn withdraw(&mut self, group: GroupId, id: MessageId, denial: Denial) {
+        if let Some((group, mut cx)) = self.stir(group) {
+            group.withdraw(id, denial, &mut cx);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Sending and fetching files.
+//!
+//! A file is fetched a part at a time, and each part is kept in the database beside its message.
+//! So a fetch that is cut short goes on from there, and erasing the message erases the copy.
+
+use bytes::Bytes;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Text;
+
+use super::tenure::Question;
+use super::{Client, Error, Ticket};
+use crate::timeline::{Errand, Position};
+
+impl Client {
+    /// Queues a file, as [`Device::send_file`](crate::Device::send_file) does. A `key` makes this
+    /// safe to repeat, as in [`Self::send_once`]. Progress is in the [state](Self::state).
+    pub async fn send_file(
+        &self,
+        group: GroupId,
+        key: Option<&str>,
+        text: Text,
+        file: Bytes,
+    ) -> Result<Ticket, Error> {
+        let note = key.map(|key| format!("sent/{group}/{key}"));
+        let queueing = self.handle.command(move |tenure, store| {
+            tenure.send(store, group, note, |device, now| device.send_file(group, text, &file, now))
+        });
+        Ok(Ticket { group, errand: Errand::Message(queueing.await?) })
+    }
+
+    /// Gives up a queued file, so that the messages behind it can go.
+    pub async fn cancel_file(&self, Ticket { group, errand }: Ticket) -> Result<(), Error> {
+        let Errand::Message(id) = errand else { return Ok(()) };
+        let cancelling = self.handle.command(move |tenure, _| {
+            tenure.device.cancel_file(group, id, tenure.now_ms());
+            Ok(())
+        });
+        cancelling.await
+    }
+
+    /// The file of the message at this position, from this device's copy or else from the relays.
+    pub async fn file(&self, position: Position) -> Result<Vec<u8>, Error> {
+        let (group, file) = self.handle.read(move |store| store.attachment(position)).await?;
+        let mut bytes = Vec::with_capacity(file.size as usize);
+        for index in 0..file.parts().count() {
+            if let Some(part) = self.handle.read(move |store| store.copy(position, index)).await? {
+                bytes.extend(part);
+                continue;
+            }
+            let file = file.clone();
+            let asking = self.handle.ask(move |tenure, reply| {
+                let now_ms = tenure.now_ms();
+                let id = tenure.device.fetch_parts(group, file, index..index + 1, now_ms);
+                Question::Fetch(
+                    id.expect("a stored message's group is known, and its file sound"),
+                    reply,
+                )
+            });
+            let part = asking.await?;
+            bytes.extend_from_slice(&part);
+            self.handle.read(move |store| store.keep_copy(position, index, &part)).await?;
+        }
+        Ok(bytes)
+    }
+}
