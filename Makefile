@@ -74,12 +74,12 @@ FUZZERS := $(patsubst fuzz/fuzz_targets/%.rs,fuzz-%,$(wildcard fuzz/fuzz_targets
 CARGO_FUZZ := target/tools/bin/cargo-fuzz
 .PHONY: $(FUZZERS)
 
-## fuzz: each fuzzer for FUZZ_SECONDS (`make -j9 fuzz` runs them side by side)
+## fuzz: each fuzzer for FUZZ_SECONDS (`make -j11 fuzz` runs them side by side)
 fuzz: $(FUZZERS)
 
 # Our crates have no unsafe code, so there is no sanitizer and stable Rust will do.
 $(FUZZERS): fuzz-%: $(CARGO_FUZZ)
-	$(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $* -- \
+	RUSTC_WRAPPER=$(CURDIR)/scripts/fuzz-rustc $(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $* -- \
 		-max_total_time=$(FUZZ_SECONDS) -timeout=10 -rss_limit_mb=512 -print_final_stats=1
 
 $(CARGO_FUZZ):

@@ -23,8 +23,12 @@ mod peer {
 mod scene;
 
 use inlets::{Inlet, Target};
+use scene::Scene;
 
-thread_local!(static TARGET: Target = Target::new());
+thread_local! {
+    static TARGET: Target = Target::new();
+    static SCENE: Scene = Scene::new();
+}
 
 /// A set of inlets, of which an input's first byte picks one.
 #[derive(Clone, Copy)]
@@ -45,12 +49,9 @@ impl Inlets {
 
     /// Writes the honest inputs into the corpus of the fuzzer called `name`.
     pub fn seed(self, name: &str) {
-        let corpus = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(name);
-        std::fs::create_dir_all(&corpus).unwrap();
         for (inlet, first) in self.list().into_iter().zip(0u8..) {
             for (at, input) in TARGET.with(|target| target.honest(inlet)).iter().enumerate() {
-                let file = corpus.join(format!("honest-{inlet:?}-{at}"));
-                std::fs::write(file, [&[first], &input[..]].concat()).unwrap();
+                sow(name, &format!("{inlet:?}-{at}"), &[&[first], &input[..]].concat());
             }
         }
     }
@@ -62,8 +63,15 @@ impl Inlets {
     }
 }
 
+/// Writes an honest input into the corpus of the fuzzer called `name`.
+pub fn sow(name: &str, label: &str, input: &[u8]) {
+    let corpus = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(name);
+    std::fs::create_dir_all(&corpus).unwrap();
+    std::fs::write(corpus.join(format!("honest-{label}")), input).unwrap();
+}
+
 /// Lets `data` choose a history of signed commits.
 pub fn play(data: &[u8]) {
     let choices = Vec::from(data).into_iter();
-    mischief::play(&mut dice::Dice(Box::new(choices)), data.len().div_ceil(16).min(16));
+    mischief::play(SCENE.with(Scene::clone), &mut dice::Dice(Box::new(choices)), data.len().div_ceil(16).min(16));
 }

@@ -128,13 +128,21 @@ table!(Web, "The `[web]` table.":
 impl Config {
     /// Reads and checks a config file.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut file: File = file::read_toml(path)?;
+        Self::parse(path, &file::read(path)?, Federation::load)
+    }
+
+    pub(crate) fn parse(
+        path: &Path,
+        text: &str,
+        load: impl FnOnce(&Path) -> Result<Federation, FileError>,
+    ) -> Result<Self, FileError> {
+        let mut file: File = file::parse_toml(path, text)?;
         let File { federation, certificate, key, data_dir, web, .. } = &mut file;
         let optional = [&mut web.root, &mut web.certificate, &mut web.key].into_iter().flatten();
         for relative in [federation, certificate, key, data_dir].into_iter().chain(optional) {
             *relative = path.with_file_name("").join(&relative);
         }
-        let federation = Federation::load(&file.federation)?;
+        let federation = load(&file.federation)?;
         let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
         Ok(Self { file, federation, id })
     }

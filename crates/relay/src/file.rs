@@ -29,6 +29,6 @@ pub(crate) fn read(path: &Path) -> Result<String, FileError> {
         .map_err(|error| FileError::Unreadable { path: path.into(), error })
 }
 
-pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    toml::from_str(&read(path)?).map_err(|error| FileError::invalid(path, error))
+pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    toml::from_str(text).map_err(|error| FileError::invalid(path, error))
 }

@@ -1,8 +1,16 @@
-//! The decoders that come before and after a gateway, for a fuzzer.
+//! The decoders around a gateway, and those that an operator reaches, for a fuzzer.
+
+use std::io::Read;
+use std::path::Path;
 
 use bytes::Bytes;
+use hawser_protocol::Trust;
 
+use crate::admin::{DeviceReport, GroupReport, Order, Status};
+use crate::config::Config;
+use crate::federation::Federation;
 use crate::node::datagram::Datagram;
+use crate::runtime::admin::http::Request;
 use crate::runtime::devices::{Site, upgrade, websocket};
 
 const LIMIT: usize = 300;
@@ -29,4 +37,37 @@ fn messages(data: &[u8], piece: usize) -> Vec<websocket::Received> {
         assert!(reader.held_bytes() <= LIMIT);
     }
     messages
+}
+
+/// Reads the bytes as a request to the administrative port, and as an answer from it.
+pub fn administer(data: &[u8], trust: &Trust) {
+    let (request, (first, rest)) = (Request::read(&mut &*data).ok(), data.split_at(data.len() / 3));
+    assert_eq!(Request::read(&mut first.chain(rest)).ok(), request);
+    let body = request.as_ref().map_or(data, |request| &request.body);
+    if let Ok(order) = serde_json::from_slice::<Order>(body) {
+        let json = |order: &Order| serde_json::to_vec(order).expect("it is plain data");
+        assert_eq!(
+            serde_json::from_slice(&json(&order)).ok().as_ref().map(json),
+            Some(json(&order))
+        );
+        if let Order::Revoke(revocation) = order {
+            _ = trust.verify_revocation(&revocation, None);
+        }
+    }
+    drop(serde_json::from_slice::<Status>(body).map(|status| status.history()));
+    drop(serde_json::from_slice::<(GroupReport, DeviceReport)>(body));
+}
+
+/// Reads a `federation.toml`, if it is sound.
+pub fn federation(text: &str) -> Option<Federation> {
+    let federation = Federation::parse(Path::new("federation.toml"), text).ok()?;
+    drop((federation.for_devices(), crate::credentials::roots(&federation)));
+    Some(federation)
+}
+
+/// Reads a `relay.toml` and, if it is sound, works out every setting from it.
+pub fn config(text: &str, federation: Federation) -> Option<Config> {
+    let config = Config::parse(Path::new("relay.toml"), text, |_| Ok(federation)).ok()?;
+    drop((config.cluster(), config.node(), config.gateway(0), config.workers()));
+    Some(config)
 }

@@ -54,6 +54,7 @@ impl Doorstep {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Scene {
     pub(crate) model: Model,
     pub(crate) member: Hawser,

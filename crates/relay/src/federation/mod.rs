@@ -79,14 +79,18 @@ pub struct Member {
 impl Federation {
     /// Reads and checks a `federation.toml`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
+        Self::parse(path, &file::read(path)?)
+    }
+
+    pub(crate) fn parse(path: &Path, text: &str) -> Result<Self, FileError> {
         // Another version's keys would otherwise be reported as mistakes.
-        let table: toml::Table = file::read_toml(path)?;
+        let table: toml::Table = file::parse_toml(path, text)?;
         let format = table.get("format").and_then(toml::Value::as_integer);
         if let Some(other) = format.filter(|format| *format != i64::from(FORMAT)) {
             let problem = format!("it has format {other}, but this release reads only {FORMAT}");
             return Err(FileError::invalid(path, problem));
         }
-        let federation: Self = file::read_toml(path)?;
+        let federation: Self = file::parse_toml(path, text)?;
         federation.check().map_err(|problem| FileError::invalid(path, problem))?;
         Ok(federation)
     }

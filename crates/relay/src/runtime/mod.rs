@@ -6,7 +6,7 @@
 //!                       admin ◀─────visits────▶ node ◀────────▶ peers, log
 //! ```
 
-mod admin;
+pub(crate) mod admin;
 mod backlog;
 pub(crate) mod devices;
 mod error;

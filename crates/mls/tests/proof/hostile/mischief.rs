@@ -17,8 +17,7 @@ use crate::peer::{EXPORT, PSKS, Peer, Received, Registry};
 use crate::scene::{ME, Scene, refusal};
 
 /// Plays `commits` commits, and returns the relay's verdict on each.
-pub(crate) fn play(dice: &mut Dice, commits: usize) -> Vec<Result<(), Error>> {
-    let mut scene = Scene::new();
+pub(crate) fn play(mut scene: Scene, dice: &mut Dice, commits: usize) -> Vec<Result<(), Error>> {
     let turn = |_| {
         let forged = forge(&scene.model, dice);
         judge(&mut scene, forged, dice.one_in(8))

@@ -7,6 +7,7 @@ use hawser_mls::{Error, Unreadable};
 use super::inlets::{Inlet, Target};
 use super::mischief;
 use crate::dice::Dice;
+use crate::scene::Scene;
 
 const MUTATIONS: usize = 3_000;
 
@@ -114,7 +115,7 @@ fn mutated_commits_that_are_signed_again_get_as_far_as_the_confirmation_tag() {
 #[test]
 fn whatever_the_relay_accepts_members_follow_and_newcomers_accept() {
     let verdicts: Vec<_> =
-        (0..10).flat_map(|seed| mischief::play(&mut Dice::new(seed), 200)).collect();
+        (0..10).flat_map(|seed| mischief::play(Scene::new(), &mut Dice::new(seed), 200)).collect();
     let mut counts = BTreeMap::<_, usize>::new();
     verdicts.iter().for_each(|verdict| *counts.entry(format!("{verdict:?}")).or_default() += 1);
     println!("{counts:?}");

@@ -42,6 +42,7 @@ impl CredentialCheck for Registry {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Hawser {
     pub(crate) identity: Identity,
     pub(crate) package: Option<KeyPackageSecrets>,

@@ -49,13 +49,14 @@ impl Write for Hurried {
     }
 }
 
-pub(super) struct Request {
-    pub(super) path: String,
-    pub(super) body: Vec<u8>,
+#[derive(Debug, PartialEq)]
+pub(crate) struct Request {
+    pub(crate) path: String,
+    pub(crate) body: Vec<u8>,
 }
 
 impl Request {
-    pub(super) fn read(stream: &mut impl Read) -> io::Result<Self> {
+    pub(crate) fn read(stream: &mut impl Read) -> io::Result<Self> {
         let (mut bytes, mut len) = (vec![0; REQUEST_BYTES], 0);
         loop {
             match stream.read(&mut bytes[len..])? {

@@ -8,7 +8,7 @@
 //!
 //! Every answer needs a visit to the node's thread, so a node that is stuck is not healthy.
 
-mod http;
+pub(crate) mod http;
 mod metrics;
 mod orders;
 mod report;

@@ -1,0 +1,57 @@
+//! The two files that an operator edits. An input's first byte says which it is.
+
+#![no_main]
+
+use hawser_fuzz::sow;
+use hawser_relay::federation::Federation;
+use hawser_relay::fuzzing::{config, federation};
+
+const FEDERATION: &str = r#"format = 1
+name = "f"
+regions = ["r", "s"]
+shards_per_region = 2
+authority_key = "0000000000000000000000000000000000000000000000000000000000000000"
+tls_root = "-----BEGIN CERTIFICATE-----\nMAA=\n-----END CERTIFICATE-----\n"
+[[node]]
+id = 0
+name = "a"
+region = "r"
+address = "a:1"
+peer_address = "[::1]:2"
+admin_address = "10.0.0.1:3"
+listed = true
+"#;
+
+const RELAY: &str = r#"name = "a"
+federation = "f"
+certificate = "c"
+key = "k"
+data_dir = "d"
+listen = { devices = "127.0.0.1:1", peers = "[::]:2", admin = "0.0.0.0:3" }
+"#;
+
+/// The file that `hawser init` writes, which has every other key in a comment.
+const COMMENTED: &str = include_str!("../../crates/relay/src/federation/relay.toml");
+
+thread_local!(static HONEST: Federation = federation(FEDERATION).unwrap());
+
+fn seed() {
+    sow("configs", "federation", format!("0{FEDERATION}").as_bytes());
+    for (at, table) in COMMENTED.split("\n# [").skip(1).enumerate() {
+        let (name, keys) = table.split("\n\n").next().unwrap().split_once(']').unwrap();
+        let keys = keys.lines().skip(1).filter_map(|line| line.split('#').nth(1));
+        let text = format!("{RELAY}[{name}]\n{}", Vec::from_iter(keys.map(str::trim)).join("\n"));
+        assert!(config(&text, HONEST.with(Clone::clone)).is_some(), "{text}");
+        sow("configs", &format!("relay-{at}"), format!("1{text}").as_bytes());
+    }
+    sow("configs", "dial", format!("1{RELAY}[dial]\na = \"b:1\"").as_bytes());
+}
+
+libfuzzer_sys::fuzz_target!(init: seed(), |data: &[u8]| {
+    let Some((first, text)) = data.split_first() else { return };
+    let text = String::from_utf8_lossy(text);
+    match first % 2 {
+        0 => drop(federation(&text).and_then(|federation| config(RELAY, federation))),
+        _ => drop(config(&text, HONEST.with(Clone::clone))),
+    }
+});

@@ -1,0 +1,45 @@
+//! What comes to a node's administrative port, and what an operator's command reads from it.
+
+#![no_main]
+
+use hawser_fuzz::{cast, sow};
+use hawser_protocol::wire::Revocation;
+use hawser_protocol::{DeviceId, GroupId, Trust};
+use hawser_relay::admin::Order;
+use hawser_relay::federation::Member;
+
+const STATUS: &str = r#"{"name":"a","federation":"f","version":"1","time_ms":1,"ready":true,
+"waiting_for":null,"awaited":["b"],"spare_nodes":0,"connections":0,"certificate_expires_s":1,
+"nodes":[{"id":0,"name":"a","region":"r","standing":"active","live":true,"serving":true,"votes":1}],
+"shards":[{"shard":0,"home":"r","leader":"a","term":1,"voter":true,"first_index":1,"applied":1,
+"lag":0,"history":{"spare_nodes":1,"settled":true},"history_age_ms":1}]}"#;
+
+thread_local!(static TRUST: Trust = Trust::from(&cast::device().1));
+
+fn seed() {
+    let [name, region, address, peer_address, admin_address] = ["a:1"; 5].map(String::from);
+    let node = Member { id: 1, name, region, address, peer_address, admin_address, listed: true };
+    let orders = [
+        Order::Status,
+        Order::Add(node),
+        Order::Drain(1),
+        Order::Remove(1),
+        Order::DeclareDead(1),
+        Order::Group(GroupId::default()),
+        Order::Device(DeviceId::default()),
+        Order::Person("ana".into()),
+        Order::Revoke(Revocation { signature: vec![7; 64].into(), ..Revocation::default() }),
+        Order::Revoke(cast::device().0.revoke(DeviceId::default())),
+    ];
+    for (at, order) in orders.iter().enumerate() {
+        let body = serde_json::to_string(order).unwrap();
+        let head = format!("POST /v1/order HTTP/1.1\r\nContent-Length: {}", body.len());
+        sow("orders", &format!("request-{at}"), format!("{head}\r\n\r\n{body}").as_bytes());
+        sow("orders", &format!("body-{at}"), body.as_bytes());
+    }
+    sow("orders", "status", STATUS.as_bytes());
+}
+
+libfuzzer_sys::fuzz_target!(init: seed(), |data: &[u8]| {
+    TRUST.with(|trust| hawser_relay::fuzzing::administer(data, trust));
+});
