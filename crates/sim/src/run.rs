@@ -201,7 +201,9 @@ fn read_back(world: &mut World, server: usize, group: GroupId) -> Verdict {
 #[cfg(test)]
 mod tests {
     use hawser_client::{Event, GroupEvent};
+    use hawser_cluster::NodeId;
     use hawser_protocol::wire::Policy;
+    use hawser_relay::Layout;
 
     use super::*;
     use crate::dice::DAY_MS;
@@ -227,5 +229,35 @@ mod tests {
             _ => None,
         });
         assert!(logged_ms > Some(asked_ms - 1000), "{logged_ms:?} is long before {asked_ms}");
+    }
+
+    #[test]
+    fn a_node_that_is_behind_leaves_no_confirmed_device_out_of_a_lookup() {
+        for seed in 0..12 {
+            let mut dice = Dice::new(seed);
+            let layout = Layout { regions: 3, shards_per_region: 1 };
+            let drawn = Shape::draw(&mut dice, Variant::default());
+            let mut world =
+                World::new(Shape { nodes: 3, spares: 0, phones: 3, layout, ..drawn }, dice);
+            // Phones 0 and 1 are one person's, and phone 2 is on node 2.
+            world.set_online(1, false);
+            world.run_until(world.now() + ms(60_000)).unwrap();
+            for other in [0, 1].map(NodeId) {
+                world.hardware.cut(other, NodeId(2));
+            }
+            world.set_online(1, true);
+            while world.phones[1].diary.events.is_empty() {
+                world.run_until(world.now() + ms(10)).unwrap();
+            }
+            assert!(matches!(world.phones[1].diary.events[0].1, Event::Connected { .. }));
+
+            world.with_device(2, |it, now_ms| it.device.lookup("person0", false, now_ms));
+            world.run_until(world.now() + ms(20_000)).unwrap();
+            let found = world.phones[2].diary.events.iter().find_map(|(_, event)| match event {
+                Event::Found { result: Ok(listing), .. } => Some(listing.devices.len()),
+                _ => None,
+            });
+            assert_eq!(found, Some(2), "seed {seed}");
+        }
     }
 }

@@ -18,6 +18,11 @@ pub(crate) enum Datagram {
     Canvass(GroupId),
     Present(GroupId, Vec<Caller>),
     Archive(Bytes),
+    /// To a shard's leader: put this number in the log.
+    Mark {
+        shard: u16,
+        mark: u64,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +45,11 @@ impl Datagram {
                 out.put_slice(&group.to_bytes());
                 callers.iter().for_each(|caller| put_caller(caller, &mut out));
             }
+            Self::Mark { shard, mark } => {
+                out.put_u8(6);
+                out.put_u16(*shard);
+                out.put_u64(*mark);
+            }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload = matches!(self, Self::Request(_, Request { kind: Some(Kind::Upload(_)) }));
@@ -61,6 +71,10 @@ impl Datagram {
                 Self::Present(group, callers.collect::<Result<_, _>>()?)
             }
             5 => Self::Archive(bytes),
+            6 => Self::Mark {
+                shard: bytes.try_get_u16().map_err(|_| Unreadable)?,
+                mark: bytes.try_get_u64().map_err(|_| Unreadable)?,
+            },
             _ => return Err(Unreadable),
         })
     }
@@ -106,6 +120,7 @@ mod tests {
             Datagram::Request(caller, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::Canvass(group),
+            Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),
         ] {

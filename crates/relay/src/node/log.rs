@@ -21,6 +21,8 @@ use crate::link::{Publication, Seating, Update};
 
 const SEQUENCER: u8 = 1;
 const ARCHIVE: u8 = 2;
+/// It changes nothing, but shows the node that asked for it that it has caught up.
+const MARK: u8 = 3;
 /// A batch is appended early, rather than grow beyond this.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -33,6 +35,7 @@ impl Node {
                 let applied = self.archive.apply(hawser_archive::ShardId(shard), &entry[1..]);
                 applied.map_err(|error| NodeError::unreadable(shard, error))?;
             }
+            Some(&MARK) => self.mark_applied(shard, &entry[1..]),
             _ => return Err(NodeError::unreadable(shard, "an entry is of an unknown kind")),
         }
         self.consider_snapshot(shard, index, entry.len());
@@ -129,6 +132,14 @@ impl Node {
             state.leading = false;
             state.interrupted = !matches!(error, ProposeError::NotLeading);
             self.sequencer.resign(shard);
+        }
+    }
+
+    /// Puts some node's mark in a log, if this node leads it.
+    pub(super) fn log_mark(&mut self, shard: u16, mark: u64) {
+        if shard < self.settings.layout.shards() {
+            let entry = [&[MARK], &mark.to_be_bytes()[..]].concat();
+            _ = self.cluster.propose(ShardId(shard), entry.into());
         }
     }
 

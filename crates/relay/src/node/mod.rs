@@ -4,6 +4,7 @@ pub(crate) mod datagram;
 mod files;
 mod job;
 mod log;
+mod lookups;
 mod members;
 mod operator;
 mod pulse;
@@ -28,6 +29,7 @@ pub use self::files::FileLimits;
 use self::files::Files;
 use self::job::Outcome;
 pub use self::job::{Class, Done, Job};
+use self::lookups::Lookups;
 use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
 pub use self::service::PARTING;
@@ -147,6 +149,7 @@ pub struct Node {
     relays: Vec<Relay>,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
     files: Files,
+    lookups: Lookups,
     service: Service,
     started: Instant,
     now: Now,
@@ -173,6 +176,7 @@ impl Node {
             relays: Vec::new(),
             readers: BTreeMap::new(),
             files: Files::default(),
+            lookups: Lookups::new(seed),
             service: Service::Closed,
             started: now.instant,
             now,
@@ -276,6 +280,7 @@ impl Node {
         if self.next_tick <= self.now.instant {
             self.tick();
         }
+        self.ask_for_marks();
         if self.next_append().is_some_and(|due| due <= self.now.instant) {
             self.pulse.spend();
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
@@ -288,7 +293,8 @@ impl Node {
     /// When the node must next be woken, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
         let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];
-        timers.into_iter().chain(self.next_append()).fold(self.next_tick, Ord::min)
+        let wanted = self.next_append().into_iter().chain(self.lookups.deadline(self.now.instant));
+        timers.into_iter().chain(wanted).fold(self.next_tick, Ord::min)
     }
 
     /// The next update for [its gateway](Update::gateway), or for all of them.
@@ -376,6 +382,7 @@ impl Node {
                     callers.into_iter().map(|caller| self.origin(from, caller)).collect();
                 self.sequencer.handle_present(self.now, group, &origins);
             }
+            Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
             Ok(Datagram::Archive(bytes)) => {
                 if let Err(error) = self.archive.handle_datagram(archive_id(from), bytes) {
                     tracing::warn!(peer = from.0, %error);

@@ -114,6 +114,7 @@ impl Node {
         }
         match request.kind {
             Some(Kind::Upload(upload)) => self.upload(origin, upload),
+            Some(Kind::Lookup(lookup)) => self.look_up(origin, lookup),
             Some(Kind::Fetch(fetch)) => self.fetch(origin, fetch),
             _ => {
                 self.sequencer.handle_request(self.now, origin, request);
@@ -138,7 +139,7 @@ impl Node {
         bytes > slack * self.settings.backlog_bytes
     }
 
-    fn turn_away(&mut self, origin: Origin, about: About) {
+    pub(super) fn turn_away(&mut self, origin: Origin, about: About) {
         self.stats.overloads += 1;
         // Each device has its own wait, so that they do not all come back together.
         let wait = Duration::from_millis(250 + origin.device.low % 750);

@@ -1,0 +1,96 @@
+//! Answering a Lookup of a person with every device whose enrolment was confirmed before it.
+//!
+//! A person's devices are in any shards, and this node may be behind in any. So it has a number of
+//! its own put in every log, and answers once it has applied them all. Lookups that come meanwhile
+//! share the next round, which bounds what they can add to the logs.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use hawser_protocol::limits::PERSON_BYTES;
+use hawser_protocol::wire::{Lookup, Request};
+use hawser_sequencer::Origin;
+
+use super::Node;
+use super::datagram::Datagram;
+
+/// The least time between rounds, and the wait before a mark is asked for again.
+const REST: Duration = Duration::from_millis(100);
+const RETRY: Duration = Duration::from_millis(500);
+/// The most Lookups that wait for the next round.
+const WAITING: usize = 4096;
+
+pub(super) struct Lookups {
+    /// The present round's number. It starts at random, so no other process has used it.
+    mark: u64,
+    /// The shards in which that has yet to be applied, and the Lookups that wait for it.
+    unmarked: BTreeSet<u16>,
+    round: Vec<(Origin, Lookup)>,
+    next: Vec<(Origin, Lookup)>,
+    asked: Option<Instant>,
+}
+
+impl Lookups {
+    pub(super) fn new(seed: u64) -> Self {
+        let (unmarked, round, next) = Default::default();
+        Self { mark: seed, unmarked, round, next, asked: None }
+    }
+
+    /// When marks are next to be asked for, if any are wanted.
+    pub(super) fn deadline(&self, now: Instant) -> Option<Instant> {
+        let wait = if self.round.is_empty() { self.next.first().map(|_| REST)? } else { RETRY };
+        Some(self.asked.map_or(now, |asked| asked + wait))
+    }
+}
+
+impl Node {
+    /// A search by prefix promises nothing of what is recent, so it does not wait.
+    pub(super) fn look_up(&mut self, origin: Origin, lookup: Lookup) {
+        if lookup.prefix || lookup.person.len() > PERSON_BYTES {
+            self.answer_lookup(origin, lookup);
+        } else if self.lookups.next.len() < WAITING {
+            self.lookups.next.push((origin, lookup));
+        } else {
+            self.turn_away(origin, Request::from(lookup).about());
+        }
+    }
+
+    /// Begins a round, or asks again for the marks that have not come, if it is time.
+    pub(super) fn ask_for_marks(&mut self) {
+        let (lookups, now) = (&mut self.lookups, self.now.instant);
+        if lookups.deadline(now).is_none_or(|due| now < due) {
+            return;
+        }
+        if lookups.round.is_empty() {
+            lookups.mark = lookups.mark.wrapping_add(1);
+            lookups.unmarked = (0..self.settings.layout.shards()).collect();
+            lookups.round = std::mem::take(&mut lookups.next);
+        }
+        lookups.asked = Some(now);
+        let mark = lookups.mark;
+        for shard in lookups.unmarked.clone() {
+            match self.shards[usize::from(shard)].leader {
+                Some(leader) if leader == self.cluster.id() => self.log_mark(shard, mark),
+                Some(leader) => _ = self.send(leader, Datagram::Mark { shard, mark }),
+                None => {}
+            }
+        }
+    }
+
+    pub(super) fn mark_applied(&mut self, shard: u16, mark: &[u8]) {
+        let lookups = &mut self.lookups;
+        if mark == lookups.mark.to_be_bytes()
+            && lookups.unmarked.remove(&shard)
+            && lookups.unmarked.is_empty()
+        {
+            for (origin, lookup) in std::mem::take(&mut lookups.round) {
+                self.answer_lookup(origin, lookup);
+            }
+        }
+    }
+
+    fn answer_lookup(&mut self, origin: Origin, lookup: Lookup) {
+        self.sequencer.handle_request(self.now, origin, lookup.into());
+        self.drain_sequencer();
+    }
+}
