@@ -128,6 +128,7 @@ impl Device {
                 outlet: Outlet::new(config.persistent),
                 config,
                 chance,
+                revoked: BTreeSet::new(),
                 now_ms: 0,
                 skew_ms: 0,
                 connected: false,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hawser_protocol::limits::FOUND_DEVICES;
 use hawser_protocol::wire::{Found, Lookup, Refusal, Subject};
 use hawser_protocol::{Denial, DeviceId, Trust};
 
@@ -72,6 +73,7 @@ impl Directory {
         if self.revocations.remove(&device) {
             self.revoking.take_if(|revoking| *revoking == device);
             cx.outlet.touch(Key::Revocations);
+            cx.revoked.extend(result.is_ok().then_some(device));
             self.answered(Event::Revoked { device, result }, cx);
         }
     }
@@ -95,7 +97,8 @@ impl Directory {
 
 /// The devices in an answer whose certificates are sound, and name someone who was asked for.
 pub(crate) fn peers(found: &Found, person: &str, prefix: bool, trust: &Trust) -> Vec<Peer> {
-    let sound = found.certificates.iter().filter_map(|encoded| trust.verify(encoded.clone()).ok());
+    let sound = found.certificates.iter().take(FOUND_DEVICES);
+    let sound = sound.filter_map(|encoded| trust.verify(encoded.clone()).ok());
     sound
         .map(|certificate| Peer { device: certificate.device(), person: certificate.grant.person })
         .filter(|peer| peer.person == person || (prefix && peer.person.starts_with(person)))

@@ -324,6 +324,9 @@ pub enum Lie {
     /// The device makes no such commit, and believes no such departure.
     #[error("the relay asked for a removal that no member wished")]
     UnwarrantedRemoval,
+    /// The commit stands, as its author could not tell. The device can be added again.
+    #[error("the relay had a device removed by a request from before it was last added")]
+    OldRemoval,
     /// By the device's own clock. If the relay's clock agrees, the device keeps its keys and asks
     /// again. If not, one of the two is wrong, and it rejoins as after any gap.
     #[error("the relay says that recent messages have expired")]

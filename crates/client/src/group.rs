@@ -207,7 +207,7 @@ impl Group {
             self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);
             self.claims.advance(&self.wishes, cx);
             let waiting = self.outbox.first();
-            if !member.copied {
+            if !member.copied && member.revoked(cx).next().is_none() {
                 member.post(&mut self.outbox, self.wishes.first_removal(), cx);
             }
             if self.outbox.first() != waiting {
@@ -349,6 +349,12 @@ impl Member {
                 .map(Into::into)
         };
         outbox.post(self.roster.epoch(), held_by, seal, cx);
+    }
+
+    /// The members that this device has revoked, and so must write nothing for.
+    fn revoked<'a>(&'a self, cx: &'a Scope) -> impl Iterator<Item = DeviceId> {
+        let peers = cx.device.revoked.iter().filter_map(|device| self.roster.peer(*device));
+        peers.filter(|peer| peer.person == cx.device.identity.person()).map(|peer| peer.device)
     }
 
     /// Notes that the leaf key was replaced at this time.

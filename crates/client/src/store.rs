@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::event::{Event, MessageId};
 use crate::wish::WishId;
 
-/// Changes whenever the meaning of a stored value does.
-pub(crate) const FORMAT: u32 = 3;
+/// Changes whenever the layout or meaning of a stored value does. A store of this format is kept
+/// with the tests, which fail if it no longer reads as it did.
+pub(crate) const FORMAT: u32 = 4;
 
 /// Changes to save in one transaction.
 #[derive(Default)]

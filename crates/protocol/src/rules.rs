@@ -204,7 +204,7 @@ fn check_removals(
     if unjustified.is_empty() {
         return Ok(Vec::new());
     }
-    let warrants = Warrants::decode(commit.authenticated_data()).unwrap_or_default();
+    let warrants = Warrants::carried_by(commit);
     check_warrants(trust, group, policy, warrants, unjustified)
 }
 

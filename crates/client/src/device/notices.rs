@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_protocol::fields::notices;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
-    Challenge, Hello, Message, Ready, Reason, Refusal, Relay, RelayFrame, Subject, notice::Kind,
+    Challenge, Hello, Notice, Ready, Reason, Refusal, Relay, Subject, notice::Kind,
 };
 use hawser_protocol::{GroupId, VERSION, relays_digest};
 
@@ -23,13 +24,11 @@ impl Device {
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
         let bytes = frame.len();
-        match RelayFrame::decode(frame).ok().filter(|_| bytes <= FRAME_BYTES) {
-            Some(frame) => {
-                for kind in frame.notices.into_iter().filter_map(|notice| notice.kind) {
-                    self.handle_notice(link, kind);
-                }
-            }
-            None => self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms),
+        let mut handle = |notice: Notice| {
+            notice.kind.into_iter().for_each(|kind| self.handle_notice(link, kind));
+        };
+        if bytes > FRAME_BYTES || notices(&frame).try_for_each(|it| it.map(&mut handle)).is_err() {
+            self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms);
         }
         if self.connection.is_current(link) {
             self.debt_bytes += bytes as u64;
@@ -93,7 +92,8 @@ impl Device {
                 None => self.directory.handle_found(&found, &mut self.cx),
             },
             Kind::Revoked(revoked) => {
-                self.directory.handle_revoked(revoked.device, Ok(()), &mut self.cx)
+                self.directory.handle_revoked(revoked.device, Ok(()), &mut self.cx);
+                self.stirred.extend(self.groups.keys());
             }
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
             Kind::Slice(slice) => self.handle_slice(&slice),

@@ -54,7 +54,9 @@ impl Device {
                 Key::Format | Key::Identity => {}
                 Key::Shelf => device.shelf.ledger = decode(value)?,
                 Key::Package(number) => device.shelf.load_package(number, value)?,
-                Key::Revocations => device.directory.revocations = decode(value)?,
+                Key::Revocations => {
+                    (device.directory.revocations, device.cx.revoked) = decode(value)?
+                }
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
                 Key::FilePart(group, message, _) => {
                     let (digest, part) = decode(value)?;
@@ -110,7 +112,7 @@ impl Device {
             }
             Key::Shelf => Some(encode(&self.shelf.ledger)),
             Key::Package(number) => self.shelf.save_package(*number),
-            Key::Revocations => Some(encode(&self.directory.revocations)),
+            Key::Revocations => Some(encode(&(&self.directory.revocations, &self.cx.revoked))),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
             &Key::FilePart(group, message, index) => {
                 Some(encode(&self.cx.uploads.part(group, message, index)?))

@@ -65,7 +65,8 @@ impl Known {
         let is_vouched = |info: GroupInfo| {
             public.verify_group_info(&info).is_ok_and(|signer| self.is_witness(signer))
         };
-        GroupInfo::from_bytes(&entry.group_info).is_ok_and(is_vouched)
+        // A witness may have signed for that epoch a commit that lost to the one that was seen.
+        (entry.epoch > self.epoch && GroupInfo::from_bytes(&entry.group_info).is_ok_and(is_vouched))
             || public.members().all(|member| self.has_met(member))
     }
 }

@@ -211,7 +211,12 @@ pub(super) fn external_commit(
 
 /// A digest of all that an offer depends on, within one epoch.
 fn basis(agenda: &Agenda, turn: Option<&Turn>) -> [u8; 32] {
-    let counts = [agenda.rotate.into(), agenda.alone.into(), agenda.add.len() as u64];
+    let counts = [
+        agenda.rotate.into(),
+        agenda.alone.into(),
+        agenda.add.len() as u64,
+        agenda.remove.len() as u64,
+    ];
     let own: Vec<u8> = counts.iter().chain(&agenda.wishes).flat_map(|n| n.to_be_bytes()).collect();
     let turn = turn.map(|turn| Turn { lease_ms: 0, ..turn.clone() }.encode_to_vec());
     hash(&[&hash(&[&own]), &turn.unwrap_or_default()])

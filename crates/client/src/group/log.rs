@@ -1,5 +1,6 @@
 //! Reading a group's log: each record once, in order, and checked as if the relay were a liar.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
@@ -113,6 +114,10 @@ impl Group {
     ) {
         let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
         self.weigh_commit(verdict, cx);
+        if self.rests_on_old_removal(verdict) {
+            cx.alarm(record.number, Lie::OldRemoval);
+        }
+        self.senders.note(change, epoch, cx);
         self.wishes.note(change, epoch, cx);
         if change.removed.binary_search(&me).is_ok() {
             return self.unseat(epoch, Some(change.committer), cx);
@@ -137,7 +142,6 @@ impl Group {
                             member.copied &= self.offers.copied;
                             member.rotated(cx.device.now_ms, cx);
                         }
-                        self.senders.note(change, epoch, cx);
                         self.outbox.rewind_before(member.window.oldest(record.time_ms));
                         member.announce(
                             record.number,
@@ -159,6 +163,27 @@ impl Group {
         }
         self.offers.clear(cx);
         self.turns.next_epoch();
+    }
+
+    /// Whether a commit removes a device by a request that was about an earlier seat of it, which
+    /// a committer that came later could not know.
+    fn rests_on_old_removal(&self, verdict: &Verdict) -> bool {
+        let gone = verdict.change.removed.iter().copied();
+        let mut latest: BTreeMap<DeviceId, Option<u64>> =
+            gone.filter(|it| self.senders.has_outlived(*it, 0)).map(|it| (it, None)).collect();
+        if latest.is_empty() {
+            return false;
+        }
+        let warrants = Warrants::carried_by(&verdict.commit);
+        warrants.revocations.iter().for_each(|it| _ = latest.remove(&it.device));
+        for removal in &warrants.removals {
+            for target in &removal.targets {
+                latest.entry(*target).and_modify(|epoch| *epoch = Some(removal.epoch).max(*epoch));
+            }
+        }
+        latest.into_iter().any(|(device, epoch)| {
+            epoch.is_some_and(|epoch| self.senders.has_outlived(device, epoch))
+        })
     }
 
     /// When every member is to be removed, nobody is left to commit that, and the group is over.

@@ -8,6 +8,7 @@ use hawser_protocol::wire::{Entry, Gap, Head, Reason, Record, Seat};
 use hawser_protocol::{DeviceId, Window};
 
 use super::content::{NAME_EXTENSION, name_in};
+use super::doubt::Known;
 use super::outbox::REORDERING;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
@@ -120,7 +121,8 @@ impl Group {
             Ok(roster) => roster,
             Err(denial) => return self.feed.balk(entry.record, Lie::BadEntry(denial), cx),
         };
-        if !lost && self.known.as_ref().is_some_and(|known| entry.epoch <= known.epoch()) {
+        let is_old = |known: &Known| entry.epoch < known.epoch() + u64::from(!lost);
+        if self.known.as_deref().is_some_and(is_old) {
             let denial = Reason::Invalid.because("it is older than what this device has seen");
             return self.feed.balk(entry.record, Lie::BadEntry(denial), cx);
         }
@@ -205,10 +207,13 @@ impl Group {
 
     /// Drops all that belonged to the old standing.
     pub(super) fn stand(&mut self, standing: Standing, cx: &mut Scope) {
+        match standing {
+            Standing::Member(_) | Standing::Watching { .. } => self.senders.lose_count(cx),
+            Standing::Invited | Standing::Lost { .. } | Standing::Removed => self.senders.clear(cx),
+        }
         if let Standing::Member(member) = std::mem::replace(&mut self.standing, standing) {
             self.erased.extend(member.keys.erase());
         }
-        self.senders.clear(cx);
         self.claims = super::Claims::default();
         self.turns.next_epoch();
         self.outbox.rewind();

@@ -12,8 +12,8 @@ use crate::store::Part;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sender {
-    /// Its last sequence number.
-    last: u64,
+    /// Its last sequence number, unless messages may have been missed since.
+    last: Option<u64>,
     /// The epoch that began its seat, or 0 if that was not seen.
     seated: u64,
     /// Whether a message of its has proved authentic.
@@ -27,25 +27,26 @@ pub(super) struct Senders(pub(super) HashMap<DeviceId, Sender, RandomState>);
 impl Senders {
     /// Whether this number has been heard, or passed.
     pub(super) fn replay(&self, sender: DeviceId, sequence: u64) -> Option<Lie> {
-        let last = self.0.get(&sender).map_or(0, |known| known.last);
+        let last = self.0.get(&sender).and_then(|known| known.last).unwrap_or(0);
         (sequence <= last).then_some(Lie::Replayed { sender, sequence })
     }
 
     /// Notes an authentic message that is no replay.
     pub(super) fn hear(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) -> Option<Lie> {
-        let known =
-            self.0.entry(sender).or_insert(Sender { last: sequence - 1, ..Sender::default() });
+        let known = self.0.entry(sender).or_default();
         known.heard = true;
-        let missing = sequence - std::mem::replace(&mut known.last, sequence) - 1;
+        let missing = known.last.replace(sequence).map_or(0, |last| sequence - last - 1);
         cx.touch(Part::Sender(sender));
         (missing > 0).then_some(Lie::SkippedMessages { sender, missing })
     }
 
     /// Notes a message that could not be read, and so rests on the relay's word alone.
     pub(super) fn pass_over(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) {
-        let is_next = |known: &&mut Sender| known.last.checked_add(1) == Some(sequence);
+        let is_next = |known: &&mut Sender| {
+            known.last.is_some_and(|last| last.checked_add(1) == Some(sequence))
+        };
         if let Some(known) = self.0.get_mut(&sender).filter(is_next) {
-            known.last = sequence;
+            known.last = Some(sequence);
             cx.touch(Part::Sender(sender));
         }
     }
@@ -70,8 +71,17 @@ impl Senders {
     }
 
     pub(super) fn seat(&mut self, device: DeviceId, epoch: u64, cx: &mut Scope) {
-        self.0.insert(device, Sender { seated: epoch, ..Sender::default() });
+        self.0.insert(device, Sender { last: Some(0), seated: epoch, heard: false });
         cx.touch(Part::Sender(device));
+    }
+
+    /// The device goes on judging commits, but without the keys to every message.
+    pub(super) fn lose_count(&mut self, cx: &mut Scope) {
+        for (device, known) in &mut self.0 {
+            if known.last.take().is_some() {
+                cx.touch(Part::Sender(*device));
+            }
+        }
     }
 
     pub(super) fn clear(&mut self, cx: &mut Scope) {

@@ -82,7 +82,8 @@ impl Group {
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.copied && self.outbox.first().is_some());
-        let agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
+        let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
+        agenda.remove.extend(member.revoked(cx));
         if let Some(turn) = turn {
             let answer = match turn.reseat.is_empty() {
                 _ if !self.is_warranted(&turn.remove, &turn.warrants, cx) => Err(Pass::Unwarranted),

@@ -4,6 +4,7 @@ mod connection;
 mod crashes;
 mod doubts;
 mod files;
+mod format;
 mod identity;
 mod lies;
 mod messages;

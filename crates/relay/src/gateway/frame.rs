@@ -2,6 +2,7 @@
 
 use bytes::Buf;
 use hawser_protocol::Denial;
+use hawser_protocol::fields::{fields, take_delimited};
 use hawser_protocol::limits::{ASK_BYTES, REQUEST_FIELDS};
 use hawser_protocol::wire::{Message, Reason, Request};
 
@@ -36,29 +37,4 @@ fn check_swelling(request: &[u8]) -> Result<(), Denial> {
         }
     }
     Ok(())
-}
-
-/// Each field's key, with its bytes if it is not a number.
-fn fields(mut message: &[u8]) -> impl Iterator<Item = Result<(u64, &[u8]), Denial>> {
-    std::iter::from_fn(move || {
-        let key = take_number(&mut message)?;
-        let value = match key & 7 {
-            0 => take_number(&mut message).map(|_| &[][..]),
-            1 => message.split_off(..8).map(|_| &[][..]),
-            2 => take_delimited(&mut message),
-            5 => message.split_off(..4).map(|_| &[][..]),
-            _ => None,
-        };
-        Some(value.map(|it| (key, it)).ok_or_else(|| Reason::Malformed.because("a broken field")))
-    })
-}
-
-fn take_delimited<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let len = take_number(bytes)?.try_into().ok()?;
-    bytes.split_off(..len)
-}
-
-fn take_number(bytes: &mut &[u8]) -> Option<u64> {
-    let number = bytes.split_off(..=bytes.iter().take(10).position(|byte| *byte < 0x80)?)?;
-    Some(number.iter().rfold(0, |high, byte| high << 7 | u64::from(byte & 0x7f)))
 }

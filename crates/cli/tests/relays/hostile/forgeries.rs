@@ -4,7 +4,7 @@ use hawser_client::{GapCause, GroupEvent, Lie, Outcome, Status, Wish};
 use hawser_mls::{CommitRequest, Group, KeyPackage, Proposal};
 use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Entry, Gap, Seat, Subject, notice::Kind, request};
+use hawser_protocol::wire::{Entry, Gap, Reason, Refusal, Seat, Subject, notice::Kind, request};
 
 use super::lies::stock_of;
 use super::quay::{Quay, now_ms};
@@ -165,7 +165,7 @@ fn a_welcome_from_before_what_a_device_has_seen_is_refused() {
     let mut quay = with_spy();
     let (old, record) = (forge(&quay, 1), quay.view(1).cursor() + 5);
     quay.grant(0, Wish::Remove(vec![quay.id(1)]));
-    quay.settle();
+    quay.run_until("its removal", |quay| quay.view(1).status() == Status::Removed);
     quay.handsets[1].tamper = Box::new(move |notice| {
         let seat = Seat { group: old.group, record, epoch: old.epoch };
         vec![notice, Kind::Seat(seat), Kind::Entry(Entry { record, ..old.clone() })]
@@ -174,4 +174,36 @@ fn a_welcome_from_before_what_a_device_has_seen_is_refused() {
     quay.run_until("an alarm", |quay| !quay.lies(1).is_empty());
     assert!(matches!(quay.lies(1)[0], Lie::BadEntry(_)));
     assert!(quay.view(1).keys().is_none());
+}
+
+#[test]
+fn a_device_is_not_led_back_to_a_real_tree_that_holds_a_member_since_removed() {
+    let mut quay = Quay::open(3);
+    let keys = quay.keys(0);
+    let old = Entry {
+        group: quay.group,
+        epoch: keys.epoch().0,
+        tree: keys.public().export_tree().into(),
+        group_info: keys.group_info().to_bytes().into(),
+        ..Entry::default()
+    };
+    for at in [2, 1] {
+        quay.grant(0, Wish::Remove(vec![quay.id(at)]));
+    }
+    quay.run_until("its removal", |quay| quay.view(1).status() == Status::Removed);
+    // It is offered a seat in that epoch, and told that the Welcome has expired and it must rejoin.
+    let (group, record, epoch) = (old.group, quay.view(1).cursor(), old.epoch);
+    quay.handsets[1].tamper = Box::new(move |notice| match notice {
+        Kind::Found(_) => {
+            let (subject, reason) = (Subject::Enter.into(), Reason::Expired.into());
+            let expired = Refusal { subject, reason, group, number: epoch, ..Refusal::default() };
+            let seat = Seat { group, record, epoch };
+            vec![notice, Kind::Seat(seat), Kind::Refusal(expired), Kind::Entry(old.clone())]
+        }
+        notice => vec![notice],
+    });
+    quay.handsets[1].device.lookup("p0", false, now_ms());
+    quay.run_until("an alarm", |quay| !quay.lies(1).is_empty());
+    assert!(matches!(quay.lies(1)[0], Lie::BadEntry(_)));
+    assert_eq!(quay.view(1).epoch(), None);
 }

@@ -1,10 +1,10 @@
 //! A captured relay, played by rewriting what real relays send to handset 1.
 
-use hawser_client::{GroupEvent, Lie, Outcome, Status, Wish};
+use hawser_client::{Event, GroupEvent, Lie, Outcome, Status, Wish};
 use hawser_mls::{CommitRequest, KeyPackage, Proposal};
 use hawser_protocol::wire::{
-    CommitBody, Gap, MessageBody, Record, Removal, Stock, Warrants, notice::Kind, record::Body,
-    request,
+    CommitBody, Gap, MessageBody, Record, Removal, Revoked, Stock, Warrants, notice::Kind,
+    record::Body, request,
 };
 
 use super::quay::{Quay, now_ms};
@@ -224,4 +224,48 @@ fn a_false_claim_that_records_have_expired_raises_an_alarm_and_costs_nothing() {
     quay.say(0, "after all", 1..3);
     assert_eq!(quay.heard(1), ["not for long", "after all"]);
     assert!(quay.gaps(1).is_empty());
+}
+
+#[test]
+fn an_old_removal_that_fools_a_late_joiner_is_exposed_by_those_who_know_better() {
+    let mut quay = Quay::open(3);
+    let victim = quay.id(2);
+    let old =
+        quay.handsets[0].identity.removal(quay.group, quay.view(0).epoch().unwrap(), vec![victim]);
+    quay.grant(0, Wish::Remove(vec![victim, quay.id(1)]));
+    quay.grant(0, Wish::Add(vec![victim]));
+    quay.grant(0, Wish::Add(vec![quay.id(1)]));
+    quay.say(0, "welcome back", 1..3);
+    quay.handsets[1].tamper = Box::new(move |mut notice| {
+        if let Kind::Turn(turn) = &mut notice {
+            turn.remove.push(victim);
+            turn.warrants.removals.push(old.clone());
+        }
+        vec![notice]
+    });
+    quay.grant(1, Wish::Rotate);
+    quay.run_until("alarms", |quay| [0, 2].iter().all(|at| quay.lies(*at) == [Lie::OldRemoval]));
+}
+
+#[test]
+fn a_relay_that_only_pretends_to_revoke_does_not_keep_the_lost_phone_in_a_shared_group() {
+    let mut quay = Quay::open(3);
+    let lost = quay.enrol("p1");
+    quay.settle();
+    let device = quay.id(lost);
+    quay.grant(1, Wish::Add(vec![device]));
+    quay.say(1, "before", [0, 2, lost].into_iter());
+    quay.handsets[1].passes = |request| !matches!(request.kind, Some(request::Kind::Revoke(_)));
+    quay.handsets[1].tamper = Box::new(move |notice| match notice {
+        Kind::Found(_) => vec![notice, Kind::Revoked(Revoked { device })],
+        notice => vec![notice],
+    });
+    quay.handsets[1].device.revoke(device, now_ms());
+    quay.handsets[1].device.lookup("p1", false, now_ms());
+    let confirmed = Event::Revoked { device, result: Ok(()) };
+    quay.run_until("confirmation", |quay| quay.handsets[1].events.contains(&confirmed));
+    quay.say(1, "after", [0, 2].into_iter());
+    quay.settle();
+    assert_eq!(quay.heard(lost), ["before"]);
+    assert!(quay.view(0).member(device).is_none());
 }

@@ -1,0 +1,144 @@
+//! Looking through an encoded message before decoding it.
+//!
+//! An empty item of a list is two bytes on the wire, and up to a few hundred in memory. So
+//! whatever a stranger can make large is weighed first, which allocates nothing.
+
+use bytes::Bytes;
+use hawser_mls::ValidatedCommit;
+
+use crate::refusal::Denial;
+use crate::wire::{Message, Notice, Reason, Warrants};
+
+/// A message may have this many large items in its lists, and one more for so many bytes. Every
+/// real one has a name, a key or a signature, and is longer.
+const FREE_ITEMS: usize = 2048;
+const ITEM_BYTES: usize = 16;
+
+/// The way to a message's lists of large items: the number of each field that is one, or holds one.
+struct Lists(&'static [(u64, Lists)]);
+
+const ITEM: Lists = Lists(&[]);
+const WARRANTS: Lists = Lists(&[(1, ITEM), (2, ITEM)]);
+const RECORD: Lists = Lists(&[(5, Lists(&[(4, ITEM)])), (6, WARRANTS)]);
+const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM)]);
+const FOUND: Lists = Lists(&[(2, ITEM)]);
+const RELAYS: Lists = Lists(&[(1, ITEM)]);
+const NOTICE: Lists = Lists(&[(1, RECORD), (10, TURN), (13, FOUND), (17, RELAYS)]);
+
+impl Lists {
+    fn check(&self, message: &[u8]) -> Result<(), Denial> {
+        let is_small = message.len() <= 2 * FREE_ITEMS;
+        if is_small || self.count(message)? <= FREE_ITEMS + message.len() / ITEM_BYTES {
+            Ok(())
+        } else {
+            Err(Reason::TooLarge.because("it has too many items"))
+        }
+    }
+
+    fn count(&self, message: &[u8]) -> Result<usize, Denial> {
+        if self.0.is_empty() {
+            return Ok(1);
+        }
+        fields(message).try_fold(0, |sum, field| {
+            let (key, value) = field?;
+            let lists = self.0.iter().find(|(number, _)| *number == key >> 3);
+            Ok(sum + lists.map_or(Ok(0), |(_, lists)| lists.count(value))?)
+        })
+    }
+}
+
+/// The notices of a RelayFrame, decoded one at a time. Stop at the first error.
+pub fn notices(frame: &Bytes) -> impl Iterator<Item = Result<Notice, Denial>> {
+    let notices = fields(frame).filter(|field| !matches!(field, Ok((key, _)) if key >> 3 != 1));
+    notices.map(|field| {
+        let (_, notice) = field?;
+        NOTICE.check(notice)?;
+        Notice::decode(frame.slice_ref(notice)).map_err(|error| Reason::Malformed.because(error))
+    })
+}
+
+impl Warrants {
+    /// Those in a commit's authenticated data, or none if that is anything else.
+    pub fn carried_by(commit: &ValidatedCommit) -> Self {
+        let data = commit.authenticated_data();
+        WARRANTS.check(data).ok().and_then(|()| Self::decode(data).ok()).unwrap_or_default()
+    }
+}
+
+/// Each field's key, with its bytes if it is not a number.
+pub fn fields(mut message: &[u8]) -> impl Iterator<Item = Result<(u64, &[u8]), Denial>> {
+    std::iter::from_fn(move || {
+        message.first()?;
+        let key = take_number(&mut message).unwrap_or(u64::MAX);
+        let value = match key & 7 {
+            0 => take_number(&mut message).map(|_| &[][..]),
+            1 => message.split_off(..8).map(|_| &[][..]),
+            2 => take_delimited(&mut message),
+            5 => message.split_off(..4).map(|_| &[][..]),
+            _ => None,
+        };
+        Some(value.map(|it| (key, it)).ok_or_else(|| Reason::Malformed.because("a broken field")))
+    })
+}
+
+/// Takes a length, and then that many bytes.
+pub fn take_delimited<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let len = take_number(bytes)?.try_into().ok()?;
+    bytes.split_off(..len)
+}
+
+fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let number = bytes.split_off(..=bytes.iter().take(10).position(|byte| *byte < 0x80)?)?;
+    Some(number.iter().rfold(0, |high, byte| high << 7 | u64::from(byte & 0x7f)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::record::Body;
+    use crate::wire::{CommitBody, Found, Pong, Record, RelayFrame, Relays, Turn};
+
+    /// Every list of large items that a notice can have, with this many empty ones.
+    fn swollen(items: usize) -> Vec<Notice> {
+        let bytes = || vec![Bytes::new(); items];
+        let record = |body| Record { body: Some(body), ..Record::default() }.into();
+        let mut notices = vec![
+            record(Body::Commit(CommitBody { proposals: bytes(), ..CommitBody::default() })),
+            Turn { proposals: bytes(), ..Turn::default() }.into(),
+            Turn { reseat: bytes(), ..Turn::default() }.into(),
+            Found { certificates: bytes(), ..Found::default() }.into(),
+            Relays { relays: vec![<_>::default(); items] }.into(),
+        ];
+        for warrants in [
+            Warrants { removals: vec![<_>::default(); items], revocations: Vec::new() },
+            Warrants { removals: Vec::new(), revocations: vec![<_>::default(); items] },
+        ] {
+            notices.push(record(Body::Departure(warrants.clone())));
+            notices.push(Turn { warrants, ..Turn::default() }.into());
+        }
+        notices
+    }
+
+    fn decoded(sent: &[Notice]) -> Vec<Result<Notice, Reason>> {
+        let frame = RelayFrame { notices: sent.into() }.encode_to_vec().into();
+        notices(&frame).map(|notice| notice.map_err(|denial| denial.reason)).collect()
+    }
+
+    #[test]
+    fn a_notice_that_would_swell_is_refused_before_it_is_decoded() {
+        for notice in swollen(FREE_ITEMS) {
+            assert_eq!(decoded(std::slice::from_ref(&notice)), [Ok(notice)]);
+        }
+        for notice in swollen(20 * FREE_ITEMS) {
+            let sent = [Pong {}.into(), notice];
+            assert_eq!(decoded(&sent), [Ok(Pong {}.into()), Err(Reason::TooLarge)]);
+        }
+    }
+
+    #[test]
+    fn a_frame_that_is_cut_short_is_an_error() {
+        for frame in [&b"\x0a\x05\x22"[..], b"\x0a", b"\x80"] {
+            assert!(notices(&Bytes::from_static(frame)).next().unwrap().is_err());
+        }
+    }
+}
