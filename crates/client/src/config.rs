@@ -28,6 +28,14 @@ pub struct Config {
     pub shared: Option<Arc<Shared>>,
 }
 
+impl Config {
+    /// For a device that someone is watching, or that runs on mains power. While idle, it
+    /// notices a silent relay five times sooner than the default.
+    pub fn watchful(region: u32) -> Self {
+        Self { region, idle_ping_ms: 4000, ..Self::default() }
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {

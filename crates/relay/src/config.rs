@@ -254,6 +254,8 @@ impl File {
             ("limits.request_kib_per_s", limits.request_kib_per_s.into(), 1..=any),
             ("limits.file_kib_per_s", limits.file_kib_per_s.into(), 1..=any),
             ("limits.burst_s", limits.burst_s.into(), 1..=any),
+            ("limits.flight_ms", limits.flight_ms.into(), 1..=any),
+            ("limits.flight_messages", limits.flight_messages as u64, 1..=1 << 30),
             ("limits.handshake_s", limits.handshake_s.into(), 1..=any),
             ("limits.idle_s", limits.idle_s.into(), 1..=any),
             ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),

@@ -140,6 +140,8 @@ pub struct Publication {
     pub number: u64,
     /// The encoded Record, shared by all its readers.
     pub record: Bytes,
+    /// If it is a message: whose, and its sequence number.
+    pub sender: Option<(DeviceId, u64)>,
     /// Set if it begins or ends seats.
     pub seating: Option<Arc<Seating>>,
 }

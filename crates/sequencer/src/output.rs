@@ -47,6 +47,8 @@ pub struct Published {
     pub epoch: u64,
     /// The encoded `Record`.
     pub record: Bytes,
+    /// If it is a message: whose, and its sequence number.
+    pub sender: Option<(DeviceId, u64)>,
     /// Devices whose seat begins with it.
     pub added: Vec<DeviceId>,
     /// Devices for which it is the last.

@@ -155,7 +155,7 @@ impl Core {
 }
 
 fn config(region: u32) -> Config {
-    Config { region, ..Config::default() }
+    Config::watchful(region)
 }
 
 fn bytes(bytes: &[u8]) -> JsValue {

@@ -25,6 +25,8 @@ use crate::wish::WishId;
 const LETTERS: usize = 65_536;
 const FLIGHT_LETTERS: usize = 128;
 const FLIGHT_BYTES: usize = 512 << 10;
+/// The most in flight just after a relay has said that it is overloaded. Each record adds one.
+const CAUTIOUS_LETTERS: usize = 16;
 /// How far out of order a sender's keys may be used. A letter that is encrypted again comes after
 /// later ones that already were: at most a flight on either side of it, and a blank for each.
 pub(super) const REORDERING: u32 = 4 * FLIGHT_LETTERS as u32;
@@ -77,6 +79,8 @@ pub(super) struct Outbox {
     pub(super) letters: VecDeque<Letter>,
     /// How many letters, from the front, have been posted on this connection.
     posted: usize,
+    /// By how many letters the flight is cut short, since a relay was overloaded.
+    restraint: usize,
     pub(super) repeat: Repeat,
 }
 
@@ -129,7 +133,8 @@ impl Outbox {
     ) {
         let size = |letter: &Letter| letter.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
         let mut bytes: usize = self.letters.iter().take(self.posted).map(size).sum();
-        while self.posted < FLIGHT_LETTERS && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
+        let most = FLIGHT_LETTERS - self.restraint;
+        while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(letter) = self.letters.get_mut(self.posted) else { break };
             if held_by.is_some_and(|wish| wish <= letter.after) {
                 break;
@@ -209,6 +214,7 @@ impl Outbox {
         cx.event(event);
         self.counters.taken = message.sequence;
         self.posted = self.posted.saturating_sub(1);
+        self.restraint = self.restraint.saturating_sub(1);
         self.repeat.progress();
         if self.letters.is_empty() {
             self.repeat.reset();
@@ -273,6 +279,10 @@ impl Outbox {
             }
             Reason::Unavailable => {
                 cx.device.uploads.doubt(cx.group, letter.id);
+                cx.device.put_off(refusal, &mut self.repeat);
+            }
+            Reason::Overloaded => {
+                self.restraint = FLIGHT_LETTERS - CAUTIOUS_LETTERS;
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             _ => cx.device.put_off(refusal, &mut self.repeat),

@@ -303,3 +303,17 @@ fn a_slow_spell_that_has_passed_does_not_slow_the_escape_from_a_silent_node() {
     });
     assert!(worst_ms <= 1300);
 }
+
+#[test]
+fn a_watchful_device_leaves_a_silent_node_within_five_seconds_however_long_it_has_been_idle() {
+    for seed in 0..8 {
+        let mut world = World::new(seed);
+        world.config.idle_ping_ms = hawser_client::Config::watchful(0).idle_ping_ms;
+        world.form_group(2, Policy::default());
+        world.run(100_000 + 500 * seed);
+        let node = world.phones[0].device.relay().unwrap();
+        world.set_health(node, Health::Silent);
+        world.run(5000);
+        assert!(world.phones[0].device.relay().is_some_and(|other| other != node));
+    }
+}

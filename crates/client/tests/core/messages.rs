@@ -341,3 +341,20 @@ fn a_message_outlives_the_encrypting_again_of_a_whole_flight_before_it() {
     world.verify(group);
     assert_eq!(world.phones[0].heard(group).len(), 128);
 }
+
+#[test]
+fn a_backlog_comes_back_to_an_overloaded_relay_a_little_at_a_time() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept = Box::new(|request| {
+        let refusal = request.about().refusal(Reason::Overloaded.because("later"));
+        (refusal.number > 0).then(|| vec![Refusal { retry_after_ms: 2000, ..refusal }.into()])
+    });
+    (0..300).for_each(|_| _ = world.send(0, group, "more"));
+    world.run(1000);
+    let before = posts(&world, 0).len();
+    world.run(2500);
+    assert_eq!(posts(&world, 0).len() - before, 16);
+    world.intercept = Box::new(|_| None);
+    world.run(4000);
+    assert_eq!(world.phones[1].heard(group).len(), 300);
+}

@@ -23,6 +23,10 @@ pub struct Limits {
     pub file_kib_per_s: u32,
     /// How many seconds of its allowance a device may use at once.
     pub burst_s: u32,
+    /// Under overload, a gateway lets in as many messages as the cluster can log in this time.
+    pub flight_ms: u32,
+    /// But it always has room for this many.
+    pub flight_messages: usize,
     /// Seconds from connecting until the Hello must have been accepted.
     pub handshake_s: u32,
     /// Seconds for which a connection may neither say nor take anything.
@@ -41,6 +45,8 @@ impl Default for Limits {
             request_kib_per_s: 2048,
             file_kib_per_s: 4096,
             burst_s: 20,
+            flight_ms: 500,
+            flight_messages: 256,
             handshake_s: 20,
             idle_s: 180,
             page_cache_mib: 64,

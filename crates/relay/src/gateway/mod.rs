@@ -1,5 +1,6 @@
 //! Devices' sessions: greeting them, holding them to their limits, and feeding them records.
 
+mod admission;
 mod feed;
 mod frame;
 mod lanes;
@@ -24,6 +25,7 @@ use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
+use self::admission::Admission;
 use self::feed::Feed;
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
@@ -91,6 +93,7 @@ pub struct Gateway {
     meters: HashMap<DeviceId, Meter>,
     /// The same for its files, so that they cannot use up what its messages need.
     file_meters: HashMap<DeviceId, Meter>,
+    admission: Admission,
     feed: Feed,
     lanes: Lanes,
     commands: VecDeque<Command>,
@@ -113,6 +116,7 @@ impl Gateway {
             proven: 0,
             meters: HashMap::default(),
             file_meters: HashMap::default(),
+            admission: Admission::new(now.instant, &settings.limits),
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),
             commands: VecDeque::new(),
@@ -222,6 +226,7 @@ impl Gateway {
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
         self.file_meters.retain(|_, meter| !meter.is_rested(now.instant));
+        self.admission.review(now.instant);
         self.meters.retain(|_, meter| !meter.is_rested(now.instant));
         let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);
         share.filter_map(|slot| self.inspect(now, slot)).collect()
@@ -232,6 +237,7 @@ impl Gateway {
         Stats {
             sessions: self.sessions.len() as u64,
             backlogged: self.lanes.len(Lane::Backlog) as u64,
+            in_flight: self.admission.in_flight() as u64,
             cached_bytes: self.feed.pages.cached_bytes() as u64,
             ..self.stats
         }

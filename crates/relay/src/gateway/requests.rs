@@ -10,6 +10,7 @@ use hawser_protocol::{About, Denial, VERSION};
 use hawser_sequencer::Now;
 
 use super::Gateway;
+use super::admission::Letter;
 use super::frame::next_request;
 use super::limits::Meter;
 use super::session::Phase;
@@ -79,6 +80,13 @@ impl Gateway {
                         meter.charge(now.instant, bytes, limits)
                     }
                 };
+                let admitted = admitted.and_then(|()| match kind {
+                    Kind::Post(_) => {
+                        let About { group, number: sequence, .. } = request.about();
+                        self.admission.admit(now.instant, caller.device, Letter { group, sequence })
+                    }
+                    _ => Ok(()),
+                });
                 match (admitted, kind) {
                     (Ok(()), _) if self.service.withholds(kind) => {
                         let denial = Reason::Unavailable.because("this node is out of touch");

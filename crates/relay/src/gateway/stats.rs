@@ -7,13 +7,15 @@ pub struct Stats {
     pub sessions: u64,
     /// Gauge: sessions waiting for their turn at history.
     pub backlogged: u64,
+    /// Gauge: messages passed on whose records have not come back.
+    pub in_flight: u64,
     /// Gauge: bytes of history kept for sharing.
     pub cached_bytes: u64,
     /// Counter: Hellos accepted.
     pub greetings: u64,
     /// Counter: requests received.
     pub requests: u64,
-    /// Counter: requests refused for coming too fast.
+    /// Counter: requests refused for coming too fast, or for overload.
     pub throttled: u64,
     /// Counter: connections that the gateway ended.
     pub dismissals: u64,

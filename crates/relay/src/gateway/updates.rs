@@ -8,6 +8,7 @@ use hawser_sequencer::Now;
 use rand::seq::IteratorRandom;
 
 use super::Gateway;
+use super::admission::Letter;
 use super::feed::{Outcome, offer};
 use super::service::Service;
 use super::session::{Phase, Progress};
@@ -58,6 +59,9 @@ impl Gateway {
     /// The same for an [`Update::Publish`], which need not be this gateway's own copy.
     pub fn publish(&mut self, now: Now, publication: &Publication) {
         let group = publication.group;
+        if let Some((sender, sequence)) = publication.sender {
+            self.admission.note_record(sender, Letter { group, sequence });
+        }
         if let Some(seating) = &publication.seating {
             self.end_seats(publication, seating);
         }
@@ -111,6 +115,12 @@ impl Gateway {
     }
 
     fn notify(&mut self, now: Now, caller: Caller, notice: Notice) {
+        if let Some(Kind::Refusal(refusal)) = &notice.kind
+            && refusal.subject() == Subject::Post
+        {
+            let letter = Letter { group: refusal.group, sequence: refusal.number };
+            self.admission.note_refusal(caller.device, letter);
+        }
         // The device is checked too, as an answer may have been meant for an earlier run's session.
         let id = caller.session;
         let Some(session) = self.sessions.get(id).filter(|it| it.caller() == Some(caller)) else {

@@ -72,11 +72,13 @@ impl Node {
                     let shard = hawser_archive::ShardId(shard);
                     self.archive.append(shard, archived(stream), number, time_ms, bytes);
                 }
-                Output::Publish(Published { group, number, epoch, record, added, removed }) => {
+                Output::Publish(published) => {
+                    let Published { group, number, epoch, record, sender, added, removed } =
+                        published;
                     self.stats.records += 1;
                     let seated = !added.is_empty() || !removed.is_empty();
                     let seating = seated.then(|| Arc::new(Seating { epoch, added, removed }));
-                    let publication = Publication { group, number, record, seating };
+                    let publication = Publication { group, number, record, sender, seating };
                     if self.service != Service::Closed {
                         self.updates.push_back(Update::Publish(publication));
                     } else if let Some(unpublished) = &mut self.unpublished {

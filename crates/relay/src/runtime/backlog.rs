@@ -16,19 +16,12 @@ use crate::overload::is_removal;
 const SHARE: Duration = Duration::from_millis(20);
 /// While requests wait longer than this, gateways refuse new ones.
 const PATIENCE: Duration = Duration::from_millis(300);
-/// So they do after two rounds in a row this long. Passing a request on is cheap, and it is
-/// applying everyone's that fills a node's time.
-const LONG_ROUND: Duration = Duration::from_millis(80);
 /// How many requests are taken between looks at the clock, and so the fewest in a round.
 const RUN: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Backlog {
     waiting: VecDeque<(Instant, Command)>,
-    /// How many rounds in a row have been long.
-    long_rounds: u32,
-    /// How many records the node had applied after the last.
-    records: u64,
 }
 
 impl Backlog {
@@ -63,13 +56,8 @@ impl Backlog {
     }
 
     /// Tells gateways, at the end of a round, whether the node has fallen behind.
-    pub(super) fn judge(&mut self, began: Instant, node: &Node, shared: &Shared) {
-        let before = std::mem::replace(&mut self.records, node.stats().records);
-        // A long round with little in it was held up by something that refusals would not help.
-        let long = began.elapsed() > LONG_ROUND && self.records - before >= RUN as u64;
-        self.long_rounds = if long { self.long_rounds.saturating_add(1) } else { 0 };
-        let late = self.waiting.front().is_some_and(|(since, _)| began - *since > PATIENCE);
-        shared.set_late(late || self.long_rounds > 1);
+    pub(super) fn judge(&self, began: Instant, shared: &Shared) {
+        shared.set_late(self.waiting.front().is_some_and(|(since, _)| began - *since > PATIENCE));
     }
 
     fn run(&mut self, node: &mut Node, shared: &Shared) {

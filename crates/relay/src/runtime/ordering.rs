@@ -69,7 +69,7 @@ pub(super) fn run(
         while let Some(job) = node.poll_job() {
             workers.submit(job);
         }
-        backlog.judge(began, &node, shared);
+        backlog.judge(began, shared);
     }
     Ok(())
 }

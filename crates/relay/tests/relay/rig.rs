@@ -123,7 +123,13 @@ impl Rig {
         let seating =
             Some(Arc::new(Seating { epoch: 0, added: added.into(), removed: removed.into() }));
         let record = log.records[number as usize].clone();
-        self.updates.push_back(Update::Publish(Publication { group, number, record, seating }));
+        self.updates.push_back(Update::Publish(Publication {
+            group,
+            number,
+            record,
+            sender: None,
+            seating,
+        }));
     }
 
     pub(crate) fn chatter(&mut self, count: usize, len: usize) {

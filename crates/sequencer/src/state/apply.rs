@@ -122,6 +122,10 @@ impl State {
         };
         let epoch = group.epoch();
         effects.append(Stream::Records(id), number, bytes.clone());
+        let sender = match &record.body {
+            Some(Body::Message(message)) => Some((message.sender, message.sequence)),
+            _ => None,
+        };
         let (added, removed) = match record.body {
             Some(Body::Commit(commit)) => (commit.added, commit.removed),
             _ => (transition.map(|t| t.founders.clone()).unwrap_or_default(), Vec::new()),
@@ -140,7 +144,8 @@ impl State {
             added.iter().for_each(|device| self.list(*device, id));
             applied = Applied::Epoch(id, added.clone());
         }
-        let published = Published { group: id, number, epoch, record: bytes, added, removed };
+        let published =
+            Published { group: id, number, epoch, record: bytes, sender, added, removed };
         effects.out.push_back(Output::Publish(published));
         Ok(applied)
     }

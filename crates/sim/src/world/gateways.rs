@@ -25,7 +25,11 @@ struct Socket {
 
 impl World {
     pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {
-        let limits = Limits { page_cache_mib: self.shape.page_cache_mib, ..Limits::default() };
+        let mut limits = Limits { page_cache_mib: self.shape.page_cache_mib, ..Limits::default() };
+        // A relay with no room for a cache has little for messages either, so that it refuses some.
+        if limits.page_cache_mib == 0 {
+            limits.flight_messages = 1;
+        }
         let settings = Settings {
             index: index as u8,
             node: peer(&self.shape, server).name,

@@ -60,12 +60,13 @@ const NODE: &[Metric<Report>] = &[
 #[rustfmt::skip]
 const GATEWAYS: &[Metric<Figures>] = &[
     ("connections", "Devices' connections.", |it| it.gateway.sessions),
+    ("messages_in_flight", "Messages passed on whose records have not come back.", |it| it.gateway.in_flight),
     ("backlogged_connections", "Connections waiting their turn at history.", |it| it.gateway.backlogged),
     ("page_cache_bytes", "History kept for returning devices to share.", |it| it.gateway.cached_bytes),
     ("greetings_total", "Hellos accepted.", |it| it.gateway.greetings),
     ("dismissals_total", "Connections that the relay ended.", |it| it.gateway.dismissals),
     ("requests_total", "Requests received.", |it| it.gateway.requests),
-    ("throttled_total", "Requests refused for coming too fast.", |it| it.gateway.throttled),
+    ("throttled_total", "Requests that gateways refused, for their rate or for overload.", |it| it.gateway.throttled),
     ("live_deliveries_total", "Records sent as they were committed.", |it| it.gateway.live_deliveries),
     ("history_deliveries_total", "Records sent from history.", |it| it.gateway.history_deliveries),
     ("fell_behind_total", "Times that a device could not take a live record.", |it| it.gateway.fell_behind),
