@@ -1,4 +1,4 @@
-.PHONY: demo web test-web bench-web setup wasm-check test lint soak bench fuzz deny audit
+.PHONY: demo web test-web bench-web pictures setup wasm-check test lint soak bench fuzz deny audit
 
 # Where `make setup` puts Rust, if it has to.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -39,7 +39,12 @@ bench: setup
 ## bench-web: the web app's size, and its speed in a group of 8,000
 bench-web: web
 	cargo build --locked -p hawser-cli --bin hawser --example crowd
-	@export MEASURE=1; $(BROWSER_TESTS)
+	@export KIND=measure; $(BROWSER_TESTS)
+
+## pictures: takes the web app's pictures in docs/ again
+pictures: web
+	cargo build --locked -p hawser-cli
+	@export KIND=pictures; $(BROWSER_TESTS)
 
 ## audit: faults under load, checked from outside (BIN=DIR uses binaries already built; SEED=N repeats a seed)
 audit: $(if $(BIN),,setup)

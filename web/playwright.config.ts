@@ -5,7 +5,7 @@ const find = "command -v chromium || command -v chromium-browser";
 
 export default defineConfig({
   testDir: "tests",
-  testMatch: process.env.MEASURE ? "*.measure.ts" : "*.spec.ts",
+  testMatch: `*.${process.env.KIND ?? "spec"}.ts`,
   reporter: "list",
   fullyParallel: true,
   workers: "25%",

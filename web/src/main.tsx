@@ -5,6 +5,7 @@ import { startNotifying } from "./app/notifications";
 import "./styles/base.css";
 import "./styles/screens.css";
 import "./styles/chat.css";
+import "./styles/files.css";
 
 start();
 startNotifying();

@@ -1,5 +1,7 @@
 // What the page, the worker and the Rust core (crates/web) say to each other.
 
+export type Bytes = Uint8Array<ArrayBuffer>;
+
 export interface Overview {
   person: string;
   device: string;
@@ -56,12 +58,28 @@ interface Placed {
   timeMs: number;
 }
 
+/** A file, as its sender describes it. Only the name has been made safe. */
+export interface Enclosure {
+  name: string;
+  mediaType: string;
+  size: number;
+  width: number;
+  height: number;
+  /** In base 64. */
+  thumbnail: string | null;
+}
+
+/** Of an upload or download that is under way. */
+export type Progress = [doneBytes: number, totalBytes: number] | null;
+
 export interface Message extends Placed {
   kind: "message";
   from: string;
   mine: boolean;
   record: number | null;
   text: string | null;
+  file: Enclosure | null;
+  progress: Progress;
   deleted: boolean;
   edited: boolean;
   mentionsMe: boolean;
@@ -84,7 +102,7 @@ export type Notice = Placed &
         policy: Policy | null;
       }
     | { kind: "renamed"; by: string; name: string; topic: string }
-    | { kind: "failed"; reason: string; text: string | null }
+    | { kind: "failed"; reason: string; text: string | null; file: Enclosure | null }
     | { kind: "undecryptable"; from: string }
     | { kind: "gap" | "alarm"; reason: string }
   );
@@ -97,7 +115,13 @@ export interface Stretch {
   earlier: boolean;
   later: boolean;
   /** What has no text is a reaction, an edit or a deletion. */
-  unsent: { id: number; text: string | null }[];
+  unsent: {
+    id: number;
+    text: string | null;
+    file: Enclosure | null;
+    progress: Progress;
+    withdrawn: boolean;
+  }[];
 }
 
 export interface Member {
@@ -136,6 +160,7 @@ export interface Queries {
   search(_: { words: string }): { group: string; row: Message }[];
   lacking(_: { device: string }): number;
   lookup(_: { person: string; prefix: boolean }): Listing;
+  copy(_: { position: number }): Bytes | null;
   describe(_: { code: string }): Invitation;
 }
 
@@ -144,6 +169,21 @@ export interface Commands {
   enrol(_: { code: string; region: number }): void;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
   send(_: In<{ text: string; replyTo?: number | null }>): void;
+  sendFile(
+    _: In<{
+      text: string;
+      replyTo?: number | null;
+      name: string;
+      mediaType: string;
+      content: Bytes;
+      width?: number;
+      height?: number;
+      thumbnail?: Bytes;
+    }>,
+  ): void;
+  cancel(_: In<{ id: number }>): void;
+  fetch(_: In<{ position: number }>): void;
+  cancelFetch(_: { position: number }): void;
   react(_: In<{ record: number; emoji: string }>): void;
   edit(_: In<{ record: number; text: string }>): void;
   delete(_: In<{ record: number }>): void;
@@ -164,6 +204,7 @@ export interface Commands {
 }
 
 export type Calls = Queries & Commands;
+export type Args<Name extends keyof Calls> = Parameters<Calls[Name]>[0];
 
 /** Whether this tab runs the device. */
 export type Standing =

@@ -10,7 +10,7 @@ for (const [size, viewport] of [
 ] as const) {
   test(`every screen passes axe and fits a ${size}, light and dark`, async ({ harbor, phone }) => {
     const chidi = await harbor.member("chidi");
-    const ada = await phone({ viewport, reducedMotion: "reduce" });
+    const ada = await phone({ viewport });
     const link = await harbor.invite("ada");
     const check = async (shown: string | RegExp) => {
       await ada.sees(shown);

@@ -102,7 +102,7 @@ export const test = base.extend<Fixtures>({
   phone: async ({ browser }, use) => {
     const [contexts, faults] = [[] as BrowserContext[], [] as string[]];
     await use(async (options) => {
-      const context = await browser.newContext(options);
+      const context = await browser.newContext({ reducedMotion: "reduce", ...options });
       contexts.push(context);
       watch(context, faults);
       return new Phone(await context.newPage());

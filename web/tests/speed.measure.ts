@@ -82,6 +82,13 @@ test("a group of 8,000", async ({ harbor, playwright, launchOptions }) => {
   await time(page, "scrolling back", async () =>
     console.log(await page.getByRole("region").evaluate(scrollBack)),
   );
+  await time(page, "a first message after opening, with its change of key", async () => {
+    await sam.say("Here");
+    await sam
+      .saved()
+      .filter({ hasText: /^Here$/ })
+      .waitFor();
+  });
   await browser.close();
   crowd.stdin.end();
 });

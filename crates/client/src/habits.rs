@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::conversation::{Conversation, Words};
 use crate::timeline::Position;
 
-const EXCERPT_CHARS: usize = 140;
-
 /// One group's settings on one device.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -65,17 +63,9 @@ impl Habits {
                 (Words::Deleted, _) => return None,
                 _ if self.muted && !mention => return None,
                 (_, Some(_)) => "A disappearing message".into(),
-                _ => match (said.text()?, &said.file) {
-                    ("", Some(file)) => file.safe_name(),
-                    (text, _) => excerpt(text),
-                },
+                _ => said.excerpt()?,
             };
             Some(Alert { position: item.position, from: said.sender.person.clone(), text, mention })
         })
     }
-}
-
-/// As much of a message as fits in a notification or a quotation.
-pub fn excerpt(text: &str) -> String {
-    text.chars().take(EXCERPT_CHARS).collect()
 }

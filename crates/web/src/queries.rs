@@ -86,12 +86,17 @@ pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) 
         row["progress"] = json!(phone.fetch_progress(item.position));
         Some(row)
     });
-    let unsent = phone.device.group(group).into_iter().flat_map(|group| group.unsent());
-    let unsent = unsent.filter_map(|(id, bytes)| {
-        let payload = Payload::parse(bytes)?;
-        let (file, progress) =
-            (payload.as_file().map(files::describe), phone.progress(group, Task::Sending(id)));
-        Some(json!({ "id": id, "text": payload.as_text(), "file": file, "progress": progress }))
+    let unsent = phone.device.group(group).into_iter().flat_map(|view| {
+        view.unsent().filter_map(move |(id, bytes)| {
+            let payload = Payload::parse(bytes)?;
+            Some(json!({
+                "id": id,
+                "text": payload.as_text(),
+                "file": payload.as_file().map(files::describe),
+                "progress": phone.progress(group, Task::Sending(id)),
+                "withdrawn": !view.means_to_send(id),
+            }))
+        })
     });
     json!({
         "rows": shown.collect::<Value>(),

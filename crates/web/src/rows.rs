@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
-use hawser_client::habits::excerpt;
 use hawser_client::timeline::{Cause, Kind};
 use hawser_client::{Label, Listing, Peer};
 use hawser_protocol::wire::{Payload, Policy, Who};
@@ -41,9 +40,7 @@ fn message(conversation: &Conversation, said: &Said, me: &str) -> Value {
     let quote = |record| {
         let item = conversation.message(record)?;
         let (position, said) = (item.position, item.said()?);
-        Some(
-            json!({ "position": position, "from": said.sender.person, "text": excerpt(said.text()?) }),
-        )
+        Some(json!({ "position": position, "from": said.sender.person, "text": said.excerpt()? }))
     };
     let mut counts = BTreeMap::<&str, usize>::new();
     said.reactions.values().for_each(|emoji| *counts.entry(emoji).or_default() += 1);

@@ -1,10 +1,9 @@
 // The page's line to the worker. The page holds no keys, and only the data that it is showing.
 
 import { useEffect, useState, useSyncExternalStore } from "react";
-import type { Alert, Answer, Calls, News, Order, Queries, Standing, Start } from "../model";
+import type { Alert, Answer, Args, Calls, News, Order, Queries, Standing, Start } from "../model";
 import { Signal } from "./signal";
 
-type Args<Name extends keyof Calls> = Parameters<Calls[Name]>[0];
 type Result<Name extends keyof Calls> = ReturnType<Calls[Name]>;
 
 export const alerts = new Signal<Alert | null>(null);

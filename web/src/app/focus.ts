@@ -14,7 +14,7 @@ export function useArrival(when: unknown = true) {
 /** Has the arrow keys step through stops that Tab skips, beginning with the last one in view. */
 export function step(event: KeyboardEvent<HTMLElement>, selector: string) {
   const by = { ArrowUp: -1, ArrowDown: 1 }[event.key];
-  if (!by) return;
+  if (!by || (event.target as Element).closest("dialog")) return;
   const stops = [...event.currentTarget.querySelectorAll<HTMLElement>(selector)];
   const { bottom } = event.currentTarget.getBoundingClientRect();
   const here = stops.findIndex((stop) => stop.parentElement!.contains(event.target as Node));

@@ -1,6 +1,6 @@
 // How things are put to people.
 
-import type { Notice, People, Policy, Row } from "../model";
+import type { Enclosure, Message, Notice, People, Policy, Row } from "../model";
 
 const DAY_MS = 86_400_000;
 const clock = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
@@ -16,6 +16,18 @@ export const LIFETIMES = [
 
 export const count = (number: number, one: string, many = `${one}s`) =>
   `${number.toLocaleString()} ${number === 1 ? one : many}`;
+
+export function size(bytes: number): string {
+  if (bytes < 1024) return count(bytes, "byte");
+  return bytes < 2 ** 20 ? `${Math.round(bytes / 1024)} kB` : `${(bytes / 2 ** 20).toFixed(1)} MB`;
+}
+
+/** Whether its sender says that it is a kind of picture that may be shown. */
+export const isPhoto = (file: Enclosure) => /^image\/(jpeg|png|gif)$/.test(file.mediaType);
+
+/** A message's words, or else what it carries. */
+export const gist = ({ text, file }: Message) =>
+  text || (file && (isPhoto(file) ? "Photo" : file.name));
 
 export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 
@@ -86,6 +98,6 @@ export function notice(row: Notice): string {
 
 export function preview(row: Row): string {
   if (row.kind !== "message") return notice(row);
-  const text = row.text?.slice(0, 200) ?? (row.deleted ? "Deleted a message" : "Sent something");
+  const text = gist(row)?.slice(0, 200) ?? (row.deleted ? "Deleted a message" : "Sent something");
   return `${row.mine ? "You" : row.from}: ${text}`;
 }

@@ -1,6 +1,7 @@
 import { Copy, Pencil, Reply, Trash2 } from "lucide-react";
 import { useState } from "react";
 import { call } from "../app/device";
+import { gist } from "../app/words";
 import type { Message } from "../model";
 import { Sheet } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
@@ -30,7 +31,7 @@ export function Actions({ group, message, posting, onIntent, onClose }: Props) {
   return (
     <Sheet title={message.mine ? "Your message" : `From ${message.from}`} onClose={onClose}>
       <p className="excerpt" dir="auto">
-        {message.text}
+        {gist(message)}
       </p>
       {record && (
         <div className="emoji" role="group" aria-label="React">
@@ -51,12 +52,14 @@ export function Actions({ group, message, posting, onIntent, onClose }: Props) {
             <Reply /> Reply
           </button>
         )}
-        <button
-          className="item"
-          onClick={closing(() => attempt(navigator.clipboard.writeText(message.text ?? "")))}
-        >
-          <Copy /> Copy
-        </button>
+        {message.text && (
+          <button
+            className="item"
+            onClick={closing(() => attempt(navigator.clipboard.writeText(message.text!)))}
+          >
+            <Copy /> Copy
+          </button>
+        )}
         {record && message.mine && (
           <>
             <button className="item" onClick={closing(() => onIntent({ to: "edit", message }))}>

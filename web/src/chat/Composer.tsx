@@ -2,8 +2,10 @@ import { Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
 import { type KeyboardEvent, useEffect, useLayoutEffect, useRef, useState } from "react";
 import { call, useQuery } from "../app/device";
 import { hasKeyboard } from "../app/focus";
-import { LIFETIMES } from "../app/words";
-import type { Group, Message } from "../model";
+import { gist, LIFETIMES } from "../app/words";
+import type { Prepared } from "../files/prepare";
+import { Attach, Tray, useTray } from "../files/Tray";
+import type { Args, Group, Message } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { attempt } from "../parts/Toasts";
 
@@ -23,10 +25,12 @@ interface Props {
 const MENTION = /(?<=^|\s)@(\S*)$/;
 /** What was typed in each group and not sent, while the app is open. */
 const drafts = new Map<string, string>();
+let turn = Promise.resolve();
 
 export function Composer({ group, intent, onIntent, onSent }: Props) {
   const [text, setText] = useState(drafts.get(group.id) ?? "");
   const box = useRef<HTMLTextAreaElement>(null);
+  const tray = useTray();
   const editing = intent?.to === "edit";
   useLayoutEffect(() => {
     if (!editing) drafts.set(group.id, text);
@@ -38,16 +42,24 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
     if (intent || hasKeyboard) box.current!.focus();
   }, [intent]);
 
+  const files = editing ? [] : tray.files;
+  const ready = Boolean(text.trim() || files.length > 0) && !tray.preparing;
   const send = async () => {
+    if (!ready) return;
     const [words, record] = [{ group: group.id, text: text.trim() }, intent?.message.record];
-    if (!words.text) return;
-    if (!editing) (drafts.delete(group.id), onSent());
+    if (!editing) (drafts.delete(group.id), tray.setFiles([]), onSent());
     setText("");
     onIntent(null);
-    const sending = editing
-      ? call("edit", { ...words, record: record! })
-      : call("send", { ...words, replyTo: record });
-    if (!(await attempt(sending))) setText((since) => words.text + since);
+    // What is sent next must not overtake a file that is still being read.
+    await (turn = turn.then(async () => {
+      const left = [...files];
+      const sending = editing
+        ? call("edit", { ...words, record: record! })
+        : post({ ...words, replyTo: record }, left);
+      if (await attempt(sending)) return;
+      if (left.length === files.length) setText((since) => words.text + since);
+      tray.setFiles((since) => [...left, ...since]);
+    }));
   };
   const onKeyDown = (event: KeyboardEvent) => {
     if (event.key === "Escape") onIntent(null);
@@ -70,7 +82,7 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
           {editing ? <Pencil size={18} /> : <Reply size={18} />}
           <span className="lines">
             <strong>{editing ? "Editing" : `Replying to ${intent.message.from}`}</strong>
-            <small>{intent.message.text}</small>
+            <small>{gist(intent.message)}</small>
           </span>
           <button className="icon" aria-label="Cancel" onClick={() => onIntent(null)}>
             <X size={18} />
@@ -82,13 +94,15 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
           <Timer size={14} /> Your messages disappear after {lifetime[1]}
         </small>
       )}
+      {!editing && <Tray {...tray} />}
       <div className="entry">
+        {!editing && <Attach {...tray} />}
         <textarea
           ref={box}
           rows={1}
           dir="auto"
           aria-label="Message"
-          placeholder="Message"
+          placeholder={files.length > 0 ? "Add a caption" : "Message"}
           value={text}
           onChange={({ target }) => setText(target.value)}
           onKeyDown={onKeyDown}
@@ -96,7 +110,7 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
         <button
           className="icon primary"
           aria-label="Send"
-          disabled={!text.trim()}
+          disabled={!ready}
           onPointerDown={(event) => event.preventDefault()}
           onClick={send}
         >
@@ -105,6 +119,17 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
       </div>
     </footer>
   );
+}
+
+/** The words go with the first file, if there is one. Each file leaves the list once it is queued. */
+async function post(words: Args<"send">, files: Prepared[]) {
+  if (files.length === 0) return call("send", words);
+  for (; files.length > 0; files.shift()) {
+    const { content, photo, ...about } = files[0];
+    const bytes = new Uint8Array(await content.arrayBuffer());
+    await call("sendFile", { ...words, ...about, ...photo, content: bytes });
+    words = { group: words.group, text: "" };
+  }
 }
 
 function Suggestions(props: { group: Group; filter: string; onPick: (person: string) => void }) {

@@ -1,9 +1,10 @@
 // What others wrote reaches the page only as text nodes, so it cannot be markup.
 
-import { Check, Clock, Ellipsis, Timer, TriangleAlert } from "lucide-react";
+import { Check, Clock, Ellipsis, Timer, TriangleAlert, X } from "lucide-react";
 import { type MouseEvent, useId, useState } from "react";
 import { call } from "../app/device";
 import { count, notice as wording, time } from "../app/words";
+import { Attachment, Cover } from "../files/Attachment";
 import type { Message, Notice, Stretch } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
 import { attempt } from "../parts/Toasts";
@@ -32,10 +33,10 @@ interface Props {
 }
 
 export function Bubble({ group, message, opens, posting, onChoose, onJump }: Props) {
-  const { from, mine, text, quote } = message;
+  const { from, mine, text, quote, file, position, progress } = message;
   const id = useId();
   const tap = ({ target }: MouseEvent) => {
-    const busy = (target as Element).closest("a, button") || String(getSelection());
+    const busy = (target as Element).closest("a, button, dialog") || String(getSelection());
     if (!busy && text !== null) onChoose(message);
   };
   const classes = ["message", mine && "mine", opens && "opens", message.mentionsMe && "mentions"];
@@ -57,6 +58,7 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
               </div>
             )
           )}
+          {file && <Attachment {...{ group, position, file, progress }} />}
           {text === null ? (
             <em>
               {message.deleted
@@ -104,6 +106,7 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
 }
 
 function Words({ text }: { text: string }) {
+  if (!text) return null;
   const parts = text.split(SPECIAL);
   const dress = (part: string, index: number) => {
     if (index % 2 === 0) return part;
@@ -137,12 +140,13 @@ export function Remark({
       <article className="message mine opens failed" aria-label="You">
         <div className="stack">
           <div className="bubble">
+            {notice.file && <Cover file={notice.file} photo={false} />}
             <Words text={notice.text} />
           </div>
           <small>
             <TriangleAlert size={14} /> {wording(notice)}
           </small>
-          {posting && !retried && (
+          {posting && !retried && !notice.file && (
             <button className="quiet" onClick={retry}>
               Send again
             </button>
@@ -156,25 +160,36 @@ export function Remark({
   );
 }
 
-export function Unsent({ unsent }: Pick<Stretch, "unsent">) {
+export function Unsent({ group, unsent }: { group: string; unsent: Stretch["unsent"] }) {
   const changes = unsent.filter(({ text }) => text === null).length;
+  const bubble = ({ id, text, file, progress, withdrawn }: Stretch["unsent"][0]) => (
+    <article key={id} className="message mine sending" aria-label="You">
+      <div className="stack">
+        <div className="bubble">
+          {file && (
+            <Cover {...{ file, progress }}>
+              {!withdrawn && (
+                <button
+                  className="icon"
+                  aria-label={`Stop sending ${file.name}`}
+                  onClick={() => attempt(call("cancel", { group, id }))}
+                >
+                  <X />
+                </button>
+              )}
+            </Cover>
+          )}
+          <Words text={text!} />
+          <span className="meta">
+            {withdrawn ? "Cancelling" : "Sending"} <Clock size={12} />
+          </span>
+        </div>
+      </div>
+    </article>
+  );
   return (
     <>
-      {unsent.map(
-        ({ id, text }) =>
-          text !== null && (
-            <article key={id} className="message mine sending" aria-label="You">
-              <div className="stack">
-                <div className="bubble">
-                  <Words text={text} />
-                  <span className="meta">
-                    Sending <Clock size={12} />
-                  </span>
-                </div>
-              </div>
-            </article>
-          ),
-      )}
+      {unsent.filter(({ text }) => text !== null).map(bubble)}
       {changes > 0 && (
         <p className="remark waiting">
           {count(changes, "reaction or change", "reactions or changes")} still to be sent

@@ -135,7 +135,7 @@ export function Timeline({ group, at, sent, posting, onChoose }: Props) {
               </Fragment>
             );
           })}
-          {stretch && !stretch.later && <Unsent unsent={stretch.unsent} />}
+          {stretch && !stretch.later && <Unsent group={group.id} unsent={stretch.unsent} />}
         </div>
       </div>
       {!following && stretch && (

@@ -1,8 +1,14 @@
 import { X } from "lucide-react";
 import { type ReactNode, useEffect, useRef, useState } from "react";
+import { createPortal } from "react-dom";
 
 /** A modal panel: at the foot of a phone's screen, and in the middle of a larger one. */
-export function Sheet(props: { title: string; onClose: () => void; children: ReactNode }) {
+export function Sheet(props: {
+  title: string;
+  className?: string;
+  onClose: () => void;
+  children: ReactNode;
+}) {
   const dialog = useRef<HTMLDialogElement>(null);
   const close = () => dialog.current!.close();
   useEffect(() => {
@@ -11,9 +17,11 @@ export function Sheet(props: { title: string; onClose: () => void; children: Rea
     // A dialog gives the focus back if it is closed, but not if it is taken away.
     return () => opener?.focus({ preventScroll: true });
   }, []);
-  return (
+  // Elsewhere it would take on the colours of whatever opened it.
+  return createPortal(
     <dialog
       ref={dialog}
+      className={props.className}
       aria-label={props.title}
       onClose={props.onClose}
       onClick={(event) => event.target === dialog.current && close()}
@@ -27,7 +35,8 @@ export function Sheet(props: { title: string; onClose: () => void; children: Rea
         </header>
         {props.children}
       </div>
-    </dialog>
+    </dialog>,
+    document.body,
   );
 }
 

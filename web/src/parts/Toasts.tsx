@@ -18,7 +18,18 @@ export function attempt(command: Promise<unknown>): Promise<boolean> {
   return command.then(() => true, explain);
 }
 
+/** Only a popover shows above an open dialog. */
+const raise = (toast: HTMLElement | null) => toast?.showPopover();
+
 export function Toasts() {
   const text = useSyncExternalStore(current.subscribe, current.get);
-  return <div role="status">{text && <p className="toast">{text}</p>}</div>;
+  return (
+    <div role="status">
+      {text && (
+        <p key={text} className="toast" popover="manual" ref={raise}>
+          {text}
+        </p>
+      )}
+    </div>
+  );
 }

@@ -4,7 +4,7 @@
 // than an idle one. If anything fails, the device is dropped, and what is on disk is still whole.
 
 import { Core, describe } from "../../core/core";
-import type { Answer, News, Order } from "../model";
+import type { Answer, Args, News, Order } from "../model";
 import { type Action, Links } from "./links";
 import type { Batch, Saved, Store } from "./store";
 
@@ -110,8 +110,10 @@ export class Driver {
 
   private async call({ ticket, name, args }: Call): Promise<News[]> {
     const done: Answer = { news: "answer", ticket };
+    if (name === "copy")
+      return [{ ...done, value: await this.store.file((args as Args<"copy">).position) }];
     try {
-      const { code, region } = args as { code: string; region: number };
+      const { code, region } = args as Args<"enrol">;
       if (name === "describe") return [{ ...done, value: JSON.parse(describe(code)) }];
       if (name === "enrol" && !this.core) {
         this.core = Core.enrol(code, region, seed(), now());
@@ -119,6 +121,11 @@ export class Driver {
         return [done, this.standing()];
       }
       if (!this.core) throw new Error("this browser has not joined yet");
+      if (name === "sendFile") {
+        const { content, thumbnail, ...about } = args as Args<"sendFile">;
+        this.core.send_file(JSON.stringify(about), content, thumbnail ?? new Uint8Array(), now());
+        return [done];
+      }
       const value = JSON.parse(this.core.call(JSON.stringify({ [name]: args }), now()));
       if (!value?.ticket) return [{ ...done, value }];
       this.awaited.set(value.ticket, [...(this.awaited.get(value.ticket) ?? []), ticket]);

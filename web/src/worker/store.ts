@@ -1,16 +1,21 @@
-// A device's pairs, timeline and notes, as values in the vault.
+// A device's pairs, timeline, notes and files, as values in the vault.
 //
 // Entries are sealed a page at a time, as opening each of 50,000 alone would take seconds.
 
-import type { Bytes, Vault } from "./vault";
+import type { Bytes } from "../model";
+import type { Vault } from "./vault";
 
 const PAGE_ENTRIES = 32;
-const [PAIR, PAGE, NOTES] = ["pair/", "page/", "notes"];
+const [PAIR, PAGE, NOTES, FILE] = ["pair/", "page/", "notes", "file/"];
+
+/** Names sort as their numbers do, and none is the start of another. */
+const numbered = (start: string, number: number) => start + String(number).padStart(12, "0");
 
 export type Batch = [
   changes: [key: Bytes, value: Bytes | null][],
   entries: [position: number, entry: Bytes][],
   notes: string,
+  files: [position: number, file: Bytes | null][],
 ];
 
 export interface Saved {
@@ -45,24 +50,30 @@ export class Store {
     };
   }
 
-  async save([pairs, entries, notes]: Batch): Promise<void> {
+  async save([pairs, entries, notes, files]: Batch): Promise<void> {
     const changes = new Map(
       pairs.map(([key, value]) => [PAIR + String.fromCharCode(...key), value]),
     );
     const pages = new Map<string, Bytes[]>();
     for (const [position, entry] of entries) {
-      const name = PAGE + String(Math.floor((position - 1) / PAGE_ENTRIES)).padStart(10, "0");
+      const name = numbered(PAGE, Math.floor((position - 1) / PAGE_ENTRIES));
       const index = (position - 1) % PAGE_ENTRIES;
       if (!pages.has(name))
         pages.set(name, position - index > this.newest ? [] : await this.page(name));
       pages.get(name)![index] = entry;
     }
     pages.forEach((page, name) => changes.set(name, join(page)));
+    files.forEach(([position, file]) => changes.set(numbered(FILE, position), file));
     if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
     await this.vault.save(changes);
     this.notes = notes;
     this.newest = entries.reduce((most, [position]) => Math.max(most, position), this.newest);
     if (pages.size > 0) this.recent = pages;
+  }
+
+  /** The file of the message at a position, if it is here. */
+  async file(position: number): Promise<Bytes | null> {
+    return (await this.vault.read(numbered(FILE, position)))[0]?.[1] ?? null;
   }
 
   private async page(name: string): Promise<Bytes[]> {

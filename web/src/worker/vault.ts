@@ -8,9 +8,8 @@
 // nothing that it has not saved, that tab cannot use a key twice either.
 
 import { type IDBPDatabase, openDB, unwrap } from "idb";
+import type { Bytes } from "../model";
 import { Displaced, Seeds } from "./seeds";
-
-export type Bytes = Uint8Array<ArrayBuffer>;
 
 const VERSION = 2;
 /** Sealed values, and their seeds' slots, both by name. */

@@ -23,6 +23,7 @@ use crate::exit::usage;
 /// Send a photo or any other file of up to 25 MiB, and wait until the relays have saved it
 ///
 /// It is encrypted here and queued like a message. Later messages to the group wait behind it.
+/// It goes as it is, so unlike one from the web app, a photo may still say where it was taken.
 #[derive(clap::Args)]
 pub(crate) struct Attach {
     #[command(flatten)]

@@ -7,6 +7,8 @@ use hawser_protocol::wire::Attachment;
 use crate::event::Peer;
 use crate::timeline::{Errand, Message, Position};
 
+const EXCERPT_CHARS: usize = 140;
+
 /// A message with all that has since been done to it.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Said {
@@ -77,6 +79,14 @@ impl Said {
         Some(match &self.file {
             Some(file) => format!("{text} {}", file.name.to_lowercase()),
             None => text,
+        })
+    }
+
+    /// As much of it as fits in a notification or a quotation.
+    pub fn excerpt(&self) -> Option<String> {
+        Some(match (self.text()?, &self.file) {
+            ("", Some(file)) => file.safe_name(),
+            (text, _) => text.chars().take(EXCERPT_CHARS).collect(),
         })
     }
 

@@ -132,6 +132,12 @@ impl<'a> GroupView<'a> {
         })
     }
 
+    /// Whether an unsent message is still to go. One that was cancelled or refused stays among them
+    /// until the log has a blank in its place.
+    pub fn means_to_send(&self, id: MessageId) -> bool {
+        self.group.means_to_send(id)
+    }
+
     /// The wishes that have not ended, in order.
     pub fn wishes(&self) -> impl Iterator<Item = WishId> + use<'a> {
         self.group.wishes.pending.iter().map(|wish| wish.id)

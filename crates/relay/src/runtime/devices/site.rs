@@ -12,7 +12,7 @@ use crate::file::FileError;
 /// `web/index.html` says the same, for hosts that cannot set headers, but a page cannot speak for
 /// its workers or forbid being framed.
 const POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; \
-    img-src 'self'; manifest-src 'self'; worker-src 'self'; \
+    img-src 'self' blob:; manifest-src 'self'; worker-src 'self'; \
     connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 

@@ -1,0 +1,174 @@
+import { createHash, randomBytes } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
+import { expect } from "@playwright/test";
+import { barriers } from "./axe";
+import { opened } from "./burglar";
+import { type Phone, test } from "./phone";
+import { scene } from "./scene";
+
+const GROUP = "Night shift";
+const PLACE = "51.9496N 4.1453E";
+const digest = (bytes: Buffer) => createHash("sha256").update(bytes).digest("hex");
+
+test("a photo goes upright and without its location, and leaves with its message", async ({
+  harbor,
+  phone,
+}) => {
+  const chidi = await harbor.member("chidi");
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  await chidi(["create", GROUP, "ada", "bram"]);
+  for (const who of [ada, bram]) await who.visit(GROUP);
+  const original = fromACamera(await scene(ada.page));
+  await hand(ada, "paste", "IMG_0042.jpeg", "image/jpeg", original);
+  await ada.sees("No location is sent");
+  expect(await barriers(ada)).toEqual([]);
+  await ada.say("The Aurora");
+
+  const shown = (who: Phone) => who.page.getByAltText("Photo: IMG_0042.jpg");
+  for (const who of [ada, bram]) {
+    await expect(shown(who)).toHaveJSProperty("naturalWidth", 1000);
+    await expect(shown(who)).toHaveJSProperty("naturalHeight", 1600);
+  }
+  await shown(bram).click();
+  expect(await barriers(bram)).toEqual([]);
+  const saved = await downloaded(bram, /^Save/);
+  for (const mark of [PLACE, "Exif"]) {
+    expect([original.includes(mark), saved.includes(mark)]).toEqual([true, false]);
+  }
+
+  await bram.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await bram.page.context().setOffline(true);
+  await bram.page.reload();
+  await expect(shown(bram)).toHaveJSProperty("naturalWidth", 1000);
+  await bram.page.context().setOffline(false);
+
+  const copies = async (who: Phone) =>
+    (await opened(who.page))
+      .filter(({ value }) => value.includes("JFIF"))
+      .map(({ name }) => name.split("/")[0]);
+  for (const who of [ada, bram]) expect(await copies(who)).toContain("file");
+  await ada.act("The Aurora", "Delete for everyone", "Yes, delete it");
+  for (const who of [ada, bram]) {
+    await who.sees("This message was deleted");
+    await expect(who.page.locator(".rows img")).toHaveCount(0);
+    expect(await copies(who)).toEqual([]);
+  }
+});
+
+test("a file of 25 MB waits offline, and arrives whole though a relay is killed", async ({
+  harbor,
+  phone,
+}) => {
+  const chidi = await harbor.member("chidi");
+  const ada = await (await phone()).join(await harbor.invite("ada"), "east");
+  const bram = await (await phone()).join(await harbor.invite("bram"), "west");
+  await chidi(["create", GROUP, "ada", "bram"]);
+  for (const who of [ada, bram]) await who.visit(GROUP);
+  const content = randomBytes(25 * 2 ** 20);
+  const attach = (name: string, bytes: Buffer) => {
+    writeFileSync(`${harbor.dir}/${name}`, bytes);
+    return ada.page.getByLabel("Attach photos or files").setInputFiles(`${harbor.dir}/${name}`);
+  };
+  await attach("more.bin", Buffer.concat([content, Buffer.of(0)]));
+  await ada.sees("larger than the 25 MB allowed");
+
+  await ada.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await ada.page.context().setOffline(true);
+  await ada.sees(/^\s*Offline/);
+  await hand(ada, "drop", "wrong.txt", "text/plain", Buffer.from("Not this one"));
+  await ada.tap("Send");
+  await ada.tap("Stop sending wrong.txt");
+  await ada.sees("Cancelling");
+  await attach("manifest.bin", content);
+  await ada.say("The manifest");
+  await ada.say("After it");
+  await expect(ada.page.locator(".sending")).toHaveCount(3);
+  await ada.page.reload();
+  await ada.sees("manifest.bin");
+  expect(await barriers(ada)).toEqual([]);
+  await ada.page.context().setOffline(false);
+  await expect(ada.page.getByRole("progressbar", { name: "manifest.bin" })).toBeAttached();
+  await harbor.kill("east");
+  await bram.reads(["The manifest", "After it"]);
+  expect(digest(await downloaded(bram, "Download manifest.bin"))).toBe(digest(content));
+  await expect(bram.page.locator(".file")).toHaveCount(1);
+  await ada.sees("Not sent: it was cancelled");
+  const [{ record }] = await chidi(["search", GROUP, "manifest"]);
+  await chidi(["save", GROUP, `${record}`, `${harbor.dir}/saved.bin`]);
+  expect(digest(readFileSync(`${harbor.dir}/saved.bin`))).toBe(digest(content));
+});
+
+test("a hostile file is never shown, whatever it is called", async ({ harbor, phone }) => {
+  const chidi = await harbor.member("chidi");
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await chidi(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  const svg = `<svg xmlns="http://www.w3.org/2000/svg" onload="throw 1"><rect width="9" height="9"/></svg>`;
+  const honest = await scene(ada.page);
+  const bomb = Buffer.from(honest);
+  bomb.writeUInt32BE(0x2328_2328, bomb.indexOf(Buffer.of(0xff, 0xc0)) + 5);
+  const files = {
+    "drawing.svg": svg,
+    "disguised.png": svg,
+    "<img src=x onerror=throw>.html": "<script>throw 1</script>",
+    "81 megapixels.jpg": bomb,
+    "honest.jpg": honest,
+  };
+  for (const [name, content] of Object.entries(files)) {
+    writeFileSync(`${harbor.dir}/${name}`, content);
+    await chidi(["attach", GROUP, `${harbor.dir}/${name}`]);
+  }
+  await expect(ada.page.getByAltText("Photo: honest.jpg")).toHaveJSProperty("naturalWidth", 1600);
+  await expect(ada.page.locator(".rows .file")).toHaveCount(4);
+  await expect(ada.page.locator(".rows img")).toHaveCount(1);
+  expect(String(await downloaded(ada, "Download drawing.svg"))).toBe(svg);
+  expect(ada.page.context().pages()).toHaveLength(1);
+});
+
+/** Pastes or drops a file. */
+async function hand(
+  { page }: Phone,
+  how: "paste" | "drop",
+  name: string,
+  type: string,
+  bytes: Buffer,
+) {
+  await page.getByRole("textbox", { name: "Message" }).evaluate(
+    (box, [how, name, type, bytes]) => {
+      const data = new DataTransfer();
+      data.items.add(
+        new File([Uint8Array.from(atob(bytes), (it) => it.charCodeAt(0))], name, { type }),
+      );
+      box.dispatchEvent(
+        how === "paste"
+          ? new ClipboardEvent(how, { clipboardData: data, bubbles: true })
+          : new DragEvent(how, { dataTransfer: data, bubbles: true }),
+      );
+    },
+    [how, name, type, bytes.toString("base64")],
+  );
+}
+
+async function downloaded(who: Phone, button: string | RegExp) {
+  const [download] = await Promise.all([who.page.waitForEvent("download"), who.tap(button)]);
+  return readFileSync(await download.path());
+}
+
+/** Adds Exif data that says where it was taken, and that the camera was on its side. */
+function fromACamera(jpeg: Buffer): Buffer {
+  const tiff = [
+    "4d4d002a 00000008 0002",
+    "0112 0003 00000001 00060000", // Orientation
+    "8825 0004 00000001 00000026 00000000", // Where the GPS fields are
+    "0001 001c 0007 00000010 00000038 00000000", // The name of the area
+  ];
+  const fields = Buffer.from(tiff.join("").replaceAll(" ", ""), "hex");
+  const exif = Buffer.concat([Buffer.from("Exif\0\0"), fields, Buffer.from(PLACE)]);
+  return Buffer.concat([
+    jpeg.subarray(0, 2),
+    Buffer.of(0xff, 0xe1, 0, exif.length + 2),
+    exif,
+    jpeg.subarray(2),
+  ]);
+}
