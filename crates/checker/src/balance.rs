@@ -9,7 +9,7 @@ use hawser_workload::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::event::{Content, Digest, Entry, Roster};
+use crate::event::{Digest, Entry, Roster};
 use crate::violation::{Promise, Violations};
 
 /// Groups share buckets by their number modulo this, which narrows down where to look.
@@ -33,7 +33,7 @@ pub(crate) struct Bucket {
 #[derive(Clone, Copy)]
 pub(crate) struct Party {
     weight: u64,
-    count: i64,
+    pub(crate) count: i64,
 }
 
 impl Party {
@@ -47,7 +47,7 @@ impl Party {
         Self { weight: Roster::weight(device).wrapping_neg(), count: -1 }
     }
 
-    fn post(self, account: &mut u64, words: [u64; 5]) {
+    pub(crate) fn post(self, account: &mut u64, words: [u64; 5]) {
         // An odd factor loses none of the weight's bits.
         let hash = xxh3_64(words.map(u64::to_le_bytes).as_flattened()) | 1;
         *account = account.wrapping_add(hash.wrapping_mul(self.weight));
@@ -67,18 +67,8 @@ impl Bucket {
         party.post(&mut self.epochs, [group.0.into(), epoch, 1, 0, 0]);
     }
 
-    pub(crate) fn message(
-        &mut self,
-        party: Party,
-        group: GroupId,
-        (sender, n): (DeviceId, u32),
-        epoch: u64,
-        content: Content,
-    ) {
-        party.post(
-            &mut self.messages,
-            [group.0.into(), epoch, sender.0.into(), n.into(), content.0],
-        );
+    pub(crate) fn message(&mut self, party: Party, message: [u64; 5]) {
+        party.post(&mut self.messages, message);
         self.deliveries += party.count;
     }
 }

@@ -41,6 +41,8 @@ mod histogram;
 mod history;
 mod measures;
 mod observations;
+mod overtime;
+mod pairs;
 mod record;
 mod report;
 mod search;

@@ -11,6 +11,8 @@ use crate::balance::Balance;
 use crate::error::Error;
 use crate::measures::Measures;
 use crate::observations::Observations;
+use crate::overtime::Overtime;
+use crate::pairs::Pairs;
 use crate::violation::Violations;
 
 /// What [`crate::check`] found in one part of a run, or in several merged.
@@ -20,6 +22,7 @@ pub struct Summary {
     /// The indexes of the parts that it covers.
     pub(crate) parts: Vec<u32>,
     pub(crate) findings: Findings,
+    pub(crate) overtime: Overtime,
     pub(crate) observations: Observations,
 }
 
@@ -66,6 +69,7 @@ pub(crate) struct Findings {
     pub(crate) violations: Violations,
     pub(crate) measures: Measures,
     pub(crate) balance: Balance,
+    pub(crate) pairs: Pairs,
 }
 
 impl Findings {
@@ -73,6 +77,7 @@ impl Findings {
         self.violations.merge(other.violations);
         self.measures.merge(other.measures);
         self.balance.merge(&other.balance);
+        self.pairs.merge(other.pairs);
     }
 }
 
@@ -96,8 +101,18 @@ impl Summary {
             .ok_or_else(|| Error::Damaged(path.into()))
     }
 
-    /// Merges the summaries of all the parts of a run. With one missing, nothing could be checked.
+    /// Merges the summaries of all the parts of a run.
     pub fn merge(parts: impl IntoIterator<Item = Self>) -> Result<Self, Error> {
+        let all = Self::merge_some(parts)?;
+        match (0..all.run.parts).find(|index| !all.parts.contains(index)) {
+            Some(index) => Err(Error::Parts(format!("part {index} is missing"))),
+            None => Ok(all),
+        }
+    }
+
+    /// Merges those that there are. If any is missing, only the messages between these are checked
+    /// across parts, and the report gives no verdict on the run.
+    pub fn merge_some(parts: impl IntoIterator<Item = Self>) -> Result<Self, Error> {
         let mut parts = parts.into_iter();
         let mut all = parts.next().ok_or_else(|| Error::Parts("there are none".into()))?;
         for part in parts {
@@ -106,11 +121,12 @@ impl Summary {
             }
             all.parts.extend(part.parts);
             all.findings.merge(part.findings);
+            all.overtime.merge(part.overtime);
             all.observations.merge(part.observations);
         }
         for index in 0..all.run.parts {
             let copies = all.parts.iter().filter(|&&part| part == index).count();
-            if copies != 1 {
+            if copies > 1 {
                 return Err(Error::Parts(format!("part {index} is there {copies} times")));
             }
         }

@@ -96,6 +96,10 @@ impl Violations {
         self.counts[promise as usize]
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.counts == [0; 14]
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         for (promise, examples) in other.examples.into_iter().enumerate() {
             self.counts[promise] += other.counts[promise];

@@ -23,8 +23,8 @@ use crate::cue::{self, Answer, Casting, Cue, Findings, Word};
 use crate::lag::Lag;
 use crate::past::{self, Round};
 use crate::phone::{
-    Clock, Counters, Directory, Errand, Handle, Input, Order, Phone, Poison, Pool, Surroundings,
-    Switchboard,
+    Clock, Counters, Directory, Errand, Handle, Input, News, Order, Phone, Poison, Pool,
+    Surroundings, Switchboard,
 };
 use crate::script::Zero;
 
@@ -104,6 +104,8 @@ struct Crowd {
     independent_devices: u64,
     /// Set-up's steps so far, to compare with those finished.
     begun: u64,
+    /// When set-up stops waiting for its last steps, which may hang on another part.
+    deadline: Option<Instant>,
     zero: Zero,
 }
 
@@ -129,6 +131,7 @@ impl Crowd {
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),
             measured: OnceLock::new(),
             lag: Lag::new(),
+            news: News::new(),
             distant: false.into(),
             brisk: Pool::start("brisk", casting.cores + 1, 2)?,
             slow: Pool::start("slow", casting.cores * 2, 12)?,
@@ -163,6 +166,7 @@ impl Crowd {
             zero: Zero(Instant::now()),
             trust: Trust::from(&keys.federation),
             begun: 0,
+            deadline: casting.deadline.map(Instant::from),
             stopped: Vec::new(),
             add_distance: casting.add_distance,
             part,
@@ -180,17 +184,37 @@ impl Crowd {
         }
     }
 
-    fn found(&mut self) -> Answer {
-        let mut due = Instant::now();
-        for group in self.around.plan.groups() {
-            // Time lost in waiting for other parts is not made up.
-            due =
-                due.max(Instant::now() - LOOKAHEAD) + FOUNDING_A_SEAT * group.founders.len() as u32;
-            thread::sleep(due.saturating_duration_since(Instant::now()));
-            self.begun += u64::from(self.seating.give(group.founders[0], Input::Found));
-            self.wait_for_all_but(ENROLLING / 4);
+    /// The same, but only until the deadline. What is unfinished then goes on by itself.
+    fn wait_a_while_for_all_but(&self, unfinished: u64) {
+        while self.around.counters.finished.load(Acquire) + unfinished < self.begun
+            && !self.is_late()
+        {
+            thread::sleep(Duration::from_micros(300));
         }
-        self.wait_for_all_but(0);
+    }
+
+    fn is_late(&self) -> bool {
+        self.deadline.is_some_and(|deadline| deadline < Instant::now())
+    }
+
+    fn found(&mut self) -> Answer {
+        let groups = self.around.plan.groups();
+        let seats: usize = groups.iter().map(|group| group.founders.len()).sum();
+        // A part that is behind the others hurries, and adds little to what they send.
+        let left = self.deadline.map(|it| it.saturating_duration_since(Instant::now()) * 9 / 10);
+        let pace =
+            left.map_or(FOUNDING_A_SEAT, |left| FOUNDING_A_SEAT.min(left / seats.max(1) as u32));
+        let mut due = Instant::now();
+        for group in groups {
+            // Time lost in waiting for other parts is not made up.
+            due = due.max(Instant::now() - LOOKAHEAD) + pace * group.founders.len() as u32;
+            if self.seating.devices.contains(&group.founders[0].0) {
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                self.begun += u64::from(self.seating.give(group.founders[0], Input::Found));
+                self.wait_a_while_for_all_but(ENROLLING / 4);
+            }
+        }
+        self.wait_a_while_for_all_but(0);
         Answer::Done
     }
 
@@ -199,7 +223,7 @@ impl Crowd {
             self.begun += u64::from(self.seating.give(device, Input::Enrol));
             self.wait_for_all_but(ENROLLING);
         }
-        self.wait_for_all_but(0);
+        self.wait_a_while_for_all_but(0);
         Answer::Done
     }
 
@@ -230,7 +254,9 @@ impl Crowd {
         self.around.clock.catch_up();
         for device in self.seating.devices.clone().map(DeviceId) {
             let online = self.around.plan.devices()[device.index()].online;
-            self.seating.give(device, if online { Input::Timeout } else { Input::Offline });
+            // In shifts, a phone hangs up by itself when its share of set-up is done.
+            let stays = online || self.around.shift.is_some();
+            self.seating.give(device, if stays { Input::Timeout } else { Input::Offline });
         }
         Answer::Done
     }

@@ -35,6 +35,8 @@ pub(crate) struct Casting {
     pub(crate) poison: Option<Duration>,
     /// How many of the devices that the plan has offline may be connected at once, if not all.
     pub(crate) shift: Option<usize>,
+    /// When the plan must start, whether or not set-up has ended.
+    pub(crate) deadline: Option<Moment>,
 }
 
 /// Each is answered by one [`Answer`], when it has been carried out.

@@ -58,6 +58,9 @@ enum Command {
         /// Every part's summary.bin
         #[arg(required = true)]
         summaries: Vec<PathBuf>,
+        /// Check these parts against each other even if others are lost
+        #[arg(long)]
+        partial: bool,
         /// Where the report goes
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -89,7 +92,9 @@ fn perform(command: Command) -> anyhow::Result<ExitCode> {
             return peer::run(&options).map(pronounce);
         }
         Command::Run(options) => return run::run(&options).map(pronounce),
-        Command::Merge { summaries, out } => return part::merge(&summaries, &out).map(pronounce),
+        Command::Merge { summaries, partial, out } => {
+            return part::merge(&summaries, partial, &out).map(pronounce);
+        }
         Command::Play(options) => part::play(&options)?,
         Command::History { dir } => hawser_checker::history(&dir, BufWriter::new(stdout().lock()))?,
         Command::Crowd => crowd::serve()?,

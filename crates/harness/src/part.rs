@@ -51,6 +51,10 @@ pub(crate) struct Options {
     /// In set-up and the drain, connect this part's offline devices only so many at a time
     #[arg(long, value_name = "COUNT")]
     shift: Option<NonZeroUsize>,
+    /// If devices may lack something at the drain's limit, go on for up to this long. The run
+    /// fails all the same, but the merge can tell what was late from what was lost
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    overtime: u64,
 }
 
 /// Plays one part, and saves its summary. Only the merged summaries have a verdict.
@@ -76,6 +80,7 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         clock_behind: Duration::ZERO,
         add_distance: !options.real_distance,
         shift: options.shift.map(NonZeroUsize::get),
+        deadline: rounds.is_empty().then(|| (start - REST / 3).into()),
     };
     let mut conductor = Conductor::start(&plan, &casting, &Cores::default())?;
 
@@ -85,8 +90,10 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         thread::sleep(zero.until(plan.start() - REST - left));
         Ok(())
     })?;
-    // One part that gave up would waste all the others, and warm-up is not measured.
-    ensure!(Instant::now() < zero.0, "set-up ended {:.0?} after --start", start.elapsed());
+    // One part that gave up would waste all the others. Its lateness counts in the waits.
+    if Instant::now() > start {
+        eprintln!("Set-up ended {:.0?} after --start.", start.elapsed());
+    }
     performance::watch("Waiting for the start", zero, plan.start() - REST / 3, || {});
     conductor.cue(&Cue::Present)?;
     conductor.cue(&Cue::Play(zero.0.into()))?;
@@ -97,9 +104,11 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let client_cpu = conductor.usage().cpu.saturating_sub(before);
     // No part can know that the others have nothing more to send.
     performance::watch("Draining", zero, plan.limit(), || {});
+    let last = plan.limit() + Duration::from_secs(options.overtime);
+    let ended = performance::overtime(&mut conductor, zero, plan.limit()..last)?;
 
     let _phase = Phase::begin("Checking");
-    conductor.cue(&Cue::Stop { ended: zero.instant(plan.limit()).into() })?;
+    conductor.cue(&Cue::Stop { ended: zero.instant(ended).into() })?;
     let findings = conductor.finish()?;
     let observations = Observations {
         faults: plan.faults().iter().map(as_planned).collect(),
@@ -115,10 +124,11 @@ fn as_planned(fault: &Fault) -> Struck {
     Struck { at: fault.at, until, kind: fault.kind, nodes: Vec::new() }
 }
 
-pub(crate) fn merge(summaries: &[PathBuf], out: &Path) -> anyhow::Result<Report> {
+pub(crate) fn merge(summaries: &[PathBuf], partial: bool, out: &Path) -> anyhow::Result<Report> {
     let load = |path: &PathBuf| Summary::load(path).with_context(|| path.display().to_string());
     let summaries = summaries.iter().map(load).collect::<anyhow::Result<Vec<_>>>()?;
-    let report = Report::new(&Summary::merge(summaries)?);
+    let merge = if partial { Summary::merge_some } else { Summary::merge };
+    let report = Report::new(&merge(summaries)?);
     fs::create_dir_all(out)?;
     report.write(out)?;
     Ok(report)

@@ -73,6 +73,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         add_distance: true,
         poison: options.poison.map(Duration::from_secs),
         shift: None,
+        deadline: None,
     };
     let mut conductor = Conductor::start(&plan, &casting, &cores)?;
 

@@ -63,6 +63,12 @@ impl Part {
     /// All the devices.
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
+    /// The one of `count` parts that plays `device`, out of `devices`.
+    pub fn of(device: DeviceId, devices: u32, count: u32) -> Self {
+        let index = ((u64::from(device.0) + 1) * u64::from(count) - 1) / u64::from(devices);
+        Self { index: index as u32, count }
+    }
+
     /// This part's device numbers, out of `devices`. All but two parts lie within one region.
     pub fn range(self, devices: u32) -> Range<u32> {
         let edge = |index| (u64::from(devices) * u64::from(index) / u64::from(self.count)) as u32;

@@ -18,6 +18,7 @@ use crate::error::Error;
 use crate::event::{Digest, Event};
 use crate::measures::{Counts, Measures};
 use crate::observations::Observations;
+use crate::overtime::Overtime;
 use crate::record::{Reader, SHARDS, Seen};
 use crate::summary::{Findings, Run, Summary};
 use crate::violation::Promise;
@@ -37,24 +38,42 @@ pub fn check(
     for (id, request) in (0..).map(RequestId).zip(plan.requests()) {
         requests[request.group.index()].push(id);
     }
-    let setting = Setting {
-        plan,
-        own: plan.devices_of(part),
-        whole: part == Part::WHOLE,
-        ended: reader.ended,
-        faults: &observations.faults,
-        requests,
-        catch_up: CatchUp::new(plan, plan.devices_of(part)),
+    let examine = |until: Time| {
+        let setting = Setting {
+            plan,
+            own: plan.devices_of(part),
+            whole: part == Part::WHOLE,
+            parts: part.count,
+            ended: reader.ended,
+            faults: &observations.faults,
+            requests: &requests,
+            catch_up: CatchUp::new(plan, plan.devices_of(part)),
+        };
+        let (planned, found) =
+            rayon::join(|| planned(plan, part), || shards(&reader, &setting, until));
+        let (mut findings, exported) = found?;
+        setting.catch_up.measure(&mut findings.measures);
+        no_hash_repeats(exported, &mut findings);
+        all_were_pressed(planned, &mut findings);
+        Ok::<_, Error>(findings)
     };
-    let (planned, found) = rayon::join(|| planned(plan, part), || shards(&reader, &setting));
-    let (mut findings, exported) = found?;
-    setting.catch_up.measure(&mut findings.measures);
-    no_hash_repeats(exported, &mut findings);
-    all_were_pressed(planned, &mut findings);
-    Ok(Summary { run: Run::new(plan, part), parts: vec![part.index], findings, observations })
+    // What comes after the drain's limit is too late to count,
+    let findings = examine(plan.limit())?;
+    // but it shows whether what was missing then had been lost.
+    let later = (part != Part::WHOLE && reader.ended > plan.limit()).then(|| examine(Time::NEVER));
+    let Findings { violations, measures, balance, .. } =
+        later.transpose()?.unwrap_or_else(|| findings.clone());
+    let (lasted, owed) = (reader.ended.since(plan.limit()), measures.counts.owed);
+    let overtime = Overtime { lasted, violations, balance, owed };
+    let (run, parts) = (Run::new(plan, part), vec![part.index]);
+    Ok(Summary { run, parts, findings, overtime, observations })
 }
 
-fn shards(reader: &Reader, setting: &Setting<'_>) -> Result<(Findings, Vec<Exported>), Error> {
+fn shards(
+    reader: &Reader,
+    setting: &Setting<'_>,
+    until: Time,
+) -> Result<(Findings, Vec<Exported>), Error> {
     let plan = setting.plan;
     let blank = || {
         let workload = plan.workload();
@@ -64,8 +83,7 @@ fn shards(reader: &Reader, setting: &Setting<'_>) -> Result<(Findings, Vec<Expor
     };
     let one = |shard| {
         let (mut findings, mut exported) = blank();
-        // What comes after the drain's limit is too late to count.
-        let mut events = reader.shard(shard, |seen| seen.t <= plan.limit())?;
+        let mut events = reader.shard(shard, |seen| seen.t <= until)?;
         if !events.iter().all(|seen| belongs(seen, setting)) {
             return Err(Error::Foreign);
         }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_workload::{Group, GroupId, Plan, RequestId, Time};
+use hawser_workload::{DeviceId, Group, GroupId, Part, Plan, RequestId, Time};
 
 use super::catch_up::CatchUp;
 use crate::observations::Struck;
@@ -21,12 +21,20 @@ pub(super) struct Setting<'a> {
     pub(super) own: Range<u32>,
     /// Whether that is all of them.
     pub(super) whole: bool,
+    /// How many parts the run has.
+    pub(super) parts: u32,
     /// Epochs that nobody had seen by this instant are owed to nobody.
     pub(super) ended: Time,
     pub(super) faults: &'a [Struck],
     /// By group, the requests in the plan.
-    pub(super) requests: Vec<Vec<RequestId>>,
+    pub(super) requests: &'a [Vec<RequestId>],
     pub(super) catch_up: CatchUp<'a>,
+}
+
+impl Setting<'_> {
+    pub(super) fn part_of(&self, device: DeviceId) -> u32 {
+        Part::of(device, self.plan.devices().len() as u32, self.parts).index
+    }
 }
 
 /// One group under examination.

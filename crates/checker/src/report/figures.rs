@@ -2,7 +2,7 @@
 
 use hawser_workload::{ChangeKind, GroupId};
 
-use super::judgement::{evidence, judge};
+use super::judgement::{evidence, judge, owed_after_overtime};
 use super::units::grouped;
 use crate::histogram::Spread;
 use crate::measures::{CommitCost, Counts, DeliveryWaits, SIZE_CLASSES, size_class};
@@ -19,6 +19,8 @@ pub(super) struct Figures {
     pub(super) violations: Vec<Violation>,
     pub(super) promises: Vec<Standing>,
     pub(super) owed: u64,
+    /// How many seconds the parts went on past the limit, if they did, and what was owed then.
+    pub(super) overtime: Option<(f64, u64)>,
     /// All groups; each size class; the unnamed groups; each named group.
     pub(super) deliveries: Vec<DeliveryRow>,
     pub(super) changes: [(&'static str, Spread); 4],
@@ -83,6 +85,8 @@ impl Figures {
             violations: violations.list(),
             promises: Promise::TITLED.into_iter().map(standing).collect(),
             owed,
+            overtime: owed_after_overtime(summary)
+                .map(|(_, owed)| (summary.overtime.lasted.as_secs_f64(), owed)),
             deliveries: delivery_rows(run, &measures.deliveries),
             changes: ChangeKind::ALL.map(|k| (k.name(), measures.changes[k as usize].spread())),
             catch_up: [
@@ -141,7 +145,7 @@ impl Figures {
                 "Every message arrived, once and in order".into()
             }
             (true, false) => "Every promise held".into(),
-            (true, true) => "Nothing broke within this part; merge all parts for a verdict".into(),
+            (true, true) => "Nothing broke among these parts; merge all for a verdict".into(),
             (false, _) => format!("Broken: {}", broken.join(", ")),
         }
     }

@@ -55,6 +55,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "violations": violations.collect::<Value>(),
         "promises": object(promises),
         "owed_at_end": figures.owed,
+        "overtime": figures.overtime.map(|(lasted_s, owed)| json!({"lasted_s": lasted_s, "owed": owed})),
         "sends": {"planned": counts.planned, "acknowledged": counts.acknowledged, "moot": counts.moot},
         "deliveries": {"live": counts.live, "catch_up": counts.catch_up},
         "wait_ms": object(deliveries.iter().map(|row| (&row.key, row.wait))),

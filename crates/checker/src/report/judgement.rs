@@ -9,11 +9,27 @@ use crate::violation::{Promise, Violations};
 
 /// Every violation of a run, and how much is owed at its end.
 pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
-    let Summary { run, parts, findings, observations } = summary;
+    let Summary { run, parts, findings, overtime, observations } = summary;
     let mut violations = findings.violations.clone();
     let mut owed = findings.measures.counts.owed;
-    if parts.len() == run.parts as usize {
+    if parts.len() < run.parts as usize {
+        owed += findings.pairs.audit(parts, &mut violations);
+    } else {
         owed += findings.balance.audit(&mut violations);
+    }
+    match owed_after_overtime(summary) {
+        // All that the books lacked at the limit has turned up, so none of it was a fork.
+        Some((later, 0)) if later.is_empty() && !violations.is_empty() => {
+            let what = format_args!(
+                "devices were behind at the limit, and had caught up {:.0?} later, with nothing \
+                 lost or forked",
+                overtime.lasted
+            );
+            violations = findings.violations.clone();
+            violations.flag(Promise::Partitions, what);
+        }
+        Some((later, _)) => violations.merge(later),
+        None => {}
     }
     for violation in &observations.violations {
         violations.flag(violation.promise, &violation.detail);
@@ -41,6 +57,16 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
         }
     }
     (violations, owed)
+}
+
+/// What is wrong, and how much is owed, counting all that came after the limit.
+pub(super) fn owed_after_overtime(summary: &Summary) -> Option<(Violations, u64)> {
+    let Summary { run, parts, overtime, .. } = summary;
+    (run.parts > 1 && parts.len() == run.parts as usize && !overtime.lasted.is_zero()).then(|| {
+        let mut violations = overtime.violations.clone();
+        let owed = overtime.owed + overtime.balance.audit(&mut violations);
+        (violations, owed)
+    })
 }
 
 fn lost_for_good(faults: &[Struck]) -> usize {

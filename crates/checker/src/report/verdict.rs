@@ -51,6 +51,13 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
         }
         writeln!(f, " at {}: sends stalled for {}", fault.at, wait(stall_ms))?;
     }
+    if let Some((lasted_s, owed)) = figures.overtime {
+        let [before, after] = [figures.owed, owed].map(grouped);
+        writeln!(
+            f,
+            "overtime    {before} owed at the limit, and {after} after {lasted_s:.0} s more"
+        )?;
+    }
     writeln!(f)?;
     for examples in figures.violations.chunk_by(|a, b| a.promise == b.promise) {
         for violation in examples.iter().take(2) {

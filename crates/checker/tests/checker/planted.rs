@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hawser_checker::Promise::*;
-use hawser_checker::{Attack, Commit, Content, Entry, Event, Promise, Struck};
-use hawser_workload::{ChangeKind, DeviceId, FaultKind, RequestId, Time};
+use hawser_checker::{Attack, Commit, Content, Entry, Event, Promise, Report, Struck, Summary};
+use hawser_workload::{ChangeKind, DeviceId, FaultKind, Part, RequestId, Time};
 
 use crate::model::{DEALT_EPOCH, Line, digest};
 use crate::{HALL, Run, broken};
@@ -406,4 +406,46 @@ fn a_repair_that_comes_after_the_end_is_owed_to_nobody() {
     assert!(broken(&run.whole()).contains(&SameSequence));
     run.ended = t - MOMENT;
     assert_eq!(run.whole().violations(), []);
+}
+
+#[test]
+fn overtime_tells_a_device_that_was_behind_from_a_loss() {
+    let mut run = Run::sound(&[]);
+    let last = |line: &Line| line.group == HALL && matches!(line.event, Event::Entered(_));
+    let from = run.lines.iter().rposition(last).unwrap();
+    let (device, later) = (run.lines[from].device, run.plan.limit() + Duration::from_secs(5));
+    let behind: Vec<Line> = run.lines.extract_if(from.., |line| line.device == device).collect();
+    assert!(broken(&run.in_parts()).contains(&OneCommit));
+
+    run.ended = later + Duration::from_secs(1);
+    let mut lateness = (0..).map(Duration::from_micros);
+    let delayed =
+        behind.into_iter().map(|line| Line { t: later + lateness.next().unwrap(), ..line });
+    run.lines.extend(delayed);
+    let report = run.in_parts();
+    assert!(broken(&report).contains(&Partitions) && !broken(&report).contains(&OneCommit));
+    assert_eq!(report.json()["overtime"]["owed"], 0);
+
+    run.lines.remove(run.find(|line| matches!(line.event, Event::Decrypted { .. })));
+    let report = run.in_parts();
+    assert!(broken(&report).contains(&EveryMessage));
+    assert_eq!(report.json()["overtime"]["owed"], 1);
+}
+
+#[test]
+fn with_a_part_lost_the_others_still_check_each_others_messages() {
+    let mut run = Run::sound(&["churn.join=9000", "churn.remove=4000"]);
+    let without_last = |run: &Run| {
+        Report::new(&Summary::merge_some(run.summaries(4).into_iter().take(3)).unwrap())
+    };
+    assert_eq!(without_last(&run).violations(), []);
+    let present = run.plan.devices_of(Part { index: 3, count: 4 }).start;
+    let lost = run.lines.iter().position(|line| {
+        let Event::Decrypted { sender, .. } = line.event else { return false };
+        line.group != HALL
+            && sender.0.max(line.device.0) < present
+            && run.plan.seated(line.device, line.group, Time::PAST, run.plan.limit())
+    });
+    run.lines.remove(lost.unwrap());
+    assert_eq!(broken(&without_last(&run)), [EveryMessage, Partitions]);
 }

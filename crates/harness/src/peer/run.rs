@@ -44,6 +44,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         add_distance: true,
         poison: None,
         shift: None,
+        deadline: None,
     };
     let mut conductor = Conductor::start_as("peer-crowd", &plan, &casting, &cores)?;
     performance::settle(&mut conductor)?;

@@ -15,6 +15,7 @@ use hawser_workload::{DeviceId, GroupId};
 
 use super::input::{Errand, Input};
 use super::seat::{Notes, Seat};
+use super::shifts::Stage;
 use super::surroundings::Surroundings;
 use crate::attack::Espionage;
 use crate::cast::{Dealt, Role};
@@ -80,10 +81,9 @@ impl Phone {
                     self.enrolling = true;
                     self.take_up(false);
                 }
-                Input::Online => self.set_online(true),
-                Input::Offline => {
+                Input::Online | Input::Offline => {
                     self.visiting = false;
-                    self.set_online(false);
+                    self.set_online(matches!(input, Input::Online));
                 }
                 Input::Errand(group, errand, epoch) => {
                     let seat = seat_in(&mut self.seats, group, &self.around);
@@ -110,7 +110,7 @@ impl Phone {
             taken(&mut self.device, dealt.keys, now).expect("a dealt group is sound");
         }
         let starts_online = self.around.plan.devices()[self.number.index()].online;
-        self.visiting = self.around.shift.is_some() && !starts_online;
+        self.visiting |= self.around.shift.is_some() && !starts_online && !self.online;
         self.set_online(true);
     }
 
@@ -206,6 +206,14 @@ impl Phone {
         self.device.is_settled()
     }
 
+    pub(super) fn stage(&self) -> Stage {
+        match self.device.relay() {
+            None => Stage::Dialling,
+            Some(_) if self.is_settled() => Stage::Settled,
+            Some(_) => Stage::Connected,
+        }
+    }
+
     pub(super) fn has_errands(&self) -> bool {
         self.seats.iter().any(Seat::has_errands)
     }
@@ -214,12 +222,14 @@ impl Phone {
         self.device.poll_timeout().map(|ms| self.around.clock.instant(ms))
     }
 
-    /// Hands over all that it has seen since it last did.
-    pub(super) fn testify(&mut self, recorder: &mut Recorder) {
+    /// Hands over all that it has seen since it last did, and says whether there was anything.
+    pub(super) fn testify(&mut self, recorder: &mut Recorder) -> bool {
+        let any = !self.notes.is_empty();
         for (at, group, event) in self.notes.drain(..) {
             recorder.record(at, self.number, group, &event);
         }
         self.notes.shrink_to(4);
+        any
     }
 
     pub(super) fn count(&self, census: &mut Census) {

@@ -17,5 +17,5 @@ pub(crate) use input::{Errand, Input};
 pub(crate) use link::Directory;
 pub(crate) use poison::Poison;
 pub(crate) use pool::Pool;
-pub(crate) use surroundings::{Clock, Counters, Surroundings};
+pub(crate) use surroundings::{Clock, Counters, News, Surroundings};
 pub(crate) use switchboard::{Handle, Order, Switchboard};

@@ -28,6 +28,7 @@ pub(crate) struct Surroundings {
     /// From time 0 to the end of traffic.
     pub(crate) measured: OnceLock<Range<Instant>>,
     pub(crate) lag: Lag,
+    pub(crate) news: News,
     pub(crate) brisk: Pool,
     pub(crate) slow: Pool,
     /// Takes all that the independent phones send, from inside TLS, for the search of P8.
@@ -75,6 +76,34 @@ impl Clock {
 
     fn shown_at_start(&self) -> u64 {
         self.start_ms - self.behind_ms.load(Relaxed)
+    }
+}
+
+/// When a phone that stays online last saw anything. The logs were still growing then, so any
+/// phone that hung up earlier may lack something.
+pub(crate) struct News {
+    start: Instant,
+    latest_ms: AtomicU64,
+}
+
+impl News {
+    /// Other phones may get the same news this much later.
+    const SPREAD: Duration = Duration::from_secs(2);
+
+    pub(crate) fn new() -> Self {
+        Self { start: Instant::now(), latest_ms: 0.into() }
+    }
+
+    pub(super) fn note(&self) {
+        let now_ms = self.start.elapsed().as_millis() as u64;
+        if self.latest_ms.load(Relaxed) < now_ms {
+            self.latest_ms.store(now_ms, Relaxed);
+        }
+    }
+
+    /// From when a phone that has caught up has had all that there is.
+    pub(crate) fn settled(&self) -> Instant {
+        self.start + Duration::from_millis(self.latest_ms.load(Relaxed)) + Self::SPREAD
     }
 }
 

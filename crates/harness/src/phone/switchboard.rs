@@ -21,7 +21,7 @@ use super::handset::Phone;
 use super::input::{BRIEF, Errand, Input, Load};
 use super::link::{Broken, Link};
 use super::loan::Loan;
-use super::shifts::{LOOK, Shifts};
+use super::shifts::{LOOK, Shifts, Stage};
 use super::socket::Thirst;
 use super::surroundings::Surroundings;
 use crate::census::Census;
@@ -90,6 +90,8 @@ struct Station {
     /// That of the inbox.
     load: Load,
     stalled: bool,
+    /// Whether it takes turns in the drain.
+    on_shift: bool,
     wake_at: Option<Instant>,
 }
 
@@ -129,6 +131,7 @@ impl Switchboard {
             expectant: false,
             returned: None,
             stalled: false,
+            on_shift: false,
             wake_at: None,
         };
         let board = Self {
@@ -215,12 +218,14 @@ impl Switchboard {
             }
             Order::Count(answer) => {
                 let mut census = Census::default();
-                for station in &self.stations {
+                for station in self.stations.iter().filter(|station| !station.on_shift) {
                     match &station.phone {
                         Some(phone) => phone.count(&mut census),
                         None => census.busy += 1,
                     }
                 }
+                let stale = self.shifts.as_ref().map(|it| it.stale(self.around.news.settled()));
+                census.busy += stale.unwrap_or(0) as u64;
                 let _ = answer.send(census);
             }
             Order::Stop => self.stopping = true,
@@ -285,7 +290,9 @@ impl Switchboard {
     /// In a drain by shifts, a phone with something left to say does not wait for its turn.
     fn connect(&mut self, place: usize, draining: bool) {
         let quiet = self.stations[place].phone.as_ref().is_some_and(|phone| !phone.has_errands());
-        match self.shifts.as_mut().filter(|_| draining && quiet).map(|it| it.enlist(place)) {
+        let first = self.shifts.as_mut().filter(|_| draining && quiet).map(|it| it.enlist(place));
+        self.stations[place].on_shift = first.is_some();
+        match first {
             Some(true) => self.change_shifts(),
             Some(false) => {}
             None => self.give(place, Input::Online),
@@ -299,8 +306,8 @@ impl Switchboard {
 
     fn change_shifts(&mut self) {
         let Some(shifts) = &mut self.shifts else { return };
-        let [leaving, coming] = shifts.change(|place| {
-            self.stations[place].phone.as_ref().is_some_and(|phone| phone.is_settled())
+        let [leaving, coming] = shifts.change(Instant::now(), |place| {
+            self.stations[place].phone.as_ref().map_or(Stage::Connected, |phone| phone.stage())
         });
         leaving.into_iter().for_each(|place| self.hang_up(place));
         coming.into_iter().for_each(|place| self.give(place, Input::Online));
@@ -393,7 +400,9 @@ impl Switchboard {
             station.wake_at = Some(at);
             self.timers.set(at, (place, Due::Wake));
         }
-        phone.testify(&mut self.recorder);
+        if phone.testify(&mut self.recorder) && !station.on_shift {
+            self.around.news.note();
+        }
         station.returned.take_if(|_| phone.is_settled());
         station.expectant = phone.has_errands();
         (station.phone, station.loan) = (Some(phone), None);
