@@ -43,6 +43,7 @@ mod codec;
 mod config;
 mod context;
 mod driver;
+mod egress;
 mod event;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
@@ -65,6 +66,7 @@ pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{Driver, DriverError, Site, Tls, Waker};
+pub use egress::CROWDED;
 pub use event::Event;
 pub use ids::{NodeId, ShardId};
 pub use lane::{Lane, LinkState, MAX_DATAGRAM_BYTES, SendError};

@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use crate::config::Timing;
+use crate::egress::Path;
 use crate::lane::{Inbox, Lane, Outbox};
 use crate::wire::Beacon;
 
@@ -20,6 +21,7 @@ pub(crate) struct Peer {
     echoed: Option<Instant>,
     /// How long the last new echo took to come.
     echo_time: Duration,
+    path: Path,
     /// As of the last `review`.
     pub(crate) live: bool,
     /// When it was last found live.
@@ -60,7 +62,18 @@ impl Peer {
         self.beacon = Some((now, beacon));
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
             (self.echoed, self.echo_time) = (echoed, now - sent);
+            self.path.time(beacon.echo, beacon.stamp.saturating_sub(beacon.held_ms));
         }
+    }
+
+    /// How long our last beacon that it has answered spent in queues.
+    pub(crate) fn queued(&self) -> Duration {
+        self.path.queued()
+    }
+
+    /// How long ago its latest beacon came.
+    pub(crate) fn held(&self, now: Instant) -> Duration {
+        self.beacon.map_or(Duration::ZERO, |(at, _)| now - at)
     }
 
     pub(crate) fn echo_time(&self) -> Duration {
@@ -69,7 +82,8 @@ impl Peer {
 
     /// Forgets that the peer was in touch, since its connection has closed. Says whether it was live.
     pub(crate) fn lose(&mut self) -> bool {
-        self.echoed = None;
+        // It may come back with another clock.
+        (self.echoed, self.path) = (None, Path::default());
         std::mem::take(&mut self.live)
     }
 

@@ -16,7 +16,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 2;
 
 pub(crate) enum Item {
     Beacon(Beacon),
@@ -50,6 +50,8 @@ pub(crate) struct Beacon {
     pub(crate) stamp: u64,
     /// The last stamp that the sender had from the receiver.
     pub(crate) echo: u64,
+    /// How many milliseconds before `stamp` that came.
+    pub(crate) held_ms: u64,
     pub(crate) wall_clock: Duration,
     /// Whether the sender votes in every shard, and is caught up.
     pub(crate) current: bool,
@@ -121,6 +123,7 @@ impl Item {
                 out.byte(0);
                 out.varint(beacon.stamp);
                 out.varint(beacon.echo);
+                out.varint(beacon.held_ms);
                 out.varint(beacon.wall_clock.as_millis() as u64);
                 out.byte(beacon.current.into());
                 out.byte(beacon.fit.into());
@@ -152,6 +155,7 @@ impl Item {
             0 => Self::Beacon(Beacon {
                 stamp: input.varint()?,
                 echo: input.varint()?,
+                held_ms: input.varint()?,
                 wall_clock: Duration::from_millis(input.varint()?),
                 current: input.flag()?,
                 fit: input.flag()?,

@@ -51,6 +51,8 @@ impl Cluster {
         let middle = (echoes.len() - 1) / 2;
         let echo = *echoes.select_nth_unstable(middle).1;
         context.config.timing.election_timeout = self.strain.observe(woke_late, echo);
+        let live = context.peers.values().filter(|peer| peer.live);
+        self.egress.observe(live.map(Peer::queued).collect(), context.now);
     }
 
     /// Links go to members, to nodes that still have a vote, and to any that only the
@@ -125,6 +127,7 @@ impl Cluster {
         let mut beacon = Beacon {
             stamp: context.stamp(),
             echo: 0,
+            held_ms: 0,
             wall_clock: if known { wall_clock + (context.now - read_at) } else { Duration::ZERO },
             current: self.current && !context.leaving,
             fit: context.serving && !context.disk_is_slow,
@@ -133,6 +136,7 @@ impl Cluster {
         for peer in context.peers.values_mut() {
             let theirs = peer.beacon();
             beacon.echo = theirs.map_or(0, |it| it.stamp);
+            beacon.held_ms = peer.held(context.now).as_millis() as u64;
             let behind =
                 peer.live && theirs.is_some_and(|it| it.roster_version < beacon.roster_version);
             let outbox = peer.outbox(Lane::Log);

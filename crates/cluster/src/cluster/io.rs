@@ -9,6 +9,7 @@ use crate::codec::Malformed;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, LinkState};
+use crate::peer::Peer;
 use crate::roster::Node;
 use crate::shard::Shard;
 use crate::storage::{DiskError, Done, Job, Write};
@@ -97,7 +98,7 @@ impl Cluster {
             return self.halt(error);
         }
         self.shards.iter_mut().for_each(Shard::resume);
-        if now >= self.next_beat {
+        if self.is_beat_due(now) {
             self.feel_strain(now - self.next_beat);
             self.next_beat = now + self.context.config.timing.heartbeat;
             self.beat();
@@ -114,8 +115,18 @@ impl Cluster {
             return now;
         }
         let peers = self.context.peers.values();
-        let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| peer.due(lane, now, timing)));
+        let frames = peers.flat_map(|peer| Lane::ALL.map(|lane| self.frame_due(peer, lane, now)));
         frames.chain([self.write_due()]).flatten().fold(self.next_beat, Ord::min)
+    }
+
+    /// Whether [`handle_timeout`](Self::handle_timeout) would send beacons.
+    pub(crate) fn is_beat_due(&self, now: Instant) -> bool {
+        now >= self.next_beat
+    }
+
+    fn frame_due(&self, peer: &Peer, lane: Lane, now: Instant) -> Option<Instant> {
+        let due = peer.due(lane, now, &self.context.config.timing)?;
+        Some(self.egress.next_bulk().filter(|_| lane == Lane::Bulk).map_or(due, |it| it.max(due)))
     }
 
     /// The next job for the disk. One write carries all that every shard has gathered.
@@ -147,14 +158,15 @@ impl Cluster {
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
         self.context.set_time(now);
         self.advance();
-        let timing = self.context.config.timing;
         loop {
             if self.due.is_empty() {
+                let mut due = std::mem::take(&mut self.due);
                 for (node, peer) in &self.context.peers {
                     let is_due =
-                        |lane: &Lane| peer.due(*lane, now, &timing).is_some_and(|t| t <= now);
-                    self.due.extend(Lane::ALL.into_iter().filter(is_due).map(|lane| (*node, lane)));
+                        |lane: &Lane| self.frame_due(peer, *lane, now).is_some_and(|t| t <= now);
+                    due.extend(Lane::ALL.into_iter().filter(is_due).map(|lane| (*node, lane)));
                 }
+                self.due = due;
             }
             let (to, lane) = self.due.pop_front()?;
             let bytes = self.frame(to, lane, now);
@@ -162,6 +174,9 @@ impl Cluster {
                 return None;
             }
             if let Some(bytes) = bytes {
+                if lane == Lane::Bulk {
+                    self.egress.sent_bulk(bytes.len(), now);
+                }
                 return Some(Frame { to, lane, bytes });
             }
         }

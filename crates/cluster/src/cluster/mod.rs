@@ -15,6 +15,7 @@ use bytes::Bytes;
 pub use self::stall::Stall;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
+use crate::egress::Egress;
 use crate::event::Event;
 use crate::ids::{NodeId, ShardId};
 use crate::lane::{Lane, MAX_DATAGRAM_BYTES, SendError};
@@ -43,6 +44,7 @@ pub struct Cluster {
     /// When it last ceased to be so, unless it is again.
     stalled_since: Option<Instant>,
     strain: Strain,
+    egress: Egress,
     next_beat: Instant,
     next_write: Instant,
     /// When the one write in flight began, on the context's waking clock.
@@ -94,6 +96,7 @@ impl Cluster {
         let mut cluster = Self {
             shards: shards.collect::<Result<_, _>>()?,
             strain: Strain::new(context.config.timing.election_timeout),
+            egress: Egress::default(),
             context,
             current: false,
             stalled_since: None,
@@ -158,6 +161,12 @@ impl Cluster {
     /// How much is waiting to be sent to a peer on a lane, for pacing bulk transfers.
     pub fn queued_bytes(&self, to: NodeId, lane: Lane) -> usize {
         self.context.peers.get(&to).map_or(0, |peer| peer.queued_bytes(lane))
+    }
+
+    /// How long what this node sends waits on its way out, as its peers measure it. From
+    /// [`CROWDED`](crate::CROWDED) up the bulk lanes are paced, and the application should send less.
+    pub fn egress_delay(&self) -> Duration {
+        self.egress.delay()
     }
 
     /// Tells the cluster this machine's time since the Unix epoch. Call it on every wake-up.

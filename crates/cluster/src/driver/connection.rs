@@ -9,6 +9,9 @@ use crate::lane::MAX_FRAME_BYTES;
 
 /// How much one connection may read before the others get their turn.
 const READ_BUDGET_BYTES: usize = 1 << 20;
+/// Unsent bytes that the kernel may hold. Nothing can overtake those, not even a heartbeat.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 512 << 10;
 
 pub(super) struct Connection {
     socket: TcpStream,
@@ -20,6 +23,8 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(socket: TcpStream, mut tls: rustls::Connection) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         // No frame is sent until the last has left, which bounds the buffer.
         tls.set_buffer_limit(None);
         Ok(Self { socket, tls, received: BytesMut::new() })

@@ -119,7 +119,12 @@ impl Driver {
         while let Some(done) = self.disk.poll() {
             cluster.handle_done(now, done);
         }
+        let beats = cluster.is_beat_due(now);
         cluster.handle_timeout(now);
+        // Beacons time the network, so they do not wait for the application.
+        if beats {
+            self.network.send(cluster, now);
+        }
         cluster.failure().map_or(Ok(()), |failure| Err(failure.clone().into()))
     }
 

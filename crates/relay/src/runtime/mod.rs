@@ -10,6 +10,7 @@ pub(crate) mod admin;
 mod backlog;
 pub(crate) mod devices;
 mod error;
+mod governor;
 mod listener;
 mod mailbox;
 mod ordering;

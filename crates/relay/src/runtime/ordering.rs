@@ -8,6 +8,7 @@ use hawser_cluster::Driver;
 
 use super::backlog::Backlog;
 use super::error::RelayError;
+use super::governor::Governor;
 use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
 use crate::link::Update;
@@ -29,7 +30,7 @@ pub(super) fn run(
 ) -> Result<(), RelayError> {
     let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
-    let mut leaving_since = None;
+    let (mut governor, mut leaving_since) = (Governor::default(), None);
     let mut began = Instant::now();
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
@@ -70,6 +71,10 @@ pub(super) fn run(
             workers.submit(job);
         }
         backlog.judge(began, shared);
+        let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();
+        let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
+        let delay = node.cluster().egress_delay();
+        shared.set_write_limit(governor.review(began, delay, spent, connections));
     }
     Ok(())
 }

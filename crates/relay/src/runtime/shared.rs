@@ -1,7 +1,7 @@
 //! What the runtime's threads have in common.
 
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -25,6 +25,8 @@ pub(super) struct Shared {
     commanded: AtomicUsize,
     /// Whether they have been waiting too long.
     late: AtomicBool,
+    /// The governor's limit for all gateways together, or zero if there is none.
+    write_limit: AtomicU64,
     /// Set when every thread should return.
     stopped: AtomicBool,
 }
@@ -50,6 +52,8 @@ pub(super) struct GatewayPost {
     pub(super) mailbox: Mailbox<GatewayMail>,
     /// Sockets given to it and not yet closed.
     pub(super) connections: AtomicUsize,
+    /// All that it has spent on writes, as the governor counts them.
+    pub(super) spent: AtomicU64,
     figures: Mutex<Figures>,
 }
 
@@ -63,13 +67,18 @@ pub(super) struct Figures {
 
 impl Shared {
     pub(super) fn new(node: Mailbox<NodeMail>, gateways: Vec<Mailbox<GatewayMail>>) -> Self {
-        let post =
-            |mailbox| GatewayPost { mailbox, connections: 0.into(), figures: Mutex::default() };
+        let post = |mailbox| GatewayPost {
+            mailbox,
+            connections: 0.into(),
+            spent: 0.into(),
+            figures: Mutex::default(),
+        };
         Self {
             node,
             gateways: gateways.into_iter().map(post).collect(),
             commanded: 0.into(),
             late: false.into(),
+            write_limit: 0.into(),
             stopped: false.into(),
         }
     }
@@ -85,6 +94,14 @@ impl Shared {
 
     pub(super) fn set_late(&self, late: bool) {
         self.late.store(late, Ordering::Relaxed);
+    }
+
+    pub(super) fn set_write_limit(&self, limit: Option<f64>) {
+        self.write_limit.store(limit.unwrap_or(0.0) as u64, Ordering::Relaxed);
+    }
+
+    pub(super) fn write_limit(&self) -> Option<f64> {
+        Some(self.write_limit.load(Ordering::Relaxed) as f64).filter(|limit| *limit > 0.0)
     }
 
     /// The node is carrying out a command.

@@ -18,6 +18,8 @@ pub(super) struct Report {
     pub(super) archive: hawser_archive::Stats,
     pub(super) gateways: Vec<Figures>,
     pub(super) machine: Machine,
+    pub(super) egress_delay: Duration,
+    pub(super) write_limit: Option<f64>,
 }
 
 /// What the operating system says. Whatever it will not say is zero.
@@ -31,6 +33,7 @@ pub(super) struct Machine {
 struct Inside {
     ready: bool,
     time_ms: u64,
+    egress_delay: Duration,
     cluster: hawser_cluster::Status,
     history: Vec<Option<(Health, Duration)>>,
     node: node::Stats,
@@ -60,8 +63,9 @@ impl Report {
             nodes: inside.nodes(),
             shards: inside.shards(config),
         };
-        let Inside { node, archive, .. } = inside;
-        Some(Self { status, node, archive, gateways, machine: Machine::of(config) })
+        let Inside { node, archive, egress_delay, .. } = inside;
+        let (machine, write_limit) = (Machine::of(config), shared.write_limit());
+        Some(Self { status, node, archive, gateways, machine, egress_delay, write_limit })
     }
 }
 
@@ -73,6 +77,7 @@ impl Inside {
         Self {
             ready: node.is_serving(),
             time_ms: node.cluster().wall_time(Instant::now()).as_millis() as u64,
+            egress_delay: node.cluster().egress_delay(),
             history: history.collect(),
             cluster,
             node: node.stats(),

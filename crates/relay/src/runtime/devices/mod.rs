@@ -1,5 +1,6 @@
 //! Devices' sockets: WebSocket over TLS, on one thread for each gateway.
 
+mod allowance;
 mod channel;
 mod connection;
 mod server;

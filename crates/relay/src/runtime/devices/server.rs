@@ -16,6 +16,7 @@ use hawser_sequencer::Now;
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustls::{ServerConfig, ServerConnection};
 
+use super::allowance::Allowance;
 use super::connection::Connection;
 use super::site::Site;
 use crate::gateway::{Gateway, Lane};
@@ -28,6 +29,8 @@ const WAKER: Token = Token(usize::MAX);
 const SHARE: Duration = Duration::from_micros(400);
 /// The least time between rounds, once they come faster than this.
 const REST: Duration = Duration::from_micros(500);
+/// How soon to look again at work that the allowance did not cover.
+const SAVING: Duration = Duration::from_millis(1);
 /// The most fragments in one write.
 const FRAGMENTS: usize = 4;
 /// The most bytes in one read, and in one that takes its turn with live traffic.
@@ -69,6 +72,7 @@ pub(in crate::runtime) struct Server {
     site: Arc<Site>,
     /// The last wait was so short that the next round should gather more.
     hurried: bool,
+    allowance: Allowance,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
     /// For each [`Intake`], the slots with something to read.
@@ -98,6 +102,7 @@ impl Server {
             tls,
             site,
             hurried: false,
+            allowance: Allowance::default(),
             slots,
             unread,
             partial_bytes,
@@ -118,6 +123,8 @@ impl Server {
             self.wait(&post.mailbox, &mut events, began)?;
             let now = now();
             began = now.instant;
+            let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
+            self.allowance.top_up(began, limit);
 
             for event in events.iter().filter(|event| event.token() != WAKER) {
                 self.handle_event(now, event);
@@ -143,6 +150,7 @@ impl Server {
             self.read_queued(now, Intake::Bulk, share);
             self.write_lane(now, Lane::Backlog, share);
             self.read_queued(now, Intake::Strangers, share);
+            post.spent.store(self.allowance.spent(), Relaxed);
 
             if self.gateway.deadline() <= now.instant {
                 self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
@@ -161,9 +169,12 @@ impl Server {
         events: &mut Events,
         began: Instant,
     ) -> io::Result<()> {
-        let busy = self.unread.iter().any(|queue| !queue.is_empty())
-            || Lane::ALL.iter().any(|lane| self.gateway.waiting(*lane) > 0);
-        if !busy && self.hurried {
+        let unread = self.unread.iter().any(|queue| !queue.is_empty());
+        let mut lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
+        let busy = unread || lanes.clone().next().is_some();
+        if busy && !unread && !lanes.any(|lane| self.allowance.allows(lane)) {
+            std::thread::sleep(SAVING);
+        } else if !busy && self.hurried {
             std::thread::sleep(REST.saturating_sub(began.elapsed()));
         }
         let timeout = match !busy && mailbox.may_sleep() {
@@ -195,6 +206,7 @@ impl Server {
         if self.slots.len() <= id.slot() {
             self.slots.resize_with(id.slot() + 1, || None);
         }
+        self.allowance.spend_on_handshake();
         let connection = Connection::new(id, socket, tls);
         self.slots[id.slot()] = Some(Box::new(Slot { connection, counted: (false, 0) }));
     }
@@ -277,14 +289,19 @@ impl Server {
 
     fn write_lane(&mut self, now: Now, lane: Lane, share: Duration) {
         let began = Instant::now();
-        while let Some(id) = self.gateway.poll_session(lane) {
+        while self.allowance.allows(lane)
+            && let Some(id) = self.gateway.poll_session(lane)
+        {
             let Some(Slot { connection, .. }) = self.slots[id.slot()].as_deref_mut() else {
                 continue;
             };
             connection.lent = true;
             if connection.is_writable() {
                 match connection.fill(&mut self.gateway, FRAGMENTS, &mut self.output) {
-                    Ok(bytes) => self.figures.written_bytes += bytes as u64,
+                    Ok(bytes) => {
+                        self.figures.written_bytes += bytes as u64;
+                        self.allowance.spend_on_write(lane, bytes);
+                    }
                     Err(_) => self.close(id.slot()),
                 }
                 self.figures.writes += 1;
