@@ -6,8 +6,8 @@
 
 use std::time::{Duration, Instant};
 
-/// With this much delay, the queue is close to dropping packets.
-pub const CROWDED: Duration = Duration::from_millis(12);
+/// With this much delay, a short queue is close to dropping packets.
+pub const CROWDED: Duration = Duration::from_millis(5);
 
 /// The pace of the bulk lanes together, while the way out is crowded and for a while after.
 const BULK_BYTES_PER_S: u32 = 32 << 20;

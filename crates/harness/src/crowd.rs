@@ -51,6 +51,7 @@ pub(crate) fn serve() -> anyhow::Result<()> {
             Cue::Present => crowd.reach_present(),
             Cue::Play(zero) => crowd.play(Zero(zero.into())),
             Cue::Count => Answer::Counted(crowd.count()),
+            Cue::GiveUp => crowd.give_up(),
             Cue::Stop { ended } => crowd.stop(ended.into())?,
             Cue::Finish => {
                 let around = &crowd.around;
@@ -275,6 +276,11 @@ impl Crowd {
         self.seating.boards.iter().for_each(|board| board.send(Order::Count(answer.clone())));
         drop(answer);
         answers.into_iter().collect()
+    }
+
+    fn give_up(&self) -> Answer {
+        self.seating.boards.iter().for_each(|board| board.send(Order::GiveUp));
+        Answer::Done
     }
 
     fn stop(&mut self, ended: Instant) -> anyhow::Result<Answer> {

@@ -22,6 +22,8 @@ use crate::{past, performance};
 
 /// The past ends this long before the start, for all to catch up with it.
 const REST: Duration = Duration::from_secs(3);
+/// Errands for seats that never came are given up this long before the limit, so that it counts.
+const LAST_CALL: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
@@ -103,7 +105,9 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     performance::watch("Measuring", zero, plan.end(), || {});
     let client_cpu = conductor.usage().cpu.saturating_sub(before);
     // No part can know that the others have nothing more to send.
-    performance::watch("Draining", zero, plan.limit(), || {});
+    performance::watch("Draining", zero, plan.limit() - LAST_CALL, || {});
+    conductor.cue(&Cue::GiveUp)?;
+    thread::sleep(zero.until(plan.limit()));
     let last = plan.limit() + Duration::from_secs(options.overtime);
     let ended = performance::overtime(&mut conductor, zero, plan.limit()..last)?;
 

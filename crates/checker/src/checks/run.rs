@@ -1,6 +1,7 @@
 //! Runs every check on every group, and then those that look across groups.
 
 use std::path::Path;
+use std::time::Duration;
 
 use hawser_workload::{
     ActionKind, DeviceId, GroupId, Part, PastKind, Plan, RequestId, Stamp, Time,
@@ -60,11 +61,11 @@ pub fn check(
     // What comes after the drain's limit is too late to count,
     let findings = examine(plan.limit())?;
     // but it shows whether what was missing then had been lost.
-    let later = (part != Part::WHOLE && reader.ended > plan.limit()).then(|| examine(Time::NEVER));
+    let lasted = Duration::from_secs(reader.ended.since(plan.limit()).as_secs_f64().round() as u64);
+    let later = (part != Part::WHOLE && !lasted.is_zero()).then(|| examine(Time::NEVER));
     let Findings { violations, measures, balance, .. } =
         later.transpose()?.unwrap_or_else(|| findings.clone());
-    let (lasted, owed) = (reader.ended.since(plan.limit()), measures.counts.owed);
-    let overtime = Overtime { lasted, violations, balance, owed };
+    let overtime = Overtime { lasted, violations, balance, owed: measures.counts.owed };
     let (run, parts) = (Run::new(plan, part), vec![part.index]);
     Ok(Summary { run, parts, findings, overtime, observations })
 }

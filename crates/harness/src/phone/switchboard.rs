@@ -40,6 +40,7 @@ pub(crate) enum Order {
     Give(usize, Input),
     Schedule(Vec<(Instant, usize, plan::Action)>),
     Count(mpsc::Sender<Census>),
+    GiveUp,
     /// Hang up, and end once every phone is back.
     Stop,
     Return(usize, Box<Phone>),
@@ -198,14 +199,16 @@ impl Switchboard {
                 lent -= 1;
             }
         }
-        let mut phones: Vec<_> =
-            self.stations.into_iter().filter_map(|s| Some(*s.phone?)).collect();
-        for phone in &mut phones {
+        self.give_up();
+        self.recorder.finish().map_err(io::Error::other)?;
+        Ok(self.stations.into_iter().filter_map(|station| Some(*station.phone?)).collect())
+    }
+
+    fn give_up(&mut self) {
+        for phone in self.stations.iter_mut().filter_map(|station| station.phone.as_mut()) {
             phone.give_up_waiting_for_seats();
             phone.testify(&mut self.recorder);
         }
-        self.recorder.finish().map_err(io::Error::other)?;
-        Ok(phones)
     }
 
     fn obey(&mut self, order: Order) {
@@ -228,6 +231,7 @@ impl Switchboard {
                 census.busy += stale.unwrap_or(0) as u64;
                 let _ = answer.send(census);
             }
+            Order::GiveUp => self.give_up(),
             Order::Stop => self.stopping = true,
             Order::Return(place, phone) => {
                 self.take_back(place, phone);

@@ -85,10 +85,19 @@ fn offline_devices_get_all_they_are_owed_in_shifts() {
 
 #[test]
 fn a_device_whose_shift_never_comes_is_still_owed_its_messages() {
-    let options = "--scale 100 --shift 1 --set warmup_s=1 --set duration_s=5 --set drain_s=3 \
+    let options = "--scale 100 --shift 1 --set warmup_s=1 --set duration_s=5 --set drain_s=1 \
         --set cluster.rtt_ms=[0,0,0] --set churn.online_s=10";
     let merged = play_in_parts("workloads/machines/random-faults.toml", options, "").exited_with(1);
     assert!(merged.said().contains("P9") && merged.figure("/owed_at_end") > 0.0);
+}
+
+#[test]
+fn overtime_shows_that_what_was_owed_was_not_lost_and_the_run_still_fails() {
+    let options = "--scale 100 --shift 3 --set warmup_s=1 --set duration_s=5 --set drain_s=1 \
+        --set cluster.rtt_ms=[0,0,0] --set churn.online_s=10 --overtime 60";
+    let merged = play_in_parts("workloads/machines/random-faults.toml", options, "").exited_with(1);
+    assert!(merged.figure("/owed_at_end") > 0.0 && !merged.said().contains("P3"));
+    assert_eq!(merged.figure("/overtime/owed"), 0.0);
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -1,7 +1,7 @@
 //! How fast devices may be written to, so that the node's way out to the network never overflows.
 //!
 //! A packet that is dropped there costs a timeout, and the log's are dropped with the rest. A write
-//! that waits here costs less than nothing: records for that device gather meanwhile, and all go in
+//! that waits here saves packets: records for that device gather meanwhile, and all go in
 //! one packet. So a full link slows deliveries evenly, and carries more of them.
 //!
 //! The unit is one small write. There is no limit until the link is found to be crowded.
@@ -15,19 +15,24 @@ const REVIEW: Duration = Duration::from_millis(100);
 const LEAST_FOR_EACH: f64 = 1.5;
 /// and the node this many.
 const LEAST: f64 = 10_000.0;
-const CUT: f64 = 0.88;
-/// The limit creeps up at first, and then ever faster while no crowding is found.
-const CREEP: f64 = 0.002;
-const FASTEST: f64 = 0.1;
+const CUT: f64 = 0.92;
+/// A limit that binds creeps up at first, and then ever faster while no crowding is found.
+const CREEP: f64 = 0.001;
+const FASTEST: f64 = 0.05;
+/// One that does not bind still smooths bursts, and is kept for this many reviews.
+const REMEMBERED: u32 = 300;
 
 #[derive(Default)]
 pub(super) struct Governor {
     limit: Option<f64>,
     /// When the last review was, and how much had been spent by then.
     last: Option<(Instant, u64)>,
-    /// How many reviews in a row have found no crowding, or have found some.
-    clear: u32,
-    crowded: u32,
+    /// The recent rate of spending. It falls slowly, as dropped packets make it dip.
+    rate: f64,
+    /// Reviews since one found crowding, if any has, and how many of those found the limit binding.
+    clear: Option<u32>,
+    bound: u32,
+    cut: Option<Instant>,
 }
 
 impl Governor {
@@ -45,21 +50,24 @@ impl Governor {
         }
         self.last = Some((now, spent));
         let rate = (spent - before) as f64 / (now - then).as_secs_f64();
-        let least = LEAST.max(LEAST_FOR_EACH * connections as f64);
-        (self.clear, self.crowded) = if delay < CROWDED {
-            (self.clear.saturating_add(1), 0)
-        } else {
-            (0, self.crowded.wrapping_add(1))
-        };
-        let growth = 1.0 + FASTEST.min(CREEP * f64::from(self.clear));
-        self.limit = match (self.limit, self.crowded) {
-            (Some(limit), 0) => Some(limit * growth).filter(|limit| *limit < 4.0 * rate.max(least)),
+        self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
+        let clear = self.clear.map(|reviews| reviews + 1).filter(|reviews| *reviews < REMEMBERED);
+        if delay >= CROWDED {
             // One bad reading may be chance, and a cut takes a review or two to show.
-            (limit, crowded) if crowded % 2 == 0 && crowded > 0 => {
-                Some(least.max(CUT * limit.map_or(rate, |limit| limit.min(rate))))
+            let sure = self.limit.is_some() || clear.is_some_and(|reviews| reviews <= 5);
+            if sure && self.cut.is_none_or(|at| now >= at + 2 * REVIEW) {
+                self.cut = Some(now);
+                let least = LEAST.max(LEAST_FOR_EACH * connections as f64);
+                let from = self.limit.map_or(self.rate, |limit| limit.min(self.rate / CUT));
+                self.limit = Some(least.max(from * CUT));
             }
-            (limit, _) => limit,
-        };
+            (self.clear, self.bound) = (Some(0), 0);
+        } else {
+            let binds = self.limit.is_some_and(|limit| rate > limit * CUT);
+            (self.clear, self.bound) = (clear, self.bound + u32::from(binds));
+            let growth = if binds { FASTEST.min(CREEP * f64::from(self.bound)) } else { CREEP };
+            self.limit = clear.and(self.limit).map(|limit| limit * (1.0 + growth));
+        }
         self.limit
     }
 }
@@ -68,7 +76,7 @@ impl Governor {
 mod tests {
     use super::*;
 
-    /// The limits over a minute, on a link that carries `capacity` and answers a review late.
+    /// The limits over 90 s, on a link that carries `capacity` and answers a review late.
     fn limits(capacity: f64, demand: impl Fn(u32) -> f64) -> Vec<Option<f64>> {
         let (mut governor, start) = (Governor::default(), Instant::now());
         let (mut spent, mut queued, mut limit) = (0.0, 0.0, None::<f64>);
@@ -79,7 +87,7 @@ mod tests {
             limit = governor.review(start + REVIEW * review, delay, spent as u64, 5000);
             limit
         };
-        (0..600).map(step).collect()
+        (0..900).map(step).collect()
     }
 
     #[test]
@@ -87,7 +95,7 @@ mod tests {
         let limits = limits(50_000.0, |review| if review < 400 { 150_000.0 } else { 8000.0 });
         let near = |limit: &Option<f64>| limit.is_some_and(|it| (33_000.0..60_000.0).contains(&it));
         assert!(limits[40..400].iter().all(near), "{limits:?}");
-        assert_eq!(limits[599], None);
+        assert_eq!(limits[899], None);
     }
 
     #[test]
