@@ -1,13 +1,14 @@
 //! Whether this node's own way out to the network is full.
 //!
 //! Beacons to all peers leave together, and each peer says when its own came. Time beyond the least
-//! that a beacon has ever taken was spent in queues. Only this node's queue is on the way to every
+//! that a beacon has lately taken was spent in queues. Only this node's queue is on the way to every
 //! peer, so the quickest of them measure that, whatever the others are suffering.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// With this much delay, a short queue is close to dropping packets.
-pub const CROWDED: Duration = Duration::from_millis(5);
+pub const CROWDED: Duration = Duration::from_millis(4);
 
 /// The pace of the bulk lanes together, while the way out is crowded and for a while after.
 const BULK_BYTES_PER_S: u32 = 32 << 20;
@@ -16,25 +17,23 @@ const BULK_HOLD: Duration = Duration::from_secs(1);
 /// The way to one peer.
 #[derive(Default)]
 pub(crate) struct Path {
-    /// The least that the peer's clock at arrival has been ahead of ours at departure, in µs.
-    least_us: Option<i128>,
-    queued: Duration,
+    /// How far the peer's clock at arrival was ahead of ours at departure, for the latest beacons.
+    leads_ms: VecDeque<i128>,
 }
 
 impl Path {
-    /// How far the least rises with each beacon, which allows for drifting clocks and new routes.
-    const DRIFT_US: i128 = 50;
+    /// A delay that outlasts this many beacons, whatever was done about it, is a longer route.
+    const REMEMBERED: usize = 30;
 
     /// The two times are in milliseconds, each by its own node's clock.
     pub(crate) fn time(&mut self, left_ms: u64, arrived_ms: u64) {
-        let lead_us = (i128::from(arrived_ms) - i128::from(left_ms)) * 1000;
-        let least_us = self.least_us.map_or(lead_us, |least| lead_us.min(least + Self::DRIFT_US));
-        self.least_us = Some(least_us);
-        self.queued = Duration::from_micros((lead_us - least_us).try_into().unwrap_or(u64::MAX));
+        self.leads_ms.truncate(Self::REMEMBERED - 1);
+        self.leads_ms.push_front(i128::from(arrived_ms) - i128::from(left_ms));
     }
 
     pub(crate) fn queued(&self) -> Duration {
-        self.queued
+        let extra_ms = self.leads_ms.front().zip(self.leads_ms.iter().min()).map(|(a, b)| a - b);
+        Duration::from_millis(extra_ms.unwrap_or(0).try_into().unwrap_or(u64::MAX))
     }
 }
 
@@ -47,10 +46,10 @@ pub(crate) struct Egress {
 }
 
 impl Egress {
-    /// Takes the delay on the way to each live peer. One alone cannot say whose the queue is.
+    /// Takes the delay on the way to each peer that is being heard. One alone cannot say whose the queue is.
     pub(crate) fn observe(&mut self, mut delays: Vec<Duration>, now: Instant) {
         delays.sort_unstable();
-        self.delay = if delays.len() > 1 { delays[delays.len() / 4] } else { Duration::ZERO };
+        self.delay = if delays.len() > 1 { delays[(delays.len() - 1) / 8] } else { Duration::ZERO };
         if self.delay >= CROWDED {
             self.crowded_at = Some(now);
         }
@@ -82,14 +81,16 @@ mod tests {
         for (beat, takes_ms) in [41, 40, 70].into_iter().enumerate() {
             path.time(9_000_000 + beat as u64 * 100, 5 + beat as u64 * 100 + takes_ms);
         }
-        assert_eq!(path.queued().as_millis(), 29);
+        assert_eq!(path.queued().as_millis(), 30);
+        (3..33).for_each(|beat| path.time(9_000_000 + beat * 100, 75 + beat * 100));
+        assert_eq!(path.queued(), Duration::ZERO, "the route has changed");
     }
 
     #[test]
     fn bulk_is_paced_only_when_the_way_to_nearly_every_peer_is_slow() {
         let (mut egress, now) = (Egress::default(), Instant::now());
         let delays = |slow| (0..8).map(|peer| CROWDED * u32::from(peer < slow)).collect();
-        for (slow, after, paced) in [(5, 0, false), (6, 0, true), (0, 900, true), (0, 1000, false)]
+        for (slow, after, paced) in [(7, 0, false), (8, 0, true), (0, 900, true), (0, 1000, false)]
         {
             let now = now + Duration::from_millis(after);
             egress.observe(delays(slow), now);

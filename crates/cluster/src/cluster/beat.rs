@@ -51,8 +51,9 @@ impl Cluster {
         let middle = (echoes.len() - 1) / 2;
         let echo = *echoes.select_nth_unstable(middle).1;
         context.config.timing.election_timeout = self.strain.observe(woke_late, echo);
-        let live = context.peers.values().filter(|peer| peer.live);
-        self.egress.observe(live.map(Peer::queued).collect(), context.now);
+        let since = context.now.checked_sub(3 * context.config.timing.heartbeat);
+        let fresh = context.peers.values().filter(|peer| peer.live && peer.was_heard_after(since));
+        self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
     }
 
     /// Links go to members, to nodes that still have a vote, and to any that only the

@@ -18,7 +18,7 @@ const LEAST: f64 = 10_000.0;
 const CUT: f64 = 0.92;
 /// A limit that binds creeps up at first, and then ever faster while no crowding is found.
 const CREEP: f64 = 0.001;
-const FASTEST: f64 = 0.05;
+const FASTEST: f64 = 0.1;
 /// One that does not bind still smooths bursts, and is kept for this many reviews.
 const REMEMBERED: u32 = 300;
 
@@ -29,9 +29,8 @@ pub(super) struct Governor {
     last: Option<(Instant, u64)>,
     /// The recent rate of spending. It falls slowly, as dropped packets make it dip.
     rate: f64,
-    /// Reviews since one found crowding, if any has, and how many of those found the limit binding.
+    /// Reviews since one found crowding, if any has lately.
     clear: Option<u32>,
-    bound: u32,
     cut: Option<Instant>,
 }
 
@@ -61,11 +60,11 @@ impl Governor {
                 let from = self.limit.map_or(self.rate, |limit| limit.min(self.rate / CUT));
                 self.limit = Some(least.max(from * CUT));
             }
-            (self.clear, self.bound) = (Some(0), 0);
+            self.clear = Some(0);
         } else {
             let binds = self.limit.is_some_and(|limit| rate > limit * CUT);
-            (self.clear, self.bound) = (clear, self.bound + u32::from(binds));
-            let growth = if binds { FASTEST.min(CREEP * f64::from(self.bound)) } else { CREEP };
+            self.clear = clear;
+            let growth = FASTEST.min(CREEP * f64::from(clear.filter(|_| binds).unwrap_or(1)));
             self.limit = clear.and(self.limit).map(|limit| limit * (1.0 + growth));
         }
         self.limit
