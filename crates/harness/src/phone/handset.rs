@@ -141,6 +141,12 @@ impl Phone {
     fn listen(&mut self) {
         while let Some(event) = self.device.poll_event() {
             match event {
+                // Its user accepts being added again by a stranger. A rejoin must need no user.
+                Event::Group(id, GroupEvent::Unconfirmed(doubt))
+                    if self.device.group(id).is_some_and(|group| group.keys().is_some()) =>
+                {
+                    drop(self.device.confirm(id, doubt.number, self.around.clock.now_ms()));
+                }
                 Event::Group(id, event) => {
                     let group = self.around.names.group(id);
                     let entered = matches!(event, GroupEvent::Entered(_));
