@@ -74,7 +74,9 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 ## Attack and overload
 
 - [After a poisoned commit, reseat the group instead of resetting it](reseat-after-poison.md)
-- [A store that has been copied changes keys before it sends](copies-change-keys-first.md)
+- [Every store is a copy until proved otherwise](copies-change-keys-first.md)
+- [A message bears a tag, by which a restored phone knows that it went](messages-bear-tags.md)
+- [After a break in the log, a member that the device knew must vouch for the tree](a-known-member-vouches.md)
 - [Costly work is rationed by the person, and refused rather than queued](work-is-rationed-by-the-person.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md)
 

@@ -28,6 +28,7 @@ Two details took thought:
 - A warrant outlives its epoch, so it could be replayed against a device that has since been added
   again. It names the asker's epoch, and the relay refuses it for a later seat. A member checks that
   too, but only for seats that it saw begin, as a joiner does not know when the others came. A relay that
-  skips it can only get a member removed, which it could also do in effect by not serving it.
+  skips it can only get a member removed, which it could also do in effect by not serving it,
+  and those who saw the seat begin raise an alarm.
 - Of two members that ask to remove each other, the first to be heard stays. Carrying out both
   would leave a group of two with nobody to commit.
