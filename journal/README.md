@@ -46,6 +46,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A keeper holds whole segments as plain files, not runs in fjall](keepers-are-plain-files.md)
 - [Small codes evaluate the erasure locator directly](small-decodes-skip-the-whole-field.md)
 - [After a long stop, what was in flight is kept for thirty days more](thirty-days-from-the-acknowledgement.md)
+- [A time is believed only if a majority of clocks showed it at one moment](clocks-must-agree-at-one-moment.md)
 
 ## Speed
 

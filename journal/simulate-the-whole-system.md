@@ -68,17 +68,18 @@ Its first rules failed runs that were right, and were changed:
 - Those two allowances guessed at what lay in a gap, and the first still failed a seat whose end was committed while no node
   served. The checker now has every record that any node applied. It looks up when a seat ended, and the record and epoch of
   each message saved in a gap, so it is stricter than before.
-- The promise is for one wrong clock. The cluster must not be shrunk to that node, and two nodes' clocks must not go
-  wrong 96 ms apart, as a third then sees both. Either way the logs' time jumps ahead, and it never comes back.
+- A cluster must not be shrunk until wrong clocks are its majority. We also kept two clocks from going wrong in turn, but there
+  the simulator was right, and [the system has been fixed](clocks-must-agree-at-one-moment.md).
 - The operator went on adding a node that it was declaring dead, and waited on a removed node's status.
 
 A second reader found four of these changes wider than their reasons, and narrowed them. 8,000 fresh seeds then passed.
 - Any earlier removal excused a device that was still seated. It must now have come after the wish.
 - An expired seat also excused a device for entering an epoch in which it had none.
 - After an unseen epoch, a commit that added or removed the device was passed over too.
-- Only one node's clock ever went wrong in a run. Now any may, 3 s after the last was put right.
+- Only one node's clock ever went wrong in a run. Now any minority may, and one may take over from another at once.
 
-One is still wide: a seat that ended over thirty days before the run did is excused, even if its device was online meanwhile.
+A seat that ended over thirty days before the run did was excused, even if its device was online meanwhile. Now it must have expired
+before the device entered a later seat, and one that the device was offered is excused only by a gap or a later seat.
 
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.

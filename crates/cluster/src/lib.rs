@@ -38,6 +38,7 @@
 #[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
 compile_error!("the `planted-bugs` feature loses data on purpose, and is for debug builds only");
 
+mod clock;
 mod cluster;
 mod codec;
 mod config;

@@ -6,6 +6,7 @@
 
 use std::time::{Duration, Instant};
 
+use crate::clock::Reading;
 use crate::config::Timing;
 use crate::egress::Path;
 use crate::lane::{Inbox, Lane, Outbox};
@@ -17,6 +18,8 @@ pub(crate) struct Peer {
     inboxes: [Inbox; 2],
     /// Its latest beacon, and when that came.
     beacon: Option<(Instant, Beacon)>,
+    /// Its wall clock, by the latest beacon that echoed a stamp of ours.
+    pub(crate) clock: Option<Reading>,
     /// When we sent the latest stamp that it has echoed.
     echoed: Option<Instant>,
     /// How long the last new echo took to come.
@@ -60,6 +63,7 @@ impl Peer {
 
     pub(crate) fn hear(&mut self, beacon: Beacon, echoed: Option<Instant>, now: Instant) {
         self.beacon = Some((now, beacon));
+        self.clock = echoed.and_then(|sent| beacon.clock.reading(sent, now)).or(self.clock.take());
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
             (self.echoed, self.echo_time) = (echoed, now - sent);
             self.path.time(beacon.echo, beacon.stamp.saturating_sub(beacon.held_ms));
@@ -89,12 +93,6 @@ impl Peer {
 
     pub(crate) fn beacon(&self) -> Option<Beacon> {
         self.beacon.map(|(_, beacon)| beacon)
-    }
-
-    /// The peer's wall clock, and when it was read.
-    pub(crate) fn wall_clock(&self) -> Option<(Instant, Duration)> {
-        let clock = self.beacon.map(|(at, beacon)| (at, beacon.wall_clock));
-        clock.filter(|(_, time)| !time.is_zero())
     }
 
     pub(crate) fn in_touch(&self, now: Instant, timing: &Timing) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
+use crate::clock::Telling;
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::{NodeId, ReplicaId, ShardId};
 use crate::membership::Membership;
@@ -16,7 +17,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 2;
+pub(crate) const VERSION: u8 = 3;
 
 pub(crate) enum Item {
     Beacon(Beacon),
@@ -52,7 +53,7 @@ pub(crate) struct Beacon {
     pub(crate) echo: u64,
     /// How many milliseconds before `stamp` that came.
     pub(crate) held_ms: u64,
-    pub(crate) wall_clock: Duration,
+    pub(crate) clock: Telling,
     /// Whether the sender votes in every shard, and is caught up.
     pub(crate) current: bool,
     /// Whether the sender is serving, on a disk that keeps up.
@@ -124,7 +125,11 @@ impl Item {
                 out.varint(beacon.stamp);
                 out.varint(beacon.echo);
                 out.varint(beacon.held_ms);
-                out.varint(beacon.wall_clock.as_millis() as u64);
+                let Telling { time, set_ago, read_ago } = beacon.clock;
+                // Rounding must not lengthen the time for which the clock was steady.
+                for span in [time, set_ago, read_ago + Duration::from_micros(999)] {
+                    out.varint(span.as_millis() as u64);
+                }
                 out.byte(beacon.current.into());
                 out.byte(beacon.fit.into());
                 out.varint(beacon.roster_version);
@@ -156,7 +161,11 @@ impl Item {
                 stamp: input.varint()?,
                 echo: input.varint()?,
                 held_ms: input.varint()?,
-                wall_clock: Duration::from_millis(input.varint()?),
+                clock: Telling {
+                    time: Duration::from_millis(input.varint()?),
+                    set_ago: Duration::from_millis(input.varint()?),
+                    read_ago: Duration::from_millis(input.varint()?),
+                },
                 current: input.flag()?,
                 fit: input.flag()?,
                 roster_version: input.varint()?,

@@ -40,6 +40,15 @@ impl Operator {
         self.members.difference(&self.lost).copied().collect()
     }
 
+    /// The members, less those that are being declared dead.
+    pub(crate) fn voters(&self) -> usize {
+        self.members.difference(&self.burying).count()
+    }
+
+    pub(crate) fn is_changing(&self) -> bool {
+        self.change.is_some()
+    }
+
     /// Whether one more node may be damaged.
     pub(crate) fn can_spare(&self, server: usize) -> bool {
         self.is_minority(Some(server), self.change.is_some())

@@ -90,6 +90,7 @@ fn storm(world: &mut World, operator: &mut Operator, users: &mut Users) -> Verdi
             round += ROUND;
             operator.attend(world);
         }
+        faults.limit_wrong_clocks(world, operator);
     }
     faults.heal(world, operator);
     Ok(())

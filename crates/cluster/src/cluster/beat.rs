@@ -1,10 +1,12 @@
 //! What a node does on each heartbeat: judges its peers, its disk and itself, lets each shard act,
 //! and sends every peer a beacon. An idle node sends nothing else.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::Cluster;
+use crate::context::Context;
 use crate::event::Event;
+use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::peer::Peer;
 use crate::roster::{Node, Standing};
@@ -40,7 +42,15 @@ impl Cluster {
         }
         self.advance();
         self.judge_self();
+        self.review_clocks(self.context.now);
         self.send_beacons();
+    }
+
+    pub(super) fn review_clocks(&mut self, now: Instant) {
+        let (Context { config, peers, .. }, first) = (&self.context, &self.shards[0]);
+        let peers = peers.iter().filter_map(|(node, peer)| Some((*node, peer.clock.clone()?)));
+        let is_quorum = |nodes: &[NodeId]| first.has_quorum_on(|node| nodes.contains(&node));
+        self.clock.review(config.id, peers, is_quorum, now, 2 * config.timing.touch_timeout());
     }
 
     pub(super) fn feel_strain(&mut self, woke_late: Duration) {
@@ -123,13 +133,11 @@ impl Cluster {
 
     fn send_beacons(&mut self) {
         let context = &mut self.context;
-        let (read_at, wall_clock) = self.wall_clock;
-        let known = !wall_clock.is_zero();
         let mut beacon = Beacon {
             stamp: context.stamp(),
             echo: 0,
             held_ms: 0,
-            wall_clock: if known { wall_clock + (context.now - read_at) } else { Duration::ZERO },
+            clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
             fit: context.serving && !context.disk_is_slow,
             roster_version: context.roster.version,

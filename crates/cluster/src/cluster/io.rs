@@ -53,10 +53,14 @@ impl Cluster {
         let context = &mut self.context;
         context.set_time(now);
         let Some(peer) = context.peers.get_mut(&from) else { return Ok(()) };
+        let mut news = false;
         for item in peer.inbox(lane).open(frame, route)? {
             match item {
                 _ if context.failure.is_some() => break,
-                Item::Beacon(beacon) => context.hear_beacon(from, beacon),
+                Item::Beacon(beacon) => {
+                    context.hear_beacon(from, beacon);
+                    news |= self.clock.is_news(&beacon.clock, context.now);
+                }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
                 Item::Roster(roster) => context.learn(&roster),
                 Item::Request(version, change) => {
@@ -67,6 +71,9 @@ impl Cluster {
                     shard.ok_or(Malformed("shard"))?.handle(from, item, context);
                 }
             }
+        }
+        if news {
+            self.review_clocks(now);
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 pub use self::stall::Stall;
+use crate::clock::Clock;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
 use crate::egress::Egress;
@@ -53,7 +54,7 @@ pub struct Cluster {
     due: VecDeque<(NodeId, Lane)>,
     /// The nodes to keep links with.
     links: Vec<Node>,
-    wall_clock: (Instant, Duration),
+    clock: Clock,
 }
 
 /// Bytes to send to a peer, whole or not at all.
@@ -105,7 +106,7 @@ impl Cluster {
             writing_since: None,
             due: VecDeque::new(),
             links: Vec::new(),
-            wall_clock: (now, Duration::ZERO),
+            clock: Clock::default(),
         };
         cluster.choose_links();
         Ok(cluster)
@@ -171,23 +172,26 @@ impl Cluster {
 
     /// Tells the cluster this machine's time since the Unix epoch. Call it on every wake-up.
     pub fn handle_wall_clock(&mut self, now: Instant, since_epoch: Duration) {
-        self.wall_clock = (now, since_epoch);
+        if self.clock.read(now, since_epoch) {
+            self.review_clocks(now);
+        }
     }
 
-    /// The agreed time since the Unix epoch: the median of this node's clock and its peers', or
-    /// the lower of the middle two. It may step back a little.
-    ///
-    /// A node that neither serves nor leads may know no clock but its own.
+    /// The agreed time since the Unix epoch: the latest that a majority of all voters' clocks have
+    /// shown at one moment. It steps back if they do. Until the node first [knows the
+    /// time](Self::knows_time), this is only its own clock.
     pub fn wall_time(&self, now: Instant) -> Duration {
-        let fresh = 2 * self.context.config.timing.touch_timeout();
-        let peers = self.context.peers.values().filter_map(|peer| peer.wall_clock());
-        // Peers' clocks age by this node's last input, so that a stall does not leave it alone.
-        let peers = peers.filter(|(at, _)| self.context.now < *at + fresh);
-        let mut clocks: Vec<_> = (peers.chain([self.wall_clock]))
-            .map(|(at, time)| time + now.saturating_duration_since(at))
-            .collect();
-        let middle = (clocks.len() - 1) / 2;
-        *clocks.select_nth_unstable(middle).1
+        self.clock.time(now)
+    }
+
+    /// Whether a majority's clocks have lately confirmed [`wall_time`](Self::wall_time).
+    pub fn knows_time(&self) -> bool {
+        self.clock.confirmed
+    }
+
+    /// Whether [`wall_time`](Self::wall_time) may be about to leap, as agreeing takes a moment.
+    pub fn time_may_leap(&self, now: Instant) -> bool {
+        self.clock.may_leap(now)
     }
 
     /// Whether this node votes in every shard, is caught up, and is in touch with a majority.

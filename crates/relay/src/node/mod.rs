@@ -117,7 +117,8 @@ struct Shard {
     leader: Option<NodeId>,
     /// The sequencer reigns here.
     leading: bool,
-    /// This node leads, but the log refused an entry. A new reign begins once the rest are applied.
+    /// This node leads, but the log refused an entry, or the time was in doubt. A new reign begins
+    /// once all is applied and the time is known.
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
@@ -228,7 +229,7 @@ impl Node {
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
     pub fn handle_time(&mut self, now: Now) {
         self.cluster.handle_wall_clock(now.instant, Duration::from_millis(now.wall_ms));
-        // Of two clocks the cluster believes the slower, but the logs can show that to be wrong.
+        // Of a bare majority the cluster believes the slowest clock, but the logs can show that to be wrong.
         let logged_ms = self.sequencer.logged_ms();
         if logged_ms != self.logged.wall_ms {
             self.logged = Now { wall_ms: logged_ms, ..now };
@@ -236,6 +237,7 @@ impl Node {
         let least = Duration::from_millis(logged_ms) + (now.instant - self.logged.instant);
         let agreed = self.cluster.wall_time(now.instant).max(least);
         self.now = Now { wall_ms: agreed.as_millis() as u64, ..now };
+        self.sequencer.doubt_time(self.now, self.cluster.time_may_leap(now.instant));
         self.pulse.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
@@ -320,7 +322,8 @@ impl Node {
         match event {
             Event::Applied { shard, index, data } => self.apply(shard.0, index, data)?,
             Event::Restore { shard, snapshot, .. } => self.restore(shard.0, snapshot)?,
-            Event::Leading(ShardId(shard)) => self.lead(shard),
+            Event::Leading(ShardId(shard)) if self.cluster.knows_time() => self.lead(shard),
+            Event::Leading(ShardId(shard)) => self.shards[usize::from(shard)].interrupted = true,
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
                 let state = &mut self.shards[usize::from(shard)];
@@ -397,7 +400,8 @@ impl Node {
         for shard in 0..self.settings.layout.shards() {
             let state = &mut self.shards[usize::from(shard)];
             state.traffic.forget_old(self.now.instant);
-            if state.interrupted && self.cluster.uncommitted_bytes(ShardId(shard)) == 0 {
+            let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
+            if state.interrupted && applied && self.cluster.knows_time() {
                 self.lead(shard);
             }
             self.hasten_snapshot(shard);

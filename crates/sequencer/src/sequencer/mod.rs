@@ -66,6 +66,7 @@ pub struct Sequencer {
     /// For each shard, if this node leads it.
     reigns: Vec<Option<Reign>>,
     reigns_begun: u64,
+    time_in_doubt: bool,
     alarms: BTreeSet<(Instant, GroupId)>,
     upkeep_at: Instant,
     rations: Rations,
@@ -85,6 +86,7 @@ impl Sequencer {
             loads: HashMap::default(),
             reigns: (0..layout.shards()).map(|_| None).collect(),
             reigns_begun: 0,
+            time_in_doubt: false,
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
             rations: Rations::default(),
@@ -150,7 +152,7 @@ impl Sequencer {
         self.now = now;
         let applied = self.state.apply(shard, format::decode(entry)?, &mut self.out);
         if let Some(reign) = &mut self.reigns[usize::from(shard)] {
-            reign.note_applied(self.state.shard(shard).time_ms, now);
+            reign.note_applied(self.state.shard(shard).time_ms, now, self.time_in_doubt);
         }
         self.answer_applied(shard);
         match applied.map_err(ApplyError::Skipped)? {

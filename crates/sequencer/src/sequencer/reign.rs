@@ -24,6 +24,8 @@ pub(super) struct Reign {
     pub(super) applied: u64,
     /// When, since the last proposal, an entry was found committed long after its time.
     pub(super) delayed_ms: Option<u64>,
+    /// An entry was applied while the time was in doubt, which it still is.
+    pub(super) doubted: bool,
     /// Requests to answer once so many entries are applied.
     pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
     /// The time of the latest sweep, proposed or applied.
@@ -36,7 +38,8 @@ pub(super) struct Reign {
 
 impl Reign {
     /// The entry with this time was committed by now, and perhaps no sooner.
-    pub(super) fn note_applied(&mut self, time_ms: u64, now: Now) {
+    pub(super) fn note_applied(&mut self, time_ms: u64, now: Now, in_doubt: bool) {
+        self.doubted = in_doubt;
         if now.wall_ms.saturating_sub(time_ms) > STOP_MS {
             self.delayed_ms = Some(now.wall_ms);
         }
@@ -56,9 +59,19 @@ impl Sequencer {
             swept_ms: state.swept_ms,
             ..Reign::default()
         });
-        reign.note_applied(state.time_ms, now);
+        reign.note_applied(state.time_ms, now, self.time_in_doubt);
         halted.into_iter().for_each(|group| self.schedule(group));
         self.expel_all_revoked();
+    }
+
+    /// Says whether the time may be about to leap. What is acknowledged meanwhile is then kept for
+    /// thirty days from the leap.
+    pub fn doubt_time(&mut self, now: Now, in_doubt: bool) {
+        if std::mem::replace(&mut self.time_in_doubt, in_doubt) {
+            for reign in self.reigns.iter_mut().flatten().filter(|reign| reign.doubted) {
+                reign.note_applied(reign.time_ms, now, in_doubt);
+            }
+        }
     }
 
     /// This node no longer leads the shard. What it proposed may or may not be committed.

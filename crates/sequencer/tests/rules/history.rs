@@ -74,3 +74,21 @@ fn a_message_that_two_stops_in_a_row_held_up_is_kept_for_thirty_days_from_the_se
     dock.node.skip_days(1.1);
     assert!(!kept(&dock));
 }
+
+#[test]
+fn a_message_acknowledged_while_a_leap_was_being_agreed_is_kept_for_thirty_days_from_it() {
+    for leaps_in_doubt in [true, false] {
+        let mut dock = Dock::open(2);
+        let kept = |dock: &Dock| dock.node.history[&Stream::Records(GROUP)].contains_key(&2);
+        dock.node.sequencer.doubt_time(dock.node.now, true);
+        dock.post(1, 1);
+        dock.node.sequencer.doubt_time(dock.node.now, leaps_in_doubt);
+        dock.node.now.wall_ms += 40 * 86_400_000;
+        dock.node.sequencer.doubt_time(dock.node.now, false);
+        dock.node.skip_days(0.0);
+        dock.node.skip_days(29.9);
+        assert_eq!(kept(&dock), leaps_in_doubt);
+        dock.node.skip_days(1.1);
+        assert!(!kept(&dock));
+    }
+}

@@ -17,6 +17,8 @@ pub(crate) struct Diary {
     pub(crate) fetches: Vec<Fetch>,
     /// What it saved or showed, each with the latest time that a sound clock then showed.
     pub(crate) events: Vec<(u64, Event)>,
+    /// The seats that have been offered to it since it last crashed, by their first records.
+    pub(crate) offers: BTreeSet<(GroupId, u64)>,
     /// Its owner has tried to revoke it, so it is owed nothing more.
     pub(crate) revoked: bool,
 }
@@ -49,6 +51,7 @@ impl Diary {
             commands: Vec::new(),
             fetches: Vec::new(),
             events: Vec::new(),
+            offers: BTreeSet::new(),
             revoked: false,
         }
     }

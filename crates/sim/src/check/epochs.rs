@@ -150,12 +150,9 @@ impl<'a> Epochs<'a> {
                 let removed = change.removed.contains(&diary.device);
                 seated = seated && !removed || change.added.contains(&diary.device);
                 let record = epoch.entered.record;
-                // A seat that began and ended while the device was away is forgotten with its records.
-                let end = ledger.next_removal(group, diary.device, record);
                 let entered = epoch.witnesses.contains(&diary.device);
                 let excused = path.gaps.iter().any(|gap| gap.contains(&record))
-                    || !entered
-                        && end.is_some_and(|end| ledger.may_have_expired(group, end, now_ms))
+                    || !entered && (seated || removed) && self.is_forgotten(diary, record, now_ms)
                     || !path.gaps.is_empty() && ledger.may_have_expired(group, record, now_ms);
                 ensure!(
                     entered == seated || excused || entered && !path.gaps.is_empty(),
@@ -172,6 +169,19 @@ impl<'a> Epochs<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the seat that a device had at this record ended, and that expired, before the device
+    /// could come to it. One that was offered the seat must at least report a gap, or go on to
+    /// a later seat.
+    fn is_forgotten(&self, diary: &Diary, record: u64, now_ms: u64) -> bool {
+        let Self { group, ledger, .. } = *self;
+        let Some(seat) = ledger.seat(group, diary.device, record) else { return false };
+        let went_on = diary.seen_in(group).find(|(_, event)| {
+            matches!(event, GroupEvent::Entered(entered) if entered.record >= seat.start)
+        });
+        (went_on.is_some() || !diary.offers.contains(&(group, seat.start)))
+            && ledger.may_have_expired(group, seat.end, went_on.map_or(now_ms, |(at_ms, _)| at_ms))
     }
 
     fn enter(&mut self, device: DeviceId, entered: &'a Entered) -> Verdict {

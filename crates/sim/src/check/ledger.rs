@@ -1,6 +1,7 @@
 //! Every record that any node has applied.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_protocol::limits::RETENTION_MS;
@@ -57,11 +58,16 @@ impl Ledger {
         })
     }
 
-    /// The number of the next commit that removes a device.
-    pub(super) fn next_removal(&self, group: GroupId, device: DeviceId, from: u64) -> Option<u64> {
-        self.records(group, from).find_map(|record| match record.body.as_ref()? {
-            Body::Commit(commit) => commit.removed.contains(&device).then_some(record.number),
-            _ => None,
+    /// The records that began and ended the seat which a device had at this one, if it has ended.
+    pub(super) fn seat(&self, group: GroupId, device: DeviceId, at: u64) -> Option<Range<u64>> {
+        let mut began = 0;
+        self.records(group, 0).find_map(|record| {
+            let Some(Body::Commit(commit)) = &record.body else { return None };
+            let ended = record.number >= at && commit.removed.contains(&device);
+            if !ended && commit.added.contains(&device) {
+                began = record.number;
+            }
+            ended.then_some(began..record.number)
         })
     }
 

@@ -22,8 +22,6 @@ use crate::world::{End, Image, MOMENTS, Moment, World};
 
 /// The longest that a fault lasts.
 const SPELL: Duration = ms(10_000);
-/// Longer than a node counts a peer's last reading of its clock.
-const CLOCK_MEMORY: Duration = ms(3000);
 /// How long a fault waits for its moment.
 const PATIENCE: Duration = ms(4000);
 
@@ -37,7 +35,9 @@ enum Sequel {
     Uncut(u64),
     ClearWeather,
     MendDisks(usize),
-    SetClock(usize, i64),
+    /// One clock is put right at the very moment when another takes on its error.
+    PassClock(usize, usize),
+    MendClock(usize),
     MendPhoneLink(usize),
 }
 
@@ -50,10 +50,8 @@ pub(crate) struct Faults {
     ambush: Option<(Fault, Moment, Instant)>,
     backups: BTreeMap<usize, Image>,
     cuts: BTreeMap<u64, Vec<(usize, usize)>>,
-    /// The last server whose clock went wrong, when its peers will have forgotten that, and
-    /// whether it is wrong now.
-    bad_timekeeper: Option<(usize, Instant)>,
-    wrong_clock: bool,
+    /// The servers whose clocks are wrong, with their sound settings.
+    wrong_clocks: BTreeMap<usize, i64>,
 }
 
 impl Faults {
@@ -69,8 +67,7 @@ impl Faults {
             ambush: None,
             backups: BTreeMap::new(),
             cuts: BTreeMap::new(),
-            bad_timekeeper: None,
-            wrong_clock: false,
+            wrong_clocks: BTreeMap::new(),
         }
     }
 
@@ -98,6 +95,15 @@ impl Faults {
             if fault == Fault::LoseMinority {
                 world.coverage.hit(&format!("minority lost at: {moment:?}"));
             }
+        }
+    }
+
+    /// Mends clocks until a shrinking cluster cannot be left with a majority of wrong ones.
+    pub(crate) fn limit_wrong_clocks(&mut self, world: &mut World, operator: &Operator) {
+        while 2 * self.wrong_clocks.len() > operator.voters() - usize::from(operator.is_changing())
+            && let Some(&server) = self.wrong_clocks.keys().next()
+        {
+            self.mend_clock(world, server);
         }
     }
 
@@ -232,17 +238,20 @@ impl Faults {
                 crowd.iter().for_each(|server| self.agenda.add(end, Sequel::MendDisks(*server)));
             }
             Fault::WrongClock => {
-                // Peers remember a clock for a while, so two in turn could be two at once.
-                let remembered = self.bad_timekeeper.filter(|(_, until)| now < *until);
-                let server = remembered.map_or(server, |(last, _)| last);
-                (!self.wrong_clock && operator.survivors().len() > 2)
-                    .then(|| self.wrong_clock = true)?;
+                let minority = 2 * (self.wrong_clocks.len() + 1) < operator.voters();
+                let sound = !self.wrong_clocks.contains_key(&server);
+                (sound && minority).then_some(())?;
                 let error_ms =
                     world.dice.of([60_000, 3_600_000, 40 * DAY_MS, 4000 * DAY_MS]) as i64;
                 let wrong_ms = error_ms * world.dice.of([1, -1]);
                 let right_ms = std::mem::replace(&mut world.servers[server].clock_ms, wrong_ms);
-                self.agenda.add(end + spell, Sequel::SetClock(server, right_ms));
-                self.bad_timekeeper = Some((server, end + spell + CLOCK_MEMORY));
+                self.wrong_clocks.insert(server, right_ms);
+                self.agenda.add(end + spell, Sequel::MendClock(server));
+                if world.dice.one_in(2) {
+                    let heir = victim(world, operator);
+                    self.agenda.add(end, Sequel::PassClock(server, heir));
+                    self.agenda.add(end + spell, Sequel::MendClock(heir));
+                }
             }
             Fault::DaysPass => {
                 let jump_ms =
@@ -251,10 +260,6 @@ impl Faults {
                 (total_ms <= self.days * DAY_MS).then(|| world.skipped_ms = total_ms)?;
             }
             Fault::AddNode => operator.add(world)?,
-            // A lone node's clock is all the time there is.
-            Fault::RetireNode if self.wrong_clock && operator.survivors().len() <= 2 => {
-                return None;
-            }
             Fault::RetireNode => operator.retire(world, server)?,
             Fault::DeclareDead => operator.bury()?,
             Fault::PhoneCrash if world.dice.one_in(3) => world.crash_phone(phone),
@@ -324,11 +329,24 @@ impl Faults {
                     restart(world, server);
                 }
             }
-            Sequel::SetClock(server, clock_ms) => {
-                (world.servers[server].clock_ms, self.wrong_clock) = (clock_ms, false);
+            Sequel::PassClock(server, heir) => {
+                if !self.wrong_clocks.contains_key(&heir)
+                    && let Some(wrong_ms) = self.mend_clock(world, server)
+                {
+                    let right_ms = std::mem::replace(&mut world.servers[heir].clock_ms, wrong_ms);
+                    self.wrong_clocks.insert(heir, right_ms);
+                    world.coverage.hit("fault: WrongClock passes to another node");
+                }
             }
+            Sequel::MendClock(server) => _ = self.mend_clock(world, server),
             Sequel::MendPhoneLink(phone) => world.phones[phone].jitter = Duration::ZERO,
         }
+    }
+
+    /// Returns how wrong it was, if it was.
+    fn mend_clock(&mut self, world: &mut World, server: usize) -> Option<i64> {
+        let right_ms = self.wrong_clocks.remove(&server)?;
+        Some(std::mem::replace(&mut world.servers[server].clock_ms, right_ms))
     }
 
     fn apply_cuts(&self, world: &mut World) {

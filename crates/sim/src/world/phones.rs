@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use hawser_client::{Batch, Config, Device, Event};
 use hawser_mls::rand_core::SeedableRng;
-use hawser_protocol::Terms;
-use hawser_protocol::wire::Invitation;
+use hawser_protocol::wire::{Invitation, Message, RelayFrame, notice::Kind};
+use hawser_protocol::{GroupId, Terms};
 use rand_chacha::ChaCha20Rng;
 
 use super::{Alarm, PhoneStep, World};
@@ -104,6 +105,7 @@ impl World {
         (phone.run, phone.saving, phone.alarm) = (phone.run + 1, None, Alarm::default());
         phone.diary.commands.truncate(phone.durable);
         phone.diary.forget_fetches();
+        phone.diary.offers.clear();
         phone.device = match phone.store.is_empty() {
             true => {
                 Device::enrol(&phone.invitation, phone.config.clone(), seed).expect("it did before")
@@ -147,6 +149,7 @@ impl World {
             }
             PhoneStep::Frame(link, frame) => {
                 let Some(link) = self.links.get(&link) else { return Ok(()) };
+                phone.diary.offers.extend(seats_offered(&frame));
                 phone.device.handle_frame(link.id, frame, now_ms);
             }
             PhoneStep::Reset(link) => {
@@ -204,4 +207,12 @@ impl World {
     fn phone_ms(&self, phone: usize) -> u64 {
         self.true_ms().saturating_add_signed(self.phones[phone].clock_ms)
     }
+}
+
+fn seats_offered(frame: &Bytes) -> impl Iterator<Item = (GroupId, u64)> {
+    let notices = RelayFrame::decode(frame.clone()).expect("a gateway made it").notices;
+    notices.into_iter().filter_map(|notice| match notice.kind? {
+        Kind::Seat(seat) => Some((seat.group, seat.record)),
+        _ => None,
+    })
 }

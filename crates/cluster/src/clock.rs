@@ -1,0 +1,141 @@
+//! The time that the nodes agree on.
+//!
+//! A log's time never goes back, so one leap ahead would expire history for good. A time is
+//! therefore believed only if a majority of all voters showed it, or a later one, *at one moment*.
+//! Readings that are merely recent will not do, as clocks may go wrong in turn. So each comes with
+//! a span throughout which its clock is known to have run steadily, and the spans must overlap.
+//! While no majority can be found, the last agreed time runs on.
+
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use crate::ids::NodeId;
+
+/// A clock that strays this far from its course has been set.
+const STEP: Duration = Duration::from_secs(1);
+/// More than sound clocks differ by.
+const FAR: Duration = Duration::from_secs(60);
+/// No reading is used for so long that it matters whether its clock was steady before this.
+const LONG_AGO: Duration = Duration::from_secs(60);
+
+/// What a node says of its own clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Telling {
+    /// Since the Unix epoch. Zero if it is not known.
+    pub(crate) time: Duration,
+    /// How long ago the clock began to run steadily, and how long ago it was last seen to.
+    pub(crate) set_ago: Duration,
+    pub(crate) read_ago: Duration,
+}
+
+/// What is known of one node's clock.
+#[derive(Clone, Debug)]
+pub(crate) struct Reading {
+    time: Time,
+    steady: RangeInclusive<Instant>,
+}
+
+/// A time of day at some instant, from which it runs on.
+#[derive(Clone, Copy, Debug)]
+struct Time(Instant, Duration);
+
+/// This node's own clock, and the agreed one.
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// The first and the latest reading since it was last set.
+    own: Option<(Time, Time)>,
+    agreed: Option<Time>,
+    /// Whether the last review found a majority.
+    pub(crate) confirmed: bool,
+    /// Whether it found a clock that is far ahead.
+    disputed: bool,
+    /// When this node's clock was last set.
+    set_at: Option<Instant>,
+}
+
+impl Telling {
+    /// This telling, which was made no sooner than `after` and has come by `now`.
+    pub(crate) fn reading(&self, after: Instant, now: Instant) -> Option<Reading> {
+        // Just after the machine has started, there may be no instant so long ago.
+        let from = now.checked_sub(self.set_ago).unwrap_or(after);
+        let steady = from..=after.checked_sub(self.read_ago)?;
+        (!self.time.is_zero()).then_some(Reading { time: Time(now, self.time), steady })
+    }
+}
+
+impl Time {
+    fn at(self, now: Instant) -> Duration {
+        self.1 + now.saturating_duration_since(self.0)
+    }
+}
+
+impl Clock {
+    /// Takes this machine's time, and says whether its clock has been set.
+    pub(crate) fn read(&mut self, now: Instant, time: Duration) -> bool {
+        let first = self.own.map(|(first, _)| first);
+        let steady = first.filter(|first| first.at(now).abs_diff(time) < STEP);
+        self.own = Some((steady.unwrap_or(Time(now, time)), Time(now, time)));
+        if first.is_some() && steady.is_none() {
+            self.set_at = Some(now);
+        }
+        steady.is_none()
+    }
+
+    pub(crate) fn tell(&self, now: Instant) -> Telling {
+        self.own.map_or_else(Telling::default, |(first, latest)| Telling {
+            time: latest.at(now),
+            set_ago: now.saturating_duration_since(first.0).min(LONG_AGO),
+            read_ago: now.saturating_duration_since(latest.0),
+        })
+    }
+
+    /// The agreed time, or this machine's if none has been agreed yet.
+    pub(crate) fn time(&self, now: Instant) -> Duration {
+        let own = self.own.map(|(_, latest)| latest);
+        self.agreed.or(own).map_or(Duration::ZERO, |time| time.at(now))
+    }
+
+    /// Whether there are signs of a leap that has not been agreed yet.
+    pub(crate) fn may_leap(&self, now: Instant) -> bool {
+        self.disputed || self.set_at.is_some_and(|at| now < at + STEP)
+    }
+
+    /// Whether a telling that has just come is worth a review at once.
+    pub(crate) fn is_news(&self, telling: &Telling, now: Instant) -> bool {
+        !self.confirmed || telling.time > self.time(now) + STEP
+    }
+
+    /// Agrees on the latest time that a quorum showed at any one moment in the last `fresh`.
+    pub(crate) fn review(
+        &mut self,
+        me: NodeId,
+        peers: impl Iterator<Item = (NodeId, Reading)>,
+        is_quorum: impl Fn(&[NodeId]) -> bool,
+        now: Instant,
+        fresh: Duration,
+    ) {
+        let own = |(first, time): (Time, Time)| (me, Reading { time, steady: first.0..=time.0 });
+        let mut readings: Vec<_> = peers.chain(self.own.map(own)).collect();
+        readings.sort_by_key(|(_, reading)| std::cmp::Reverse(reading.time.at(now)));
+
+        // Spans that overlap at all do so where the last of them begins.
+        let oldest = now.checked_sub(fresh);
+        let start = |(_, it): &(NodeId, Reading)| oldest.max(Some(*it.steady.start()));
+        let mut moments: Vec<Instant> = readings.iter().filter_map(start).collect();
+        moments.sort_unstable();
+        moments.dedup();
+
+        let shown_at = |moment| {
+            let steady = readings.iter().filter(|(_, reading)| reading.steady.contains(&moment));
+            let (nodes, times): (Vec<_>, Vec<_>) = steady.map(|(n, it)| (*n, it.time)).unzip();
+            let counts = Vec::from_iter(1..=nodes.len());
+            let too_few = counts.partition_point(|count| !is_quorum(&nodes[..*count]));
+            times.get(too_few).map(|time| time.at(now))
+        };
+        let latest = moments.into_iter().filter_map(shown_at).max();
+        self.confirmed = latest.is_some();
+        self.agreed = latest.map(|time| Time(now, time)).or(self.agreed);
+        let is_ahead = |(_, it): &(NodeId, Reading)| it.time.at(now) > self.time(now) + FAR;
+        self.disputed = readings.first().is_some_and(is_ahead);
+    }
+}
