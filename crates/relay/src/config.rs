@@ -110,6 +110,7 @@ table!(Archive, "The `[archive]` table.":
     seal_kib: u32 = 16 << 10,
     seal_age_s: u32 = 3600,
     backlog_mib: u32 = 64,
+    person_mib_per_day: u32 = (hawser_sequencer::DAILY_BYTES >> 20) as u32,
     recent_mib: u32 = 256,
     cache_mib: u32 = 128,
     file_cache_mib: u32 = 128,
@@ -199,6 +200,7 @@ impl Config {
             backlog_bytes: ((archive.backlog_mib as usize) << 20)
                 .max((archive.seal_kib as usize) << 11),
             files: files.clone(),
+            daily_bytes: u64::from(archive.person_mib_per_day) << 20,
             archive: hawser_archive::Config {
                 seal_bytes: (archive.seal_kib as usize) << 10,
                 seal_age: Duration::from_secs(archive.seal_age_s.into()),
@@ -248,6 +250,7 @@ impl File {
         for (key, value, range) in [
             ("threads.rest_us", threads.rest_us.into(), 0..=100_000),
             ("limits.connections", limits.connections as u64, 1..=10_000_000),
+            ("limits.handshakes", limits.handshakes as u64, 1..=any),
             ("limits.connections_per_device", limits.connections_per_device as u64, 1..=any),
             ("limits.subscriptions", limits.subscriptions as u64, 1..=8192),
             ("limits.requests_per_s", limits.requests_per_s.into(), 1..=any),
@@ -268,6 +271,7 @@ impl File {
             ("files.upload_mib", files.upload_mib.into(), 1..=any),
             ("archive.file_cache_mib", archive.file_cache_mib.into(), 2..=any),
             ("archive.seal_kib", archive.seal_kib.into(), 1..=1 << 20),
+            ("archive.person_mib_per_day", archive.person_mib_per_day.into(), 1..=any),
             ("archive.repair_mib_per_s", archive.repair_mib_per_s.into(), 1..=any),
             ("archive.scrub_mib_per_s", archive.scrub_mib_per_s.into(), 1..=any),
         ] {

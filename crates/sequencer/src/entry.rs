@@ -5,6 +5,8 @@ use hawser_protocol::wire::{Policy, Revocation};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use crate::reseats::Reseats;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub(crate) time_ms: u64,
@@ -36,6 +38,8 @@ pub(crate) enum Action {
     Claim {
         device: DeviceId,
         claimer: DeviceId,
+        /// The claimer's owner.
+        person: String,
         id: u64,
     },
     Revoke(Revocation),
@@ -56,6 +60,8 @@ pub(crate) struct Transition {
     pub(crate) checkpoint: Option<Bytes>,
     pub(crate) policy: Option<Policy>,
     pub(crate) closes_window: bool,
+    /// What the group remembers from now on, if this commit reseats its members.
+    pub(crate) reseats: Option<Reseats>,
     /// The members of a new group.
     pub(crate) founders: Vec<DeviceId>,
 }

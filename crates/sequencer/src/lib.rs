@@ -21,6 +21,7 @@ mod job;
 mod layout;
 mod origin;
 mod output;
+mod reseats;
 mod sequencer;
 mod state;
 mod trees;
@@ -31,5 +32,7 @@ pub use job::{Done, Job};
 pub use layout::{Layout, Route, ShardId};
 pub use origin::{Now, Origin};
 pub use output::{Output, Published, Ticket};
-pub use sequencer::{ApplyError, CANVASS_SAMPLE, DeviceReport, GroupReport, Sequencer, TreeReport};
+pub use sequencer::{
+    ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DeviceReport, GroupReport, Sequencer, TreeReport,
+};
 pub use state::{Snapshot, Span};

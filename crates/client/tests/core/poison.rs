@@ -135,3 +135,32 @@ fn members_that_were_reseated_replace_their_last_resort_keys_within_hours() {
     world.run(4 * 3_600_000);
     assert_ne!(key(&world), reseated);
 }
+
+#[test]
+fn a_change_of_leader_renews_no_ration_of_reseats() {
+    let (mut world, group) = World::with_group(8);
+    for victim in [1, 1, 2] {
+        poison_for(&mut world, victim, group);
+        world.relay.fail_over();
+    }
+    assert_eq!(reseats(&world, group), 1);
+    world.run(3_600_000);
+    poison_for(&mut world, 1, group);
+    assert_eq!(reseats(&world, group), 1, "it has led one today");
+    poison_for(&mut world, 2, group);
+    assert_eq!(reseats(&world, group), 2);
+}
+
+#[test]
+fn a_change_of_leader_does_not_end_a_suspension() {
+    let (mut world, group) = World::with_group(8);
+    poison(&mut world, 7, group);
+    world.run(5_000);
+    world.relay.fail_over();
+    let recovered = commits(&world, group).len();
+    world.wish(7, group, Wish::Rotate);
+    world.run(30_000);
+    assert_eq!(commits(&world, group).len(), recovered);
+    world.run(3_600_000);
+    assert!(commits(&world, group).len() > recovered);
+}

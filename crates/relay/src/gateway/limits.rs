@@ -11,6 +11,8 @@ use serde::Deserialize;
 pub struct Limits {
     /// Connections to one node.
     pub connections: usize,
+    /// Those of them that have not been greeted. One address gets half of what the others leave.
+    pub handshakes: usize,
     /// Connections of one device to one gateway. A newer one displaces the oldest.
     pub connections_per_device: usize,
     /// Groups that one connection follows.
@@ -39,6 +41,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             connections: 50_000,
+            handshakes: 16_384,
             connections_per_device: 8,
             subscriptions: 4096,
             requests_per_s: 1000,

@@ -57,6 +57,8 @@ pub struct Settings {
     pub uncommitted_bytes: usize,
     /// A leader refuses requests while more than this of a shard waits to be archived.
     pub backlog_bytes: usize,
+    /// What one person may add to history in a day.
+    pub daily_bytes: u64,
     /// The archive's sizes and rates.
     pub archive: hawser_archive::Config,
     /// The operator's limits on files.
@@ -191,6 +193,7 @@ impl Node {
             settings,
             cluster,
         };
+        node.sequencer.set_quota(node.settings.daily_bytes);
         node.list_nodes();
         node
     }

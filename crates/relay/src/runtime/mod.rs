@@ -12,6 +12,7 @@ pub(crate) mod devices;
 mod error;
 mod governor;
 mod listener;
+mod lobby;
 mod mailbox;
 mod ordering;
 mod shared;
@@ -81,8 +82,9 @@ impl Relay {
                 devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
             threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
+        let handshakes = config.file.limits.handshakes;
         threads.spawn("acceptor", move |shared| {
-            devices::accept(devices, sockets, shared);
+            devices::accept(devices, sockets, handshakes, shared);
             Ok(())
         })?;
         let (name, gateways) = (&config.file.name, config.gateways());

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use hawser_protocol::wire::Message;
 use hawser_sequencer::Now;
 
+use super::lobby::Place;
 use super::mailbox::Mailbox;
 use crate::link::{Command, Publication, Update};
 use crate::{gateway, node};
@@ -21,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct Shared {
     pub(super) node: Mailbox<NodeMail>,
     pub(super) gateways: Vec<GatewayPost>,
+    /// How many connections were closed at once, for want of a place.
+    pub(super) shut_out: AtomicU64,
     /// The weight of the commands that the node has not finished with.
     commanded: AtomicUsize,
     /// Whether they have been waiting too long.
@@ -44,7 +47,7 @@ pub(super) enum GatewayMail {
     Update(Update),
     /// A run of [`Update::Publish`].
     Records(Arc<Vec<Publication>>),
-    Connection(TcpStream),
+    Connection(TcpStream, Place),
 }
 
 /// How to reach one gateway's thread, and what it says of itself.
@@ -76,6 +79,7 @@ impl Shared {
         Self {
             node,
             gateways: gateways.into_iter().map(post).collect(),
+            shut_out: 0.into(),
             commanded: 0.into(),
             late: false.into(),
             write_limit: 0.into(),

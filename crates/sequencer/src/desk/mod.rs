@@ -24,7 +24,7 @@ pub(crate) use self::removals::check_removal;
 use self::repair::Repair;
 pub(crate) use self::turns::Grant;
 use self::turns::Turns;
-use crate::origin::Origin;
+use crate::origin::{Now, Origin};
 use crate::state::{Group, State};
 use crate::trees::Tree;
 
@@ -65,11 +65,11 @@ impl Desk {
     pub(crate) fn new(tip: Group, now: Instant) -> Self {
         let (turns, removals, repair) = (Turns::new(now), Removals::default(), Repair::new(now));
         Self {
+            recovery: Recovery::new(tip.reseats()),
             tip,
             turns,
             removals,
             repair,
-            recovery: Recovery::default(),
             proposed: None,
             alarm: None,
             departed: None,
@@ -166,8 +166,8 @@ impl Desk {
     }
 
     /// Refuses a device whose last commit many members could not read.
-    pub(crate) fn check_may_commit(&self, device: DeviceId, now: Instant) -> Result<(), Denial> {
-        match self.recovery.is_suspended(device, now) {
+    pub(crate) fn check_may_commit(&self, device: DeviceId, time_ms: u64) -> Result<(), Denial> {
+        match self.recovery.is_suspended(device, time_ms) {
             true => Err(Reason::Overloaded.because("members could not read this device's commit")),
             false => Ok(()),
         }
@@ -195,11 +195,12 @@ impl Desk {
     }
 
     /// The proposed epoch is committed. Returns its tree.
-    pub(crate) fn committed(&mut self, state: &State, now: Instant) -> Option<Arc<Tree>> {
+    pub(crate) fn committed(&mut self, state: &State, now: Now) -> Option<Arc<Tree>> {
+        let Now { instant: now, wall_ms } = now;
         let Proposed { tree, change, repair_bytes } = self.proposed.take()?;
         self.removals.prune(&self.tip, state);
         if let Some(change) = &change {
-            self.recovery.committed(change, tree.epoch(), tree.public.member_count(), now);
+            self.recovery.committed(change, &self.tip, tree.public.member_count(), wall_ms);
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
         self.turns.committed(

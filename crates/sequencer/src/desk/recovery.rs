@@ -6,24 +6,28 @@
 //! that removes every other leaf and adds it again, with a Welcome.
 //!
 //! A report cannot be verified. So it changes no roster and no policy, and the work that it can
-//! cause is rationed by the person.
+//! cause is rationed by the person. The rations go into the log with each reseat, so an invitation
+//! that a change of leader cuts short uses up none.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
 
 use hawser_protocol::DeviceId;
 use hawser_protocol::rules::Change;
 
 use crate::origin::Origin;
+use crate::reseats::Reseats;
+use crate::state::Group;
+
+const HOUR_MS: u64 = 60 * 60 * 1000;
 
 /// Reports from this many people, or half the members if that is fewer, are believed.
 const QUORUM: usize = 16;
 /// Fewer than that get a reseat only this often, and otherwise rejoin one by one.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(60 * 60);
+const BENEFIT_OF_DOUBT_MS: u64 = HOUR_MS;
 /// One person leads a reseat at most this often.
-const LEADING: Duration = Duration::from_secs(24 * 60 * 60);
+const LEADING_MS: u64 = 24 * HOUR_MS;
 /// How long the author of a commit that a quorum could not read may not commit.
-const SUSPENSION: Duration = Duration::from_secs(60 * 60);
+const SUSPENSION_MS: u64 = HOUR_MS;
 /// How many epochs' authors are remembered.
 const AUTHORS: usize = 64;
 
@@ -38,26 +42,25 @@ struct Author {
     rejoin: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct Recovery {
     /// Each person's latest since the last reseat.
     reports: BTreeMap<String, Report>,
     /// The device that has just rejoined, and is to reseat the others.
     due: Option<Origin>,
-    /// The epoch that the last reseat began, and when one was last invited.
-    reseated_epoch: u64,
-    invited_at: Option<Instant>,
-    /// People who have led one, and devices that are suspended, each until when.
-    led: BTreeMap<String, Instant>,
-    suspended: BTreeMap<DeviceId, Instant>,
+    /// As the log has them, but with any invitations since.
+    reseats: Reseats,
     /// The latest first.
     authors: VecDeque<Author>,
 }
 
 impl Recovery {
+    pub(crate) fn new(reseats: Reseats) -> Self {
+        Self { reports: BTreeMap::new(), due: None, reseats, authors: VecDeque::new() }
+    }
+
     /// A member says that it could not enter this epoch.
     pub(crate) fn report(&mut self, origin: Origin, person: String, epoch: u64) {
-        if epoch >= self.reseated_epoch {
+        if epoch >= self.reseats.epoch {
             self.reports.insert(person, Report { origin, epoch });
         }
     }
@@ -67,46 +70,59 @@ impl Recovery {
         self.due.take()
     }
 
-    pub(crate) fn is_suspended(&self, device: DeviceId, now: Instant) -> bool {
-        self.suspended.get(&device).is_some_and(|until| now < *until)
+    pub(crate) fn is_suspended(&self, device: DeviceId, time_ms: u64) -> bool {
+        self.reseats.suspended.get(&device).is_some_and(|until_ms| time_ms < *until_ms)
     }
 
-    /// Takes note of the commit that began this epoch.
-    pub(crate) fn committed(&mut self, change: &Change, epoch: u64, members: usize, now: Instant) {
-        let quorum = (members / 2).clamp(2, QUORUM);
+    /// What to log with the reseat that begins this epoch.
+    pub(crate) fn after_reseat(&self, epoch: u64, members: usize, time_ms: u64) -> Reseats {
+        let mut reseats = Reseats { epoch, ..self.reseats.clone() };
+        reseats.suspended.retain(|_, until_ms| time_ms < *until_ms);
+        for (place, author) in self.authors.iter().enumerate() {
+            let accusers = self.reports.values().filter(|report| report.epoch == author.epoch);
+            if accusers.count() >= quorum(members) {
+                // A bad GroupInfo shows only in the rejoin that uses it, so accuse its author too.
+                let accused = self.authors.range(place..).take(1 + usize::from(author.rejoin));
+                reseats.suspended.extend(accused.map(|it| (it.device, time_ms + SUSPENSION_MS)));
+            }
+        }
+        reseats
+    }
+
+    /// Takes note of the commit that began the group's epoch.
+    pub(crate) fn committed(
+        &mut self,
+        change: &Change,
+        group: &Group,
+        members: usize,
+        time_ms: u64,
+    ) {
         if !change.reseated.is_empty() {
-            self.suspend_the_accused(quorum, now);
             self.reports.clear();
-            self.reseated_epoch = epoch;
+            self.reseats = group.reseats();
         } else if change.rejoin {
-            self.consider_reseat(change.committer, quorum, now);
+            self.consider_reseat(change.committer, quorum(members), time_ms);
         }
         self.authors.truncate(AUTHORS - 1);
-        self.authors.push_front(Author { epoch, device: change.committer, rejoin: change.rejoin });
+        let (epoch, device, rejoin) = (group.epoch(), change.committer, change.rejoin);
+        self.authors.push_front(Author { epoch, device, rejoin });
     }
 
-    fn consider_reseat(&mut self, rejoiner: DeviceId, quorum: usize, now: Instant) {
-        self.led.retain(|_, until| now < *until);
-        let rested = self.invited_at.is_none_or(|at| now >= at + BENEFIT_OF_DOUBT);
+    fn consider_reseat(&mut self, rejoiner: DeviceId, quorum: usize, time_ms: u64) {
+        let Reseats { led, invited_ms, .. } = &mut self.reseats;
+        led.retain(|_, until_ms| time_ms < *until_ms);
+        let rested = invited_ms.is_none_or(|at_ms| time_ms >= at_ms + BENEFIT_OF_DOUBT_MS);
         let own = self.reports.iter().find(|(_, report)| report.origin.device == rejoiner);
         if let Some((person, report)) = own
             && (rested || self.reports.len() >= quorum)
-            && !self.led.contains_key(person)
+            && !led.contains_key(person)
         {
-            self.led.insert(person.clone(), now + LEADING);
-            (self.due, self.invited_at) = (Some(report.origin), Some(now));
+            led.insert(person.clone(), time_ms + LEADING_MS);
+            (self.due, *invited_ms) = (Some(report.origin), Some(time_ms));
         }
     }
+}
 
-    /// A bad GroupInfo shows only in the rejoin that uses it, so then the author before is accused too.
-    fn suspend_the_accused(&mut self, quorum: usize, now: Instant) {
-        self.suspended.retain(|_, until| now < *until);
-        for (place, author) in self.authors.iter().enumerate() {
-            let accusers = self.reports.values().filter(|report| report.epoch == author.epoch);
-            if accusers.count() >= quorum {
-                let accused = self.authors.range(place..).take(1 + usize::from(author.rejoin));
-                self.suspended.extend(accused.map(|author| (author.device, now + SUSPENSION)));
-            }
-        }
-    }
+fn quorum(members: usize) -> usize {
+    (members / 2).clamp(2, QUORUM)
 }

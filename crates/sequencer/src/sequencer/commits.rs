@@ -43,7 +43,7 @@ impl Sequencer {
             return Err(Reason::NotAMember.because("this device is leaving the group"));
         }
         if !desk.removals.is_asker(origin.device) {
-            desk.check_may_commit(origin.device, now)?;
+            desk.check_may_commit(origin.device, time_ms)?;
         }
         let Some(grant) = desk.turns.offer(origin, desk.removals.is_empty(), now) else {
             self.schedule(group);
@@ -94,6 +94,8 @@ impl Sequencer {
             checkpoint: exported.map(|public| start.checkpoint(public)),
             policy: change.policy.clone(),
             closes_window: change.closes_window,
+            reseats: (!change.reseated.is_empty())
+                .then(|| desk.recovery.after_reseat(epoch + 1, public.member_count(), time_ms)),
             founders: Vec::new(),
         };
         let repair = grant.repair && change.added.is_empty() && !change.closes_window;
@@ -111,10 +113,10 @@ impl Sequencer {
 
     /// A commit or a creation has been applied.
     pub(super) fn epoch_began(&mut self, group: GroupId, added: &[DeviceId]) {
-        let now = self.now.instant;
+        let now = self.now;
         let Ok((desk, state)) = self.desk_and_state(group) else { return };
         if let Some(tree) = desk.committed(state, now) {
-            self.trees.keep(group, tree, now);
+            self.trees.keep(group, tree, now.instant);
         }
         // A revocation may have come while the commit was on its way.
         added.iter().for_each(|device| self.expel(*device));

@@ -133,7 +133,8 @@ impl Sequencer {
                 (device, Action::Stock { device, batch, one_time, last_resort, expires_ms })
             }
             DeviceRequest::Claim(Claim { id, device }) => {
-                (device, Action::Claim { device, claimer: origin.device, id })
+                let person = self.state.vouched(origin.device)?.parsed().grant.person;
+                (device, Action::Claim { device, claimer: origin.device, person, id })
             }
             DeviceRequest::Revoke(revocation, _) => (revocation.device, Action::Revoke(revocation)),
             DeviceRequest::Trace(revocation) => (revocation.device, Action::Barrier),

@@ -6,6 +6,7 @@ mod entries;
 mod inspection;
 mod loading;
 mod posts;
+mod quota;
 mod rations;
 mod reign;
 mod schedule;
@@ -17,11 +18,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hawser_protocol::wire::{Notice, Reason, Refusal, Request, request::Kind};
+use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
 
 pub use self::inspection::{DeviceReport, GroupReport, TreeReport};
 use self::loading::Load;
+pub use self::quota::DAILY_BYTES;
+use self::quota::Quota;
 use self::rations::Rations;
 use self::reign::Reign;
 use crate::desk::Desk;
@@ -70,6 +73,7 @@ pub struct Sequencer {
     alarms: BTreeSet<(Instant, GroupId)>,
     upkeep_at: Instant,
     rations: Rations,
+    quota: Quota,
     /// Who waits to hear that which device is revoked, until all its groups have halted.
     revoking: Vec<(Origin, DeviceId)>,
     now: Now,
@@ -90,10 +94,16 @@ impl Sequencer {
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
             rations: Rations::default(),
+            quota: Quota::new(),
             revoking: Vec::new(),
             now,
             out: VecDeque::new(),
         }
+    }
+
+    /// Sets what one person may add to history in a day. It must not be zero.
+    pub fn set_quota(&mut self, daily_bytes: u64) {
+        self.quota.daily_bytes = daily_bytes;
     }
 
     /// The next thing for the node to do.
@@ -109,6 +119,10 @@ impl Sequencer {
             let denial = Reason::Overloaded.because("earlier requests are still being checked");
             let retry_after_ms = rations::RETRY.as_millis() as u32;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
+        } else if let Some(wait_ms) = self.quota_wait_ms(origin.device, about.subject) {
+            let denial = Reason::Overloaded.because("this person has stored too much today");
+            let retry_after_ms = wait_ms.try_into().unwrap_or(u32::MAX);
+            self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
         } else if let Err(denial) = self.dispatch(origin, about, request) {
             self.refuse(origin, about, denial);
         }
@@ -119,6 +133,13 @@ impl Sequencer {
         use Kind::{Commit, Create, Enter, Stock};
         matches!(request.kind, Some(Commit(_) | Create(_) | Enter(_) | Stock(_)))
             && self.state.person(device).is_some_and(|person| self.rations.is_spent(&person))
+    }
+
+    /// Someone who is over the quota can still read, leave, remove others and revoke.
+    fn quota_wait_ms(&self, device: DeviceId, subject: Subject) -> Option<u64> {
+        use Subject::{Commit, Create, Post, Stock};
+        let stores = matches!(subject, Post | Commit | Create | Stock);
+        stores.then(|| self.quota.wait_ms(|| self.state.person(device), self.now.wall_ms))?
     }
 
     fn dispatch(&mut self, origin: Origin, about: About, request: Request) -> Result<(), Denial> {
@@ -157,13 +178,28 @@ impl Sequencer {
         self.answer_applied(shard);
         match applied.map_err(ApplyError::Skipped)? {
             Applied::Routine => {}
-            Applied::Epoch(group, added) => self.epoch_began(group, &added),
+            Applied::Message(sender, sequence) => {
+                self.charge(shard, sender, quota::message_bytes(entry.len(), sequence));
+            }
+            Applied::Stocked(device) => self.charge(shard, device, entry.len()),
+            Applied::Epoch(group, author, added) => {
+                self.charge(shard, author, entry.len());
+                self.epoch_began(group, &added);
+            }
             Applied::Checkpoint => self.note_refreshed(shard),
             Applied::Revoked(device) => self.expel(device),
             Applied::Swept => self.note_swept(shard),
         }
         self.answer_revokers();
         Ok(())
+    }
+
+    fn charge(&mut self, shard: ShardId, device: DeviceId, bytes: usize) {
+        if bytes > 0
+            && let Some(person) = self.state.person(device)
+        {
+            self.quota.charge(person, bytes, self.state.shard(shard).time_ms);
+        }
     }
 
     /// A shard's state as of the last entry applied.

@@ -30,7 +30,7 @@ impl Sequencer {
         if ask.removals.len() > ASK_REMOVALS {
             return Err(Reason::TooLarge.because(format!("the limit is {ASK_REMOVALS} removals")));
         }
-        let (group, need, now) = (ask.group, ask.need(), self.now.instant);
+        let (group, need, Now { instant: now, wall_ms }) = (ask.group, ask.need(), self.now);
         let reporter = self.state.device(origin.device).filter(|_| ask.unreadable > 0);
         let reporter = reporter.map(|device| device.parsed().grant.person);
         let desk = self.desk(group)?;
@@ -42,7 +42,7 @@ impl Sequencer {
             return self.restate_end(group);
         }
         // A suspended device can still have others removed.
-        let mut outcome = desk.check_may_commit(origin.device, now);
+        let mut outcome = desk.check_may_commit(origin.device, wall_ms);
         let need = if outcome.is_ok() { need } else { Need::Nothing };
         desk.turns.ask(origin, need, now);
         match (ask.removals.is_empty(), need) {
@@ -91,10 +91,10 @@ impl Sequencer {
         if oversized || proposals.len() > DEVICE_PROPOSALS {
             return Err(Reason::TooLarge.because("too many proposals, or too large a one"));
         }
-        let now = self.now.instant;
+        let Now { instant: now, wall_ms } = self.now;
         let desk = self.desk(group)?;
         desk.tip.seat(origin.device)?;
-        desk.check_may_commit(origin.device, now)?;
+        desk.check_may_commit(origin.device, wall_ms)?;
         if epoch == desk.tip.epoch() {
             desk.turns.propose(origin, proposals, now);
         } else if !proposals.is_empty() {

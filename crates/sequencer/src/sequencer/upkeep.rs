@@ -16,6 +16,7 @@ impl Sequencer {
     pub(super) fn upkeep(&mut self) {
         self.upkeep_at = self.now.instant + UPKEEP;
         self.trees.evict(self.now.instant);
+        self.quota.forget_rested(self.now.wall_ms);
         for shard in 0..self.state.layout.shards() {
             let Some(reign) = &mut self.reigns[usize::from(shard)] else { continue };
             let stale = reign.stale.split_off(reign.stale.len().saturating_sub(REFRESHES));
@@ -35,6 +36,11 @@ impl Sequencer {
     pub(super) fn note_swept(&mut self, shard: ShardId) {
         if let Some(reign) = &mut self.reigns[usize::from(shard)] {
             let state = self.state.shard(shard);
+            for (id, desk) in &mut reign.desks {
+                if self.state.group(*id).is_some_and(|group| group.is_disbanded()) {
+                    desk.tip.disband();
+                }
+            }
             reign.stale = state.groups_where(|group| group.checkpoints.is_stale(state.time_ms));
         }
     }

@@ -19,8 +19,11 @@ use crate::output::{Output, Published};
 /// What an entry did, as far as a leader cares.
 pub(crate) enum Applied {
     Routine,
-    /// A group began an epoch, with these new members.
-    Epoch(GroupId, Vec<DeviceId>),
+    /// A device sent the message with this number.
+    Message(DeviceId, u64),
+    Stocked(DeviceId),
+    /// A device began a group's epoch, with these new members.
+    Epoch(GroupId, DeviceId, Vec<DeviceId>),
     Checkpoint,
     Revoked(DeviceId),
     Swept,
@@ -59,7 +62,8 @@ impl State {
                 return self.apply_record(bytes, transition.as_deref(), effects);
             }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
-                if let Some(group) = state.groups.get_mut(&id).filter(|g| g.epoch() == epoch) {
+                let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());
+                if let Some(group) = group.filter(|group| group.epoch() == epoch) {
                     let checkpoints = &mut Arc::make_mut(group).checkpoints;
                     let mark = checkpoints.add(epoch, checkpoint.len(), time_ms);
                     effects.append(Stream::Checkpoints(id), mark.number, checkpoint);
@@ -80,10 +84,11 @@ impl State {
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
+                return Ok(Applied::Stocked(id));
             }
-            Action::Claim { device, claimer, id } => {
+            Action::Claim { device, claimer, person, id } => {
                 if let Ok(device) = state.device_mut(device) {
-                    device.claim(claimer, id, time_ms);
+                    device.claim(claimer, person, id, time_ms);
                 }
             }
             Action::Revoke(revocation) => {
@@ -126,12 +131,17 @@ impl State {
             Some(Body::Message(message)) => Some((message.sender, message.sequence)),
             _ => None,
         };
+        let (mut applied, author) = match &record.body {
+            Some(Body::Message(it)) => (Applied::Message(it.sender, it.sequence), it.sender),
+            Some(Body::Commit(commit)) => (Applied::Routine, commit.committer),
+            Some(Body::Creation(creation)) => (Applied::Routine, creation.creator),
+            _ => (Applied::Routine, DeviceId::default()),
+        };
         let (added, removed) = match record.body {
             Some(Body::Commit(commit)) => (commit.added, commit.removed),
             _ => (transition.map(|t| t.founders.clone()).unwrap_or_default(), Vec::new()),
         };
 
-        let mut applied = Applied::Routine;
         if let Some(Transition { group_info, welcomes, checkpoint, .. }) = transition {
             let start = EpochStart { record: bytes.clone(), group_info: group_info.clone() };
             effects.append(Stream::Epochs(id), epoch, format::encode(&start));
@@ -142,7 +152,7 @@ impl State {
                 effects.append(Stream::Checkpoints(id), mark.number, checkpoint.clone());
             }
             added.iter().for_each(|device| self.list(*device, id));
-            applied = Applied::Epoch(id, added.clone());
+            applied = Applied::Epoch(id, author, added.clone());
         }
         let published =
             Published { group: id, number, epoch, record: bytes, sender, added, removed };

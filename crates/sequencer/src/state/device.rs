@@ -22,6 +22,8 @@ pub(crate) struct Device {
     /// When they are no longer handed out: they have expired, or history may have dropped them.
     until_ms: u64,
     claims: VecDeque<Claim>,
+    /// How many of this batch each person has had.
+    takings: Vec<(String, u32)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -34,8 +36,8 @@ struct Claim {
 
 impl Device {
     pub(crate) fn new(certificate: Bytes) -> Self {
-        let (last_resort, claims) = Default::default();
-        Self { certificate, last_resort, batch: 0, one_time: 0..0, until_ms: 0, claims }
+        let (last_resort, claims, takings) = Default::default();
+        Self { certificate, last_resort, batch: 0, one_time: 0..0, until_ms: 0, claims, takings }
     }
 
     pub(crate) fn parsed(&self) -> Certificate {
@@ -61,6 +63,7 @@ impl Device {
             return 0..0;
         }
         (self.batch, self.until_ms) = (batch, until_ms);
+        self.takings = Vec::new();
         self.one_time = self.one_time.end..self.one_time.end + one_time as u64;
         if !last_resort.is_empty() {
             self.last_resort = last_resort;
@@ -74,16 +77,21 @@ impl Device {
         claim.filter(|claim| time_ms < claim.until_ms).map(|claim| claim.package)
     }
 
-    fn can_give(&self, claimer: DeviceId, id: u64, time_ms: u64) -> bool {
-        self.claimed(claimer, id, time_ms).is_none() && self.shelf(time_ms).one_time > 0
-    }
-
-    pub(crate) fn claim(&mut self, claimer: DeviceId, id: u64, time_ms: u64) {
-        if self.can_give(claimer, id, time_ms) {
-            self.claims.truncate(CLAIMS - 1);
-            let (package, until_ms) = (self.one_time.start, self.until_ms);
-            self.claims.push_front(Claim { claimer, id, package, until_ms });
-            self.one_time.start += 1;
+    /// Gives the claim a one-time package, if its person has had fewer than are left. So one person
+    /// gets at most half of a batch, the next half of the rest, and then the last resort.
+    pub(crate) fn claim(&mut self, claimer: DeviceId, person: String, id: u64, time_ms: u64) {
+        let place = self.takings.iter().position(|(taker, _)| *taker == person);
+        let had = place.filter(|_| !self.last_resort.is_empty()).map_or(0, |at| self.takings[at].1);
+        if had >= self.shelf(time_ms).one_time || self.claimed(claimer, id, time_ms).is_some() {
+            return;
         }
+        match place {
+            Some(place) => self.takings[place].1 += 1,
+            None => self.takings.push((person, 1)),
+        }
+        self.claims.truncate(CLAIMS - 1);
+        let (package, until_ms) = (self.one_time.start, self.until_ms);
+        self.claims.push_front(Claim { claimer, id, package, until_ms });
+        self.one_time.start += 1;
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoints::Checkpoints;
 use crate::entry::Transition;
+use crate::reseats::Reseats;
 
 /// A device's membership of a group.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ struct Former {
 pub(crate) struct Departure {
     pub(crate) warrants: Warrants,
     pub(crate) devices: Vec<DeviceId>,
+    /// The time of its latest record.
+    time_ms: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,6 +48,7 @@ pub(crate) struct Group {
     pub(crate) departure: Departure,
     pub(crate) checkpoints: Checkpoints,
     window: Window,
+    reseats: Option<Box<Reseats>>,
     #[serde(serialize_with = "crate::format::sorted")]
     seats: HashMap<DeviceId, Seat>,
     #[serde(serialize_with = "crate::format::sorted")]
@@ -68,6 +72,7 @@ impl Group {
             departure: Departure::default(),
             checkpoints,
             window: Window::new(creation.epoch),
+            reseats: None,
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
             former: HashMap::default(),
         })
@@ -87,7 +92,9 @@ impl Group {
             (Some(Body::Commit(commit)), Some(transition)) => {
                 self.take_commit(record, commit, transition)?;
             }
-            (Some(Body::Departure(warrants)), None) => self.take_departure(warrants),
+            (Some(Body::Departure(warrants)), None) => {
+                self.take_departure(warrants, record.time_ms)
+            }
             _ => return Err(Reason::Invalid.because("not a record that can continue a log")),
         }
         self.next_record += 1;
@@ -134,6 +141,9 @@ impl Group {
         if let Some(policy) = &transition.policy {
             self.policy = policy.clone();
         }
+        if let Some(reseats) = &transition.reseats {
+            self.reseats = Some(Box::new(reseats.clone()));
+        }
         if let Some(checkpoint) = &transition.checkpoint {
             self.checkpoints.add(commit.epoch, checkpoint.len(), record.time_ms);
         } else {
@@ -143,8 +153,8 @@ impl Group {
         Ok(())
     }
 
-    fn take_departure(&mut self, warrants: &Warrants) {
-        let mut departure = std::mem::take(&mut self.departure);
+    fn take_departure(&mut self, warrants: &Warrants, time_ms: u64) {
+        let mut departure = Departure { time_ms, ..std::mem::take(&mut self.departure) };
         let asked = warrants.removals.iter().flat_map(|removal| self.targets(removal));
         let revoked = warrants.revocations.iter().map(|revocation| revocation.device);
         departure.devices.extend(asked.chain(revoked.filter(|id| self.seats.contains_key(id))));
@@ -160,6 +170,10 @@ impl Group {
 
     pub(crate) fn epoch(&self) -> u64 {
         self.window.epoch()
+    }
+
+    pub(crate) fn reseats(&self) -> Reseats {
+        self.reseats.as_deref().cloned().unwrap_or_default()
     }
 
     pub(crate) fn check_epoch(&self, epoch: u64) -> Result<(), Denial> {
@@ -199,13 +213,34 @@ impl Group {
         self.seats.keys().chain(self.former.keys()).copied()
     }
 
+    /// Whether all that is left of it is its id, which must not be used again.
+    pub(crate) fn is_disbanded(&self) -> bool {
+        self.seats.is_empty()
+    }
+
+    fn ended_before(&self, time_ms: u64) -> bool {
+        self.is_over() && !self.is_disbanded() && self.departure.time_ms < time_ms
+    }
+
+    /// Gives up the seats and the tree of a group that is over, and returns who had a seat.
+    pub(crate) fn disband(&mut self) -> Vec<DeviceId> {
+        let readers = self.readers().collect();
+        (self.seats, self.former, self.departure, self.policy) = Default::default();
+        (self.checkpoints, self.reseats) = Default::default();
+        readers
+    }
+
     pub(crate) fn has_expired_parts(&self, before_ms: u64) -> bool {
-        self.checkpoints.expired(before_ms) > 0
+        self.ended_before(before_ms)
+            || self.checkpoints.expired(before_ms) > 0
             || self.former.values().flatten().any(|former| former.ended_ms < before_ms)
     }
 
     /// Forgets what ended before this time, and returns the devices left with nothing to read.
     pub(crate) fn expire(&mut self, before_ms: u64) -> Vec<DeviceId> {
+        if self.ended_before(before_ms) {
+            return self.disband();
+        }
         self.checkpoints.expire(before_ms);
         let mut gone = Vec::new();
         self.former.retain(|device, seats| {

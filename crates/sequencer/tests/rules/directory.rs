@@ -77,7 +77,11 @@ fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     assert_eq!(claim(&mut dock, 1), Ok(a.clone()));
     dock.node.fail_over();
     dock.send(1, stock);
-    assert_eq!([1, 2, 3].map(|id| claim(&mut dock, id)), [Ok(a), Ok(b), Ok(last.clone())]);
+    assert_eq!(claim(&mut dock, 1), Ok(a));
+    // One person may not have both.
+    let others = dock.send(1, Claim { id: 2, device: dock.id(1) });
+    assert!(matches!(&others[..], [Kind::Claimed(claimed)] if claimed.key_package == b));
+    assert_eq!(claim(&mut dock, 3), Ok(last.clone()));
 
     // Unless the repeat comes when its package is too old to hand out.
     dock.node.now.wall_ms += RETENTION_MS;

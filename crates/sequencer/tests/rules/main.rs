@@ -5,6 +5,7 @@ mod directory;
 mod dock;
 mod gate;
 mod history;
+mod limits;
 mod node;
 mod phone;
 mod removals;

@@ -128,6 +128,7 @@ impl World {
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
             trust: self.authority.trust(),
             backlog_bytes: shape.backlog_bytes,
+            daily_bytes: hawser_relay::DAILY_BYTES,
             gateways: shape.gateways,
             snapshot_bytes: shape.snapshot_bytes,
             uncommitted_bytes: shape.uncommitted_bytes,

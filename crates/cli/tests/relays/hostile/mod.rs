@@ -7,3 +7,4 @@ mod lies;
 mod outcasts;
 mod poison;
 mod quay;
+mod shares;

@@ -27,6 +27,8 @@ const NODE: &[Metric<Report>] = &[
         |it| it.write_limit.unwrap_or(0.0) as u64),
     ("spare_nodes", "How many more nodes may be lost before a shard stops.",
         |it| it.status.spare_nodes.max(0) as u64),
+    ("shut_out_total", "Connections closed at once, as the node or their address had too many.",
+        |it| it.shut_out),
     ("sequencing_jobs", "The sequencer's unfinished jobs.", |it| it.node.sequencing_jobs),
     ("entries_total", "Log entries applied.", |it| it.node.entries),
     ("skipped_entries_total", "Committed entries that broke a rule.", |it| it.node.skipped_entries),

@@ -1,6 +1,7 @@
 //! All that a node can say of itself, at one instant.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_archive::Health;
@@ -17,6 +18,7 @@ pub(super) struct Report {
     pub(super) node: node::Stats,
     pub(super) archive: hawser_archive::Stats,
     pub(super) gateways: Vec<Figures>,
+    pub(super) shut_out: u64,
     pub(super) machine: Machine,
     pub(super) egress_delay: Duration,
     pub(super) write_limit: Option<f64>,
@@ -65,7 +67,8 @@ impl Report {
         };
         let Inside { node, archive, egress_delay, .. } = inside;
         let (machine, write_limit) = (Machine::of(config), shared.write_limit());
-        Some(Self { status, node, archive, gateways, machine, egress_delay, write_limit })
+        let shut_out = shared.shut_out.load(Relaxed);
+        Some(Self { status, node, archive, gateways, shut_out, machine, egress_delay, write_limit })
     }
 }
 

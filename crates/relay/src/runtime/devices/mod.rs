@@ -17,6 +17,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub(super) use self::server::{Server, poll};
 pub(crate) use self::site::Site;
 use super::listener::Listener;
+use super::lobby::Lobby;
 use super::shared::{GatewayMail, Shared};
 
 /// Descriptors that devices may never take, so that the log and the peers always have some.
@@ -42,14 +43,20 @@ pub(super) fn make_room(connections: &mut usize) -> usize {
 }
 
 /// Gives each new connection to the gateway that has fewest, until the relay stops.
-pub(super) fn accept(mut listener: Listener, sockets: usize, shared: &Shared) {
+pub(super) fn accept(mut listener: Listener, sockets: usize, handshakes: usize, shared: &Shared) {
+    let lobby = Lobby::new(handshakes);
     while !shared.is_stopped() {
         let Some(socket) = listener.accept() else { continue };
         let open: usize = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
+        let Ok(peer) = socket.peer_addr() else { continue };
+        let Some(place) = lobby.enter(peer.ip(), sockets.saturating_sub(open)) else {
+            shared.shut_out.fetch_add(1, Relaxed);
+            continue;
+        };
         let emptiest = shared.gateways.iter().min_by_key(|it| it.connections.load(Relaxed));
-        if let Some(gateway) = emptiest.filter(|_| open < sockets && prepare(&socket).is_ok()) {
+        if let Some(gateway) = emptiest.filter(|_| prepare(&socket).is_ok()) {
             gateway.connections.fetch_add(1, Relaxed);
-            gateway.mailbox.post([GatewayMail::Connection(socket)]);
+            gateway.mailbox.post([GatewayMail::Connection(socket, place)]);
         }
     }
 }

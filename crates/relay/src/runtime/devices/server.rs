@@ -21,6 +21,7 @@ use super::connection::Connection;
 use super::site::Site;
 use crate::gateway::{Gateway, Lane};
 use crate::link::Command;
+use crate::runtime::lobby::Place;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
 
@@ -62,6 +63,8 @@ struct Slot {
     connection: Connection,
     /// Whether it counts as greeted in [`Server::partial_bytes`], and for how much.
     counted: (bool, usize),
+    /// Held until it is greeted.
+    place: Option<Place>,
 }
 
 pub(in crate::runtime) struct Server {
@@ -139,7 +142,7 @@ impl Server {
                     GatewayMail::Records(run) => {
                         run.iter().for_each(|it| self.gateway.publish(now, it))
                     }
-                    GatewayMail::Connection(socket) => self.open(now, socket),
+                    GatewayMail::Connection(socket, place) => self.open(now, socket, place),
                 }
             }
             self.write_lane(now, Lane::Live, Duration::MAX);
@@ -195,7 +198,7 @@ impl Server {
         self.gateway.set_congested(congested);
     }
 
-    fn open(&mut self, now: Now, socket: std::net::TcpStream) {
+    fn open(&mut self, now: Now, socket: std::net::TcpStream, place: Place) {
         let (id, mut socket) = (self.gateway.open(now), mio::net::TcpStream::from_std(socket));
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registered = self.poll.registry().register(&mut socket, Token(id.slot()), interest);
@@ -208,11 +211,12 @@ impl Server {
         }
         self.allowance.spend_on_handshake();
         let connection = Connection::new(id, socket, tls);
-        self.slots[id.slot()] = Some(Box::new(Slot { connection, counted: (false, 0) }));
+        self.slots[id.slot()] =
+            Some(Box::new(Slot { connection, counted: (false, 0), place: Some(place) }));
     }
 
     fn close(&mut self, slot: usize) {
-        if let Some(Slot { connection, counted }) = self.slots[slot].take().as_deref() {
+        if let Some(Slot { connection, counted, .. }) = self.slots[slot].take().as_deref() {
             self.partial_bytes[usize::from(counted.0)] -= counted.1;
             self.gateway.close(connection.id);
             self.closed += 1;
@@ -252,7 +256,9 @@ impl Server {
     }
 
     fn read(&mut self, now: Now, slot: usize, bytes: usize) {
-        let Some(Slot { connection, counted }) = self.slots[slot].as_deref_mut() else { return };
+        let Some(Slot { connection, counted, .. }) = self.slots[slot].as_deref_mut() else {
+            return;
+        };
         connection.unread = false;
         let Ok(more) =
             connection.read(now, &mut self.gateway, &self.site, &mut self.input[..bytes])
@@ -292,9 +298,10 @@ impl Server {
         while self.allowance.allows(lane)
             && let Some(id) = self.gateway.poll_session(lane)
         {
-            let Some(Slot { connection, .. }) = self.slots[id.slot()].as_deref_mut() else {
+            let Some(Slot { connection, place, .. }) = self.slots[id.slot()].as_deref_mut() else {
                 continue;
             };
+            place.take_if(|_| self.gateway.is_open(id));
             connection.lent = true;
             if connection.is_writable() {
                 match connection.fill(&mut self.gateway, FRAGMENTS, &mut self.output) {

@@ -1,0 +1,16 @@
+//! What a group remembers of its reseats, so that a change of leader renews nobody's ration.
+
+use std::collections::BTreeMap;
+
+use hawser_protocol::DeviceId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Reseats {
+    /// The epoch that the last one began, and when one was last invited.
+    pub(crate) epoch: u64,
+    pub(crate) invited_ms: Option<u64>,
+    /// People who have led one, and devices that are suspended, each until when.
+    pub(crate) led: BTreeMap<String, u64>,
+    pub(crate) suspended: BTreeMap<DeviceId, u64>,
+}

@@ -1,0 +1,182 @@
+//! What one person may take, store and found, and what is freed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_mls::{
+    AnyCredential, CommitRequest, Group, Held, KeyPackageSecrets, Lifetime, Padding, Proposal,
+    SigningKey,
+};
+use hawser_protocol::limits::{
+    LEAF_OVERHEAD_BYTES, PERSON_BYTES, PERSON_SEATS, SPONSORS, TREE_BYTES,
+};
+use hawser_protocol::rules::unix_time;
+use hawser_protocol::wire::{Claim, Create, Policy, Post, Reason, Stock, notice::Kind};
+use hawser_protocol::{GroupId, Identity, Terms, sequence_data};
+
+use crate::dock::Dock;
+use crate::phone::{GROUP, Phone};
+
+/// Enrols another device of a phone's owner.
+fn sponsor(dock: &mut Dock, phone: usize) -> usize {
+    let federation = dock.invite().federation;
+    let Phone { identity, rng, .. } = &mut dock.phones[phone];
+    let invitation = identity.sponsor(federation, u64::MAX, rng).unwrap();
+    let new = dock.unbox(&invitation);
+    assert_eq!(dock.refusal(new, dock.hello(new)), None);
+    new
+}
+
+fn new_group(dock: &mut Dock, phone: usize, number: usize) -> (GroupId, Group) {
+    let id = GroupId::from_bytes((number as u128).to_be_bytes());
+    let (Phone { identity, trust, rng, .. }, policy) = (&mut dock.phones[phone], Policy::default());
+    (
+        id,
+        Group::create(&id.to_bytes(), policy.to_extensions(), &identity.mls(), trust, rng).unwrap(),
+    )
+}
+
+fn creation((group, keys): &(GroupId, Group)) -> Create {
+    let (group_info, tree) = (keys.group_info().to_bytes(), keys.public().export_tree());
+    Create { group: *group, group_info: group_info.into(), tree: tree.into() }
+}
+
+#[test]
+fn a_person_gets_half_of_the_packages_that_are_left_whatever_their_devices() {
+    let mut dock = Dock::open(3);
+    let (twin, time_ms) = (sponsor(&mut dock, 1), dock.node.now.wall_ms);
+    let mut id = 0;
+    for batch in 1..=2 {
+        let mut package = || dock.phones[0].key_package(time_ms).key_package().to_bytes().into();
+        let (one_time, last_resort): (Vec<Bytes>, _) =
+            ((0..16).map(|_| package()).collect(), package());
+        dock.send(0, Stock { batch, one_time: one_time.clone(), last_resort: last_resort.clone() });
+        for (phone, share) in [(1, 8), (twin, 0), (2, 4)] {
+            let packages = (0..20).map(|_| {
+                id += 1;
+                match &dock.send(phone, Claim { id, device: dock.id(0) })[..] {
+                    [Kind::Claimed(claimed)] => claimed.key_package.clone(),
+                    other => panic!("{other:?}"),
+                }
+            });
+            let (taken, rest): (Vec<_>, _) = packages.partition(|it| one_time.contains(it));
+            assert!(taken.len() == share && rest.iter().all(|it| *it == last_resort));
+            dock.node.fail_over();
+        }
+    }
+}
+
+/// Posts messages of this size until one is refused. Returns how many were taken, and the wait.
+fn post_until_refused(dock: &mut Dock, phone: usize, bytes: usize) -> (u64, Duration) {
+    for sequence in 1..2000 {
+        let Phone { group, rng, .. } = &mut dock.phones[phone];
+        let (text, data) = (vec![0; bytes], sequence_data(sequence));
+        let sealed = group.as_mut().unwrap().encrypt(&text, &data, Padding::None, rng).unwrap();
+        let post = Post { group: GROUP, ciphertext: sealed.into() };
+        if let [Kind::Refusal(refusal)] = &dock.send(phone, post)[..] {
+            assert_eq!(refusal.reason(), Reason::Overloaded);
+            return (sequence - 1, Duration::from_millis(refusal.retry_after_ms.into()));
+        }
+    }
+    panic!("nothing was refused");
+}
+
+#[test]
+fn a_person_who_has_stored_a_days_quota_must_wait_and_nobody_else() {
+    let mut dock = Dock::open(4);
+    let twin = sponsor(&mut dock, 1);
+    dock.node.sequencer.set_quota(1 << 20);
+    let (taken, wait) = post_until_refused(&mut dock, 1, 100_000);
+    assert_eq!(taken, 11);
+    // Small messages count for a kibibyte, a run at a time.
+    assert_eq!(post_until_refused(&mut dock, 2, 1).0, 1024 + 32);
+
+    dock.node.sequencer.resign(0);
+    dock.node.sequencer.lead(dock.node.now, 0);
+    let group = new_group(&mut dock, twin, 1);
+    assert_eq!(dock.refusal(twin, creation(&group)), Some(Reason::Overloaded));
+    assert_eq!(dock.post(0, 1), None);
+
+    dock.node.wait(wait - Duration::from_secs(1));
+    assert_eq!(dock.post(1, 12), Some(Reason::Overloaded));
+    assert_eq!(dock.refusal(1, dock.phones[1].identity.revoke(dock.id(twin))), None);
+    dock.node.wait(Duration::from_secs(1));
+    assert_eq!(dock.post(1, 12), None);
+}
+
+#[test]
+fn a_person_founds_only_so_many_groups_whatever_their_devices() {
+    let mut dock = Dock::open(2);
+    let twin = sponsor(&mut dock, 1);
+    let mut found = |phone, number| {
+        let group = new_group(&mut dock, phone, number);
+        dock.refusal(phone, creation(&group))
+    };
+    // The person has one seat already.
+    assert!((1..PERSON_SEATS).all(|number| found([1, twin][number % 2], number).is_none()));
+    assert_eq!([found(1, 0), found(twin, 0)], [Some(Reason::TooLarge); 2]);
+    assert_eq!(found(0, 0), None);
+}
+
+#[test]
+fn a_tree_that_could_outgrow_a_frame_is_refused() {
+    let mut dock = Dock::open(1);
+    let mut group = new_group(&mut dock, 0, 1);
+    let (federation, now) = (dock.invite().federation, unix_time(dock.node.now.wall_ms));
+    let rng = &mut dock.phones[0].rng;
+    // The longest certificates that there are.
+    let terms =
+        Terms { person: "x".repeat(PERSON_BYTES), enrol_by_ms: u64::MAX, valid_until_ms: u64::MAX };
+    let mut invitation = dock.authority.invite(federation.clone(), terms, rng).unwrap();
+    let mut sponsor = None;
+    for _ in 0..SPONSORS {
+        let identity =
+            sponsor.insert(Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap());
+        invitation = identity.sponsor(federation.clone(), u64::MAX, rng).unwrap();
+    }
+    let (mut adds, mut room) = (Vec::new(), TREE_BYTES as isize);
+    while room > 0 {
+        let invitation =
+            sponsor.as_ref().unwrap().sponsor(federation.clone(), u64::MAX, rng).unwrap();
+        let identity = Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap();
+        let package = KeyPackageSecrets::generate(&identity.mls(), Lifetime::starting(now, 9), rng);
+        adds.push(Proposal::Add(package.key_package().clone()));
+        room -= (identity.encoded().len() + LEAF_OVERHEAD_BYTES + 160) as isize;
+    }
+    // With a few less, it gets as far as the check that they have enrolled.
+    let last = adds.split_off(adds.len() - 3);
+    for (proposals, reason) in [(adds, Reason::Unavailable), (last, Reason::TooLarge)] {
+        let request = CommitRequest { proposals, ..CommitRequest::default() };
+        let built = group.1.commit(request, now, &AnyCredential, &mut dock.phones[0].rng).unwrap();
+        let commit =
+            group.1.public().validate_commit(&built.commit, &[] as &[Bytes], now, &AnyCredential);
+        group
+            .1
+            .apply(&commit.unwrap(), Held { commits: &[built.pending], ..Held::default() })
+            .unwrap();
+        let create = creation(&group);
+        assert!(create.tree.len() < TREE_BYTES);
+        assert_eq!(dock.refusal(0, create), Some(reason));
+    }
+    let create = Create { tree: vec![0; TREE_BYTES + 1].into(), ..creation(&group) };
+    assert_eq!(dock.refusal(0, create), Some(Reason::TooLarge));
+}
+
+#[test]
+fn a_group_that_everyone_has_left_is_freed_thirty_days_later_but_keeps_its_id() {
+    let mut dock = Dock::open(1);
+    let again = creation(&(GROUP, dock.phones[0].mls().clone()));
+    dock.ask_to_remove(0, 0);
+    dock.node.wait(Duration::from_secs(5));
+    dock.node.skip_days(29.9);
+    assert_eq!(dock.node.sequencer.seats(dock.id(0)).len(), 1);
+    dock.node.skip_days(0.2);
+    for _ in 0..2 {
+        assert_eq!(dock.node.sequencer.seats(dock.id(0)), []);
+        assert_eq!(dock.post(0, 1), Some(Reason::NotAMember));
+        assert_eq!(dock.refusal(0, again.clone()), Some(Reason::GroupExists));
+        dock.node.fail_over();
+    }
+    dock.node.skip_days(30.0);
+    assert!(dock.node.history.values().all(|items| items.is_empty()));
+}
