@@ -79,6 +79,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A message bears a tag, by which a restored phone knows that it went](messages-bear-tags.md)
 - [After a break in the log, a member that the device knew must vouch for the tree](a-known-member-vouches.md)
 - [Costly work is rationed by the person, and refused rather than queued](work-is-rationed-by-the-person.md)
+- [What is scarce is shared by giving each taker half of what is left](half-of-what-is-left.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md)
 
 ## Proof and measurement

@@ -33,7 +33,8 @@ group, name the same epoch, its author may not commit for an hour, which leaves 
   comes out blank and needs repair. That is why reports are rationed.
 - It uses last-resort key packages, which the leader has at hand, so until members next rotate, their
   leaves are only as fresh as those. They rotate within about four hours.
-- The rationing is the leader's soft state. A failover forgets it.
+- The rations were at first the leader's soft state, and a failover forgot them. They now ride in the reseat's own log
+  entry. Logging them at the invitation would have let a failover use up a poisoned group's one chance for an hour.
 
 ## A hole found on the way
 
