@@ -33,6 +33,7 @@ Each has a regression test of its own, since any change to a core changes what a
 | client | The same refusal, from a package held or left unread through a long absence, or from a clock left behind by sleeping on an unread Ready. | An expired package is claimed again, and a package's start corrects the clock. |
 | client | A silent link to the only living relay was never replaced, as that relay was never dialled again. | It is dialled after the others. |
 | client | After an outage, each dead relay in the list cost an idle device up to 24 s. | Only a living relay's refusal earns the long wait. |
+| client | If no living relay had refused it, each closed port still cost 24 s, those of retired relays too. | 12 s, or a fifth of the outage, and a retired relay 1.5 s. A flat 15 s, and a seventh, broke the limit on dials in a long outage. |
 | cluster | A shard whose last change of voters was cut short elected nobody, but its status named no missing node. | The status follows the same rule as the cold start. |
 | relay | With the page cache off and little credit, each kilobyte cost a whole read of history. | The latest four pages always stay. |
 | sequencer | A message in flight when the cluster stopped for a month was acknowledged, and expired at once. | [It is kept for thirty days from the restart](thirty-days-from-the-acknowledgement.md). |

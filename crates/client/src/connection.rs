@@ -354,9 +354,13 @@ impl Connection {
 
     fn conditions(&self) -> Conditions {
         let is_latest = |dial: &Link| dial.id.0.wrapping_add(1) == self.links_made;
+        let relays = &self.federation.relays;
+        let latest = self.search.as_ref().and_then(|search| search.tried.last());
         Conditions {
             urgent: self.pulse.is_urgent(),
-            relays: self.federation.relays.len(),
+            relays: relays.len(),
+            long_shot: latest.is_some_and(|relay| relays[*relay].retired)
+                && relays.iter().any(|relay| !relay.retired),
             round_trip_ms: self.pulse.round_trip_ms(),
             pending: self.dials.last().is_some_and(is_latest),
             calm: self.pulse.is_calm(),

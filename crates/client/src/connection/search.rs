@@ -9,6 +9,9 @@ const IDLE_GAP_MS: u64 = 1500;
 const MOST_DOUBLINGS: usize = 4;
 /// The longest head start of a dial that meets only silence. It has probably cost no relay anything.
 const SILENT_GAP_MS: u64 = 8000;
+/// The longest wait after a dial that found no relay running, or this fraction of the search.
+const CLOSED_GAP_MS: u64 = 12_000;
+const CLOSED_FRACTION: u64 = 5;
 /// How much longer than its last relay's the round trip to another may be.
 const FARTHER_MS: u64 = 200;
 /// The most dials at once, while the user waits and while nobody does.
@@ -33,6 +36,8 @@ pub(super) struct Conditions {
     pub(super) pending: bool,
     /// Whether relays had been prompt until this search.
     pub(super) calm: bool,
+    /// Whether the latest dial was to a retired relay, though others are in service.
+    pub(super) long_shot: bool,
 }
 
 impl Conditions {
@@ -83,12 +88,15 @@ impl Search {
         let doublings = (extra / (relays / 8).max(1)).min(MOST_DOUBLINGS);
         // Backing off spares the living. While some are, the dead between them are passed briskly.
         let passing = self.unanswered.is_some_and(|dials| (1..2 * relays).contains(&dials));
-        let doublings = if passing { 0 } else { doublings };
+        let doublings = if passing || conditions.long_shot { 0 } else { doublings };
         // Refusals or earlier alarms would have shown a cluster that is only busy.
         let many_lost = calm && self.unanswered.is_none() && self.tried.len() > 2 && extra == 0;
         let gap_ms = match (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings) {
             _ if urgent && pending && many_lost => conditions.least_gap_ms(),
             gap_ms if pending => gap_ms.min(SILENT_GAP_MS),
+            gap_ms if self.unanswered != Some(0) => {
+                gap_ms.min(CLOSED_GAP_MS.max(self.searched_ms / CLOSED_FRACTION))
+            }
             gap_ms => gap_ms,
         };
         let after = |dialled_ms| dialled_ms + gap_ms * self.stretch / 100;
@@ -130,8 +138,14 @@ mod tests {
 
     #[test]
     fn every_silent_node_of_a_minority_of_forty_is_passed_within_four_seconds() {
-        let conditions =
-            Conditions { urgent: true, relays: 40, round_trip_ms: 40, pending: true, calm: true };
+        let conditions = Conditions {
+            urgent: true,
+            relays: 40,
+            round_trip_ms: 40,
+            pending: true,
+            calm: true,
+            long_shot: false,
+        };
         let mut search = Search { tried: vec![0], ..Search::default() };
         for relay in 1..19 {
             search.dialled(Some(relay), 100, search.next_dial_ms(conditions));

@@ -317,3 +317,17 @@ fn a_watchful_device_leaves_a_silent_node_within_five_seconds_however_long_it_ha
         assert!(world.phones[0].device.relay().is_some_and(|other| other != node));
     }
 }
+
+#[test]
+fn closed_and_retired_relays_do_not_keep_an_idle_device_from_the_one_that_is_back() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        world.federation.relays[4..].iter_mut().for_each(|relay| relay.retired = true);
+        world.form_group(2, Policy::default());
+        (0..9).for_each(|node| world.set_health(node, Health::Dead));
+        world.run(30_000 + 1500 * seed);
+        world.set_health(seed as usize % 4, Health::Up);
+        world.run(70_000);
+        assert!(world.phones[0].device.relay().is_some(), "seed {seed}");
+    }
+}
