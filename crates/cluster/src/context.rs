@@ -104,7 +104,7 @@ impl Context {
     pub(crate) fn hear_beacon(&mut self, from: NodeId, beacon: Beacon) {
         let echoed = self.stamped(beacon.echo);
         if let Some(peer) = self.peers.get_mut(&from) {
-            peer.hear(beacon, echoed, self.now);
+            peer.hear(beacon, echoed, self.now, self.awake);
         }
     }
 
@@ -115,7 +115,14 @@ impl Context {
     /// Whether this node would rather that another led.
     pub(crate) fn is_reluctant(&self) -> bool {
         let active = self.roster.standing(self.config.id) == Some(Standing::Active);
-        !active || self.leaving || self.disk_is_slow
+        !active || self.leaving || (self.disk_is_slow && !self.is_starved())
+    }
+
+    /// Whether most peers have lately been unfit too, so that leadership would only be passed round.
+    fn is_starved(&self) -> bool {
+        let live = self.peers.values().filter(|peer| peer.live);
+        let settled = live.clone().filter(|peer| peer.is_settled(self.now, &self.config.timing));
+        2 * settled.count() < live.count()
     }
 
     /// Takes up a committed list of nodes, if it is newer than ours.

@@ -3,6 +3,7 @@
 //! A peer is *live* while it echoes a recent reading of our own clock. That proves the link in
 //! both directions, and frames that lay in a buffer through a pause cannot fake it. Once live, it
 //! stays so while new echoes keep coming, though they come late: its link is then full, not broken.
+//! Time for which this node was itself held up is not a gap between them.
 
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ pub(crate) struct Peer {
     /// How long the last new echo took to come.
     echo_time: Duration,
     path: Path,
+    /// When it came, on the context's waking clock.
+    echo_came: Duration,
     /// As of the last `review`.
     pub(crate) live: bool,
     /// When it was last found live.
@@ -61,12 +64,18 @@ impl Peer {
         self.outboxes[lane as usize].due(now, timing.tick)
     }
 
-    pub(crate) fn hear(&mut self, beacon: Beacon, echoed: Option<Instant>, now: Instant) {
+    pub(crate) fn hear(
+        &mut self,
+        beacon: Beacon,
+        echoed: Option<Instant>,
+        now: Instant,
+        awake: Duration,
+    ) {
         self.beacon = Some((now, beacon));
         self.clock = echoed.and_then(|sent| beacon.clock.reading(sent, now)).or(self.clock.take());
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
-            (self.echoed, self.echo_time) = (echoed, now - sent);
             self.path.time(beacon.echo, beacon.stamp.saturating_sub(beacon.held_ms));
+            (self.echoed, self.echo_time, self.echo_came) = (echoed, now - sent, awake);
         }
     }
 
@@ -100,15 +109,15 @@ impl Peer {
     }
 
     /// Whether a new echo has come lately, if not promptly.
-    fn is_echoing(&self, now: Instant, timing: &Timing) -> bool {
-        self.echo_time < Self::MAX_LATENESS * timing.touch_timeout()
-            && self.echoed.is_some_and(|sent| now < sent + self.echo_time + timing.election_timeout)
+    fn is_echoing(&self, now: Instant, awake: Duration, timing: &Timing) -> bool {
+        awake < self.echo_came + timing.election_timeout
+            && self.echoed.is_some_and(|at| now < at + Self::MAX_LATENESS * timing.touch_timeout())
     }
 
     /// Brings the verdicts up to date, and says whether `live` has changed.
-    pub(crate) fn review(&mut self, now: Instant, timing: &Timing) -> bool {
+    pub(crate) fn review(&mut self, now: Instant, awake: Duration, timing: &Timing) -> bool {
         let in_touch = self.in_touch(now, timing);
-        let live = in_touch || (self.live && self.is_echoing(now, timing));
+        let live = in_touch || (self.live && self.is_echoing(now, awake, timing));
         self.live_at = live.then_some(now).or(self.live_at);
         let fit = in_touch && self.beacon().is_some_and(|beacon| beacon.fit);
         match (fit, self.fit_since) {
@@ -152,19 +161,30 @@ impl Peer {
 mod tests {
     use super::*;
 
+    /// Gives a peer the echo of a stamp, and says whether it is then live. Times are milliseconds.
+    fn echoer() -> impl FnMut(u64, u64, u64) -> bool {
+        let (start, mut peer, ms) = (Instant::now(), Peer::new(1), Duration::from_millis);
+        move |sent, now, awake| {
+            peer.hear(Beacon::default(), Some(start + ms(sent)), start + ms(now), ms(awake));
+            peer.review(start + ms(now), ms(awake), &Timing::default());
+            peer.live
+        }
+    }
+
     #[test]
     fn echoes_that_come_late_keep_a_peer_live_but_do_not_make_it_so() {
-        let (start, timing, mut peer) = (Instant::now(), Timing::default(), Peer::new(1));
-        let at = |ms: u64| start + Duration::from_millis(ms);
-        let mut echo = |sent_ms, now_ms| {
-            peer.hear(Beacon::default(), Some(at(sent_ms)), at(now_ms));
-            peer.review(at(now_ms), &timing);
-            peer.live
-        };
-        assert!(!echo(0, 2000));
-        assert!(echo(2000, 2100));
+        let mut echo = echoer();
+        assert!(!echo(0, 2000, 2000));
+        assert!(echo(2000, 2100, 2100));
         // A queue grows to three seconds.
-        assert!((1..=30).all(|step| echo(2000 + 100 * step, 2100 + 200 * step)));
-        assert!(echo(5000, 8600) && !echo(5000, 8700), "the same echo again is no news");
+        assert!((1..=30).all(|n| echo(2000 + 100 * n, 2100 + 200 * n, 2100 + 200 * n)));
+        assert!(echo(5000, 8600, 8600) && !echo(5000, 8700, 8700), "the same echo is no news");
+    }
+
+    #[test]
+    fn a_node_that_was_held_up_does_not_blame_its_peers_unless_it_was_for_long() {
+        let mut echo = echoer();
+        assert!(echo(0, 100, 100) && echo(0, 3000, 250));
+        assert!(echo(3000, 3100, 350) && !echo(3100, 9000, 500));
     }
 }

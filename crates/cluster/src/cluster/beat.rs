@@ -24,7 +24,7 @@ impl Cluster {
         let context = &mut self.context;
         let timing = context.config.timing;
         for (&node, peer) in &mut context.peers {
-            if peer.review(context.now, &timing) {
+            if peer.review(context.now, context.awake, &timing) {
                 context.events.push_back(Event::PeerChanged { node, live: peer.live });
             }
         }
