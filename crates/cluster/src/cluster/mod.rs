@@ -145,6 +145,12 @@ impl Cluster {
         self.shards[usize::from(shard.0)].save_snapshot(index, snapshot, &mut self.context);
     }
 
+    /// Whether a snapshot is waiting for the disk. Another would wait behind it, in memory, and so
+    /// would the deletion of old ones.
+    pub fn is_saving_snapshot(&self, shard: ShardId) -> bool {
+        self.shards[usize::from(shard.0)].is_saving_snapshot()
+    }
+
     /// Sends a datagram to a node, which may be this one. Datagrams on one lane arrive in order and
     /// at most once, but any may be lost when a link breaks.
     pub fn send(&mut self, to: NodeId, lane: Lane, bytes: Bytes) -> Result<(), SendError> {

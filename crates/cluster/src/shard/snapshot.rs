@@ -57,6 +57,10 @@ impl Shard {
         }
     }
 
+    pub(crate) fn is_saving_snapshot(&self) -> bool {
+        !self.snapshots.saving.is_empty()
+    }
+
     pub(super) fn receive_snapshot(
         &mut self,
         envelope: Envelope,

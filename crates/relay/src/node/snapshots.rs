@@ -54,6 +54,7 @@ impl Node {
         (schedule.log_bytes >= enough || schedule.expired)
             && schedule.captured.is_none()
             && !schedule.encoding
+            && !self.cluster.is_saving_snapshot(hawser_cluster::ShardId(shard))
     }
 
     /// Counts an entry whose outputs have all been acted on, and captures the shard if it is time.
