@@ -119,3 +119,31 @@ fn verdict(view: &Status) -> String {
     }
     text
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn view(settled: bool, age_ms: u64) -> Status {
+        let shard = json!({
+            "shard": 0, "home": "", "term": 1, "voter": true, "first_index": 1, "applied": 1, "lag": 0,
+            "history": { "spare_nodes": 1, "settled": settled }, "history_age_ms": age_ms,
+        });
+        let status = json!({
+            "name": "", "federation": "", "version": "", "time_ms": 0, "ready": true, "awaited": [],
+            "spare_nodes": 1, "connections": 0, "certificate_expires_s": 0, "nodes": [], "shards": [shard],
+        });
+        serde_json::from_value(status).unwrap()
+    }
+
+    #[test]
+    fn history_is_called_safe_only_on_a_verdict_newer_than_the_question() {
+        let settled = |later: Option<Status>| {
+            let confirmed = confirm(view(true, 1), Instant::now(), || later.clone());
+            confirmed.history().map(|health| health.settled)
+        };
+        assert_eq!(settled(Some(view(true, 50))), Some(true));
+        assert_eq!(settled(Some(view(false, 50))), Some(false));
+        assert_eq!(settled(None), None);
+    }
+}
