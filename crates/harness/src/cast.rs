@@ -140,10 +140,17 @@ pub(crate) struct Role {
     pub(crate) dealt: Vec<Dealt>,
 }
 
-/// Deals the devices of `part`, in order.
-pub(crate) fn deal(plan: &Plan, part: Part, keys: &Keys) -> anyhow::Result<(Names, Vec<Role>)> {
+/// Deals the devices of `part`, in order, with their groups if they are to be `seated`.
+pub(crate) fn deal(
+    plan: &Plan,
+    part: Part,
+    keys: &Keys,
+    seated: bool,
+) -> anyhow::Result<(Names, Vec<Role>)> {
     let identity = |device: DeviceId| Ok((device, keys.identity(device.0)?));
-    let identities = acquaintances(plan, part).into_par_iter().map(identity);
+    let own = || plan.devices_of(part).map(DeviceId).collect();
+    let known = if seated { acquaintances(plan, part) } else { own() };
+    let identities = known.into_par_iter().map(identity);
     let identities = identities.collect::<anyhow::Result<HashMap<_, _>>>()?;
     let names = Names::new(plan, keys, &identities);
 
@@ -175,7 +182,7 @@ pub(crate) fn deal(plan: &Plan, part: Part, keys: &Keys) -> anyhow::Result<(Name
         let seats = group.founders.iter().zip((0..).map(LeafIndex));
         let seats: Vec<_> =
             seats.filter_map(|(&device, leaf)| Some((place(device)?, leaf))).collect();
-        if seats.is_empty() {
+        if seats.is_empty() || !seated {
             return Ok(Vec::new());
         }
         let order = Order {

@@ -28,8 +28,8 @@ use crate::phone::{
 };
 use crate::script::Zero;
 
-/// How many phones may be enrolling at once.
-const ENROLLING: u64 = 400;
+/// How many phones may be enrolling at once, in one crowd and in all together.
+const ENROLLING: [u64; 2] = [400, 40_000];
 /// The pace at which all crowds together register groups. Every tree goes to every relay, and this
 /// is about 40 MB of them a second.
 const FOUNDING_A_SEAT: Duration = Duration::from_micros(14);
@@ -116,7 +116,7 @@ impl Crowd {
         let part = Part { index: casting.part.0, count: casting.part.1 };
         let clock = Clock::new(casting.clock_behind);
         let keys = Keys::load(casting)?;
-        let (names, roles) = cast::deal(&plan, part, &keys)?;
+        let (names, roles) = cast::deal(&plan, part, &keys, !casting.stand_in)?;
         let mut espionage = attack::recruit(&plan, part, &names);
         let watched: Vec<GroupId> =
             plan.faults().iter().filter_map(|fault| Some(fault.mid_commit?.group)).collect();
@@ -133,6 +133,7 @@ impl Crowd {
             measured: OnceLock::new(),
             lag: Lag::new(),
             news: News::new(),
+            stand_in: casting.stand_in,
             distant: false.into(),
             brisk: Pool::start("brisk", casting.cores + 1, 2)?,
             slow: Pool::start("slow", casting.cores * 2, 12)?,
@@ -194,6 +195,10 @@ impl Crowd {
         }
     }
 
+    fn enrolling(&self) -> u64 {
+        ENROLLING[0].min(ENROLLING[1].div_ceil(self.part.count.into()))
+    }
+
     fn is_late(&self) -> bool {
         self.deadline.is_some_and(|deadline| deadline < Instant::now())
     }
@@ -212,7 +217,7 @@ impl Crowd {
             if self.seating.devices.contains(&group.founders[0].0) {
                 thread::sleep(due.saturating_duration_since(Instant::now()));
                 self.begun += u64::from(self.seating.give(group.founders[0], Input::Found));
-                self.wait_a_while_for_all_but(ENROLLING / 4);
+                self.wait_a_while_for_all_but(self.enrolling() / 4);
             }
         }
         self.wait_a_while_for_all_but(0);
@@ -222,7 +227,7 @@ impl Crowd {
     fn enrol(&mut self) -> Answer {
         for device in self.seating.devices.clone().map(DeviceId) {
             self.begun += u64::from(self.seating.give(device, Input::Enrol));
-            self.wait_for_all_but(ENROLLING);
+            self.wait_for_all_but(self.enrolling());
         }
         self.wait_a_while_for_all_but(0);
         Answer::Done

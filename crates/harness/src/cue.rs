@@ -37,6 +37,8 @@ pub(crate) struct Casting {
     pub(crate) shift: Option<usize>,
     /// When the plan must start, whether or not set-up has ended.
     pub(crate) deadline: Option<Moment>,
+    /// Whether its phones only stand in for another part's: each enrols, and hangs up at once.
+    pub(crate) stand_in: bool,
 }
 
 /// Each is answered by one [`Answer`], when it has been carried out.

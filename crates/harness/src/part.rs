@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use hawser_checker::{Observations, Report, Struck, Summary};
-use hawser_workload::{Fault, Part, Time};
+use hawser_workload::{Fault, Part, Plan, Time};
 
 use crate::conductor::Conductor;
 use crate::cores::Cores;
@@ -57,6 +57,10 @@ pub(crate) struct Options {
     /// fails all the same, but the merge can tell what was late from what was lost
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     overtime: u64,
+    /// While dealing, enrol the next part's devices too, so that groups need not wait for a part
+    /// that is slow or lost
+    #[arg(long)]
+    stand_in: bool,
 }
 
 /// Plays one part, and saves its summary. Only the merged summaries have a verdict.
@@ -83,8 +87,16 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
         add_distance: !options.real_distance,
         shift: options.shift.map(NonZeroUsize::get),
         deadline: rounds.is_empty().then(|| (start - REST / 3).into()),
+        stand_in: false,
     };
-    let mut conductor = Conductor::start(&plan, &casting, &Cores::default())?;
+    let mut conductor = thread::scope(|scope| {
+        if options.stand_in {
+            scope.spawn(|| {
+                stand_in(&plan, &casting).inspect_err(|error| eprintln!("Standing in: {error:#}"))
+            });
+        }
+        Conductor::start(&plan, &casting, &Cores::default())
+    })?;
 
     performance::enrol(&mut conductor)?;
     performance::play_past(&mut conductor, &rounds, |round| {
@@ -120,6 +132,13 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     };
     let summary = hawser_checker::check(&options.out, &plan, options.part, observations)?;
     Ok(summary.save(&options.out.join("summary.bin"))?)
+}
+
+fn stand_in(plan: &Plan, own: &Casting) -> anyhow::Result<()> {
+    let _phase = Phase::begin("Standing in");
+    let (part, out) = (((own.part.0 + 1) % own.part.1, own.part.1), own.out.join("stand-in"));
+    let casting = Casting { part, out, stand_in: true, ..own.clone() };
+    Conductor::start_as("crowd", plan, &casting, &Cores::default())?.cue(&Cue::Enrol).map(drop)
 }
 
 /// Someone else strikes it, so a part knows only when that was meant to be.

@@ -74,6 +74,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         poison: options.poison.map(Duration::from_secs),
         shift: None,
         deadline: None,
+        stand_in: false,
     };
     let mut conductor = Conductor::start(&plan, &casting, &cores)?;
 

@@ -45,6 +45,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         poison: None,
         shift: None,
         deadline: None,
+        stand_in: false,
     };
     let mut conductor = Conductor::start_as("peer-crowd", &plan, &casting, &cores)?;
     performance::settle(&mut conductor)?;

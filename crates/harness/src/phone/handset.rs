@@ -161,6 +161,12 @@ impl Phone {
                 _ => {}
             }
         }
+        // A stand-in must publish no key package, as the device itself would lack its secret.
+        if self.around.stand_in && self.device.relay().is_some() {
+            while self.device.poll_action().is_some() {}
+            self.set_online(false);
+            self.around.counters.finish_one();
+        }
         if self.enrolling && self.stocked && self.device.is_settled() {
             self.enrolling = false;
             self.around.counters.finish_one();

@@ -29,6 +29,8 @@ pub(crate) struct Surroundings {
     pub(crate) measured: OnceLock<Range<Instant>>,
     pub(crate) lag: Lag,
     pub(crate) news: News,
+    /// Whether its phones only enrol, for another part's.
+    pub(crate) stand_in: bool,
     pub(crate) brisk: Pool,
     pub(crate) slow: Pool,
     /// Takes all that the independent phones send, from inside TLS, for the search of P8.

@@ -100,6 +100,14 @@ fn overtime_shows_that_what_was_owed_was_not_lost_and_the_run_still_fails() {
     assert_eq!(merged.figure("/overtime/owed"), 0.0);
 }
 
+#[test]
+fn devices_that_a_neighbour_enrolled_can_still_be_added() {
+    let options = "--scale 100 --stand-in --set warmup_s=1 --set duration_s=5 --set drain_s=10 \
+        --set cluster.rtt_ms=[0,0,0] --set churn.join=1000";
+    let merged = play_in_parts("workloads/machines/random-faults.toml", options, "").exited_with(0);
+    assert!(merged.figure("/change_wait_ms/join/n") > 5.0);
+}
+
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn a_loss_in_one_part_is_caught_by_the_merge() {
