@@ -24,7 +24,7 @@ use crate::lag::Lag;
 use crate::past::{self, Round};
 use crate::phone::{
     Clock, Counters, Directory, Errand, Handle, Input, News, Order, Phone, Poison, Pool,
-    Surroundings, Switchboard,
+    Surroundings, Switchboard, exempt,
 };
 use crate::script::Zero;
 
@@ -130,6 +130,7 @@ impl Crowd {
             directory: Directory::new(&keys.federation)?,
             counters: Counters::new(&plan),
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),
+            exempt: exempt(&plan),
             measured: OnceLock::new(),
             lag: Lag::new(),
             news: News::new(),

@@ -1,5 +1,6 @@
 //! What all the phones of one process have around them.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use hawser_workload::{GroupId, Plan, Region};
+use hawser_workload::{DeviceId, GroupId, Plan, Region};
 
 use super::link::Directory;
 use super::poison::Poison;
@@ -25,6 +26,8 @@ pub(crate) struct Surroundings {
     pub(crate) distant: AtomicBool,
     /// How many phones that the plan has offline each switchboard connects at once, if not all.
     pub(crate) shift: Option<usize>,
+    /// Those that it connects all the same.
+    pub(crate) exempt: HashSet<DeviceId>,
     /// From time 0 to the end of traffic.
     pub(crate) measured: OnceLock<Range<Instant>>,
     pub(crate) lag: Lag,
