@@ -6,7 +6,7 @@ use std::cell::RefCell;
 
 use hawser_client::{Action, Config, Device, LinkId};
 use hawser_fuzz::cast::{self, NOW_MS};
-use hawser_protocol::{GroupId, VERSION};
+use hawser_protocol::{GroupId, VERSION, fields};
 use hawser_protocol::wire::{
     Attachment, Challenge, Receipt, Slice, Text, notice::Kind, Invitation, Message, Notice, Payload, Policy, Ready, RelayFrame, Warrants,
 };
@@ -41,6 +41,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     }
     drop((Payload::parse(data), Policy::decode(data), Warrants::decode(data)));
     drop((Invitation::decode(data), String::from_utf8_lossy(data).parse::<Invitation>()));
+    let taken: Result<Vec<Notice>, _> = fields::notices(&data.to_vec().into()).collect();
+    if let (Ok(taken), Ok(frame)) = (taken, RelayFrame::decode(data)) {
+        assert_eq!(taken, frame.notices);
+    }
     // A frame that does not decode costs the link and nothing else.
     if RelayFrame::decode(data).is_ok() {
         let (mut device, link, file, left) = PHONE.take().unwrap_or_else(connected);
