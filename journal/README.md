@@ -81,6 +81,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Costly work is rationed by the person, and refused rather than queued](work-is-rationed-by-the-person.md)
 - [What is scarce is shared by giving each taker half of what is left](half-of-what-is-left.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md)
+- [A relay times its own way out, and writes no faster than that carries](govern-the-way-out.md)
 
 ## Proof and measurement
 
@@ -92,5 +93,6 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A test plaintext carries its own stamp and mark](plaintexts-describe-themselves.md)
 - [The record is sharded by group as it is written](record-is-sharded-by-group.md)
 - [Parts check each other by double-entry bookkeeping](parts-keep-books.md)
+- [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](throngs-wait.md)
