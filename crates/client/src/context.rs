@@ -9,11 +9,11 @@ use hawser_protocol::{Denial, DeviceId, GroupId, Identity, Trust};
 use crate::chance::Chance;
 use crate::config::Config;
 use crate::event::{Event, GroupEvent, Lie};
-use crate::files::Uploads;
 use crate::outlet::Outlet;
 use crate::repeat::Repeat;
 use crate::roster::{Roster, Verdict};
 use crate::store::{Key, Part};
+use crate::uploads::Uploads;
 
 pub(crate) struct Context {
     pub(crate) id: DeviceId,

@@ -17,12 +17,13 @@ use crate::config::Config;
 use crate::connection::{Action, Connection, LinkId, Wait};
 use crate::context::{Context, Scope};
 use crate::directory::Directory;
+use crate::downloads::Downloads;
 use crate::event::Event;
-use crate::files::{Downloads, Uploads};
 use crate::group::Group;
 use crate::outlet::Outlet;
 use crate::shelf::Shelf;
 use crate::store::Key;
+use crate::uploads::Uploads;
 pub use commands::PAYLOAD_BYTES;
 
 /// A relay that answers pings, but has ignored this many repeats of one request, is left.

@@ -16,6 +16,7 @@ mod entry;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod grant;
 mod history;
 mod job;
 mod layout;

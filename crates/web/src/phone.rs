@@ -1,5 +1,7 @@
 //! A device, its conversations and its notes, kept in step and saved together.
 
+mod files;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -10,7 +12,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
 
-use crate::files::Files;
+use self::files::Files;
 use crate::notes::Notes;
 use crate::rows;
 

@@ -10,7 +10,7 @@ use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
 
 use crate::phone::Phone;
-use crate::{files, rows};
+use crate::rows;
 
 /// How many rows of a timeline the page has at once.
 const WINDOW: usize = 120;
@@ -92,7 +92,7 @@ pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) 
             Some(json!({
                 "id": id,
                 "text": payload.as_text(),
-                "file": payload.as_file().map(files::describe),
+                "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
                 "withdrawn": !view.means_to_send(id),
             }))

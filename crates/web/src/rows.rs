@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
 use hawser_client::timeline::{Cause, Kind};
 use hawser_client::{Label, Listing, Peer};
-use hawser_protocol::wire::{Payload, Policy, Who};
+use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
 use serde_json::{Value, json};
-
-use crate::files;
 
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
@@ -50,7 +50,7 @@ fn message(conversation: &Conversation, said: &Said, me: &str) -> Value {
         "mine": said.sender.person == me,
         "record": said.record,
         "text": said.text(),
-        "file": said.file.as_deref().map(files::describe),
+        "file": said.file.as_deref().map(file),
         "deleted": said.words == Words::Deleted,
         "edited": said.is_edited(),
         "mentionsMe": said.mentions(me),
@@ -83,7 +83,7 @@ fn notice(kind: &Kind) -> Value {
         Kind::Failed { reason, payload } => {
             let payload = payload.as_deref().and_then(Payload::parse);
             let text = payload.as_ref().and_then(Payload::as_text);
-            let file = payload.as_ref().and_then(Payload::as_file).map(files::describe);
+            let file = payload.as_ref().and_then(Payload::as_file).map(file);
             json!({ "kind": "failed", "reason": reason, "text": text, "file": file })
         }
         Kind::Undecryptable { sender, .. } => {
@@ -100,4 +100,16 @@ fn people(peers: &[Peer], wanted: impl Fn(&String) -> bool) -> Value {
     let people: BTreeSet<_> =
         peers.iter().map(|peer| &peer.person).filter(|it| wanted(it)).collect();
     json!({ "names": people.iter().take(NAMES).collect::<Vec<_>>(), "count": people.len() })
+}
+
+/// A file, as a row has it.
+pub(crate) fn file(file: &Attachment) -> Value {
+    json!({
+        "name": file.safe_name(),
+        "mediaType": file.media_type,
+        "size": file.size,
+        "width": file.width,
+        "height": file.height,
+        "thumbnail": (!file.thumbnail.is_empty()).then(|| STANDARD.encode(&file.thumbnail)),
+    })
 }

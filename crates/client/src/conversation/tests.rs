@@ -1,3 +1,5 @@
+//! What each kind of entry does to a conversation.
+
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Text;
 

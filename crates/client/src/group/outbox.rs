@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use super::content::Content;
 use crate::context::Scope;
 use crate::event::{Failure, GroupEvent, MessageId};
-use crate::files::Clearance;
 use crate::repeat::Repeat;
 use crate::store::Part;
+use crate::uploads::Clearance;
 use crate::wish::WishId;
 
 /// The most letters that wait, and the most that are in flight with their bytes.

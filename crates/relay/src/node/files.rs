@@ -17,7 +17,6 @@ use hawser_sequencer::Origin;
 use serde::Deserialize;
 
 use self::allowance::Allowances;
-pub(super) use self::uploads::UploadId;
 use self::uploads::Uploads;
 use super::Node;
 

@@ -1,10 +1,13 @@
 //! A node's slow work, for other threads to do.
 
 use bytes::Bytes;
-use hawser_archive::Disk;
+use hawser_archive::{BlobName, Disk};
+use hawser_protocol::DeviceId;
 
-use super::files::UploadId;
-use super::snapshots::Capture;
+use super::capture::Capture;
+
+/// A part of a file, and who is sending it. Nobody can spoil another's upload.
+pub(super) type UploadId = (BlobName, DeviceId);
 
 /// Work to run on any thread, in any order. Every job's result must be handed back.
 pub struct Job(pub(super) Work);

@@ -1,5 +1,6 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
+mod capture;
 pub(crate) mod datagram;
 mod files;
 mod job;

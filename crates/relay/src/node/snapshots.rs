@@ -3,35 +3,14 @@
 //! One is captured when the archive's tail is empty, as it is right after a seal. It is saved only
 //! once the archive holds everything before it safely, since the log is all that does until then.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use hawser_archive::ShardId;
 
+use super::capture::Capture;
 use super::job::{Job, Work};
 use super::service::Service;
 use super::{Node, NodeError};
 use crate::link::Update;
-
-/// The first had no blobs, and reads as the second does. Its release would pass over them.
-const VERSION: u8 = 2;
-
-/// The sequencer's and the archive's state at one entry of one log.
-pub(super) struct Capture {
-    pub(super) index: u64,
-    sequencer: hawser_sequencer::Snapshot,
-    archive: hawser_archive::Snapshot,
-}
-
-impl Capture {
-    pub(super) fn encode(&self) -> Bytes {
-        let (sequencer, archive) = (self.sequencer.encode(), self.archive.encode());
-        let mut out = Vec::with_capacity(9 + sequencer.len() + archive.len());
-        out.put_u8(VERSION);
-        out.put_u64(sequencer.len() as u64);
-        out.put_slice(&sequencer);
-        out.put_slice(&archive);
-        out.into()
-    }
-}
 
 /// How far one shard is towards its next snapshot.
 #[derive(Default)]
@@ -95,7 +74,7 @@ impl Node {
         self.cluster.save_snapshot(hawser_cluster::ShardId(shard), index, bytes);
     }
 
-    pub(super) fn restore(&mut self, shard: u16, mut bytes: Bytes) -> Result<(), NodeError> {
+    pub(super) fn restore(&mut self, shard: u16, bytes: Bytes) -> Result<(), NodeError> {
         tracing::info!(shard, bytes = bytes.len(), "restoring from a snapshot");
         // The records that this skips are never published, and any of them may have ended a seat.
         if std::mem::replace(&mut self.service, Service::Closed) != Service::Closed {
@@ -105,13 +84,11 @@ impl Node {
         let (snapshot_bytes, encoding) = (bytes.len(), state.snapshots.encoding);
         state.snapshots = Schedule { snapshot_bytes, encoding, ..Schedule::default() };
 
-        let len = match (bytes.try_get_u8(), bytes.try_get_u64()) {
-            (Ok(1..=VERSION), Ok(len)) if len <= bytes.len() as u64 => len as usize,
-            _ => return Err(NodeError::unreadable(shard, "a snapshot is of an unknown version")),
-        };
-        let archive = hawser_archive::Snapshot::decode(&bytes[len..]);
+        let unknown = || NodeError::unreadable(shard, "a snapshot is of an unknown version");
+        let (sequencer, archive) = Capture::split(&bytes).ok_or_else(unknown)?;
+        let archive = hawser_archive::Snapshot::decode(archive);
         self.archive.restore(ShardId(shard), archive.map_err(|e| NodeError::unreadable(shard, e))?);
-        let restored = self.sequencer.restore(self.now, shard, &bytes[..len]);
+        let restored = self.sequencer.restore(self.now, shard, sequencer);
         restored.map_err(|error| NodeError::unreadable(shard, error))
     }
 }

@@ -15,6 +15,7 @@ use hawser_protocol::wire::Need;
 use super::bench::Bench;
 use super::moves::{Move, Task};
 use super::queue::{Queue, Waiter};
+use crate::grant::Grant;
 use crate::origin::Origin;
 use crate::trees::Tree;
 
@@ -49,14 +50,6 @@ enum Phase {
     },
     /// A commit is being validated or replicated.
     Committing,
-}
-
-/// What a turn obliges its holder to do.
-#[derive(Clone, Default)]
-pub(crate) struct Grant {
-    pub(crate) remove: Vec<DeviceId>,
-    pub(crate) repair: bool,
-    pub(crate) reseat: bool,
 }
 
 pub(crate) struct Turns {

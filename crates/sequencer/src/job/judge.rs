@@ -10,8 +10,8 @@ use hawser_protocol::rules::{Change, Judged, judge_commit, judge_group};
 use hawser_protocol::wire::{Commit, Create, Policy, Reason};
 use hawser_protocol::{About, Denial, DeviceId, Trust};
 
-use crate::desk::Grant;
 use crate::format;
+use crate::grant::Grant;
 use crate::history::Welcomes;
 use crate::origin::Origin;
 

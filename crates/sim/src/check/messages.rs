@@ -8,7 +8,6 @@ use hawser_protocol::wire::Reason;
 
 use super::diary::{Diary, Order};
 use super::epochs::Epochs;
-use super::wishes::is_restricted;
 use crate::violation::{Verdict, broken, ensure};
 
 /// A message, as its sender knows it.
@@ -168,4 +167,10 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
         }
     }
     Ok(letters)
+}
+
+/// Whether any of the group's policies was not open to all.
+pub(super) fn is_restricted(epochs: &Epochs) -> bool {
+    let mut policies = epochs.all.values().filter_map(|epoch| epoch.change?.policy.as_ref());
+    policies.any(|policy| [policy.add, policy.remove, policy.post] != [0; 3])
 }

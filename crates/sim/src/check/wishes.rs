@@ -7,7 +7,7 @@ use hawser_protocol::wire::Reason;
 
 use super::diary::{Diary, Order};
 use super::epochs::{Epochs, Path};
-use super::messages::{Fate, letters};
+use super::messages::{Fate, is_restricted, letters};
 use crate::violation::{Verdict, broken, ensure};
 
 pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdict {
@@ -60,12 +60,6 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
         }
     }
     Ok(())
-}
-
-/// Whether any of the group's policies was not open to all.
-pub(super) fn is_restricted(epochs: &Epochs) -> bool {
-    let mut policies = epochs.all.values().filter_map(|epoch| epoch.change?.policy.as_ref());
-    policies.any(|policy| [policy.add, policy.remove, policy.post] != [0; 3])
 }
 
 fn is_just(

@@ -6,22 +6,8 @@ use std::time::Instant;
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
 use hawser_relay::link::{SessionId, Update};
 
-use super::servers::{Mail, peer};
+use super::servers::{Mail, Porter, Socket, peer};
 use super::{Alarm, ServerStep, World};
-
-/// One gateway's thread.
-pub(super) struct Porter {
-    pub(super) gateway: Gateway,
-    sockets: BTreeMap<SessionId, Socket>,
-    mail: Vec<Update>,
-    alarm: Alarm,
-}
-
-struct Socket {
-    link: u64,
-    /// The fragments of a frame that is not whole yet.
-    partial: Vec<u8>,
-}
 
 impl World {
     pub(super) fn porter(&mut self, server: usize, index: usize) -> Porter {

@@ -1,5 +1,6 @@
-//! A relay's machine: its disks, its clock, and the thread that runs its node.
+//! A relay's machine: its disks, its clock, and the threads that run on it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hawser_archive::SimDisk;
@@ -7,10 +8,10 @@ use hawser_cluster::sim::{Backup, Input};
 use hawser_cluster::{Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::Now;
-use hawser_relay::link::{Command, Update};
+use hawser_relay::gateway::Gateway;
+use hawser_relay::link::{Command, SessionId, Update};
 use hawser_relay::node::{Class, Done, Node, Settings};
 
-use super::gateways::Porter;
 use super::{Alarm, ServerStep, World};
 use crate::dice::{Dice, ms};
 use crate::shape::{Plant, Shape};
@@ -40,6 +41,20 @@ pub(super) struct Process {
     pub(super) porters: Vec<Porter>,
     pub(super) mail: Vec<Mail>,
     alarm: Alarm,
+}
+
+/// One gateway's thread.
+pub(super) struct Porter {
+    pub(super) gateway: Gateway,
+    pub(super) sockets: BTreeMap<SessionId, Socket>,
+    pub(super) mail: Vec<Update>,
+    pub(super) alarm: Alarm,
+}
+
+pub(super) struct Socket {
+    pub(super) link: u64,
+    /// The fragments of a frame that is not whole yet.
+    pub(super) partial: Vec<u8>,
 }
 
 pub(super) enum Mail {

@@ -12,7 +12,7 @@ use hawser_sequencer::Origin;
 
 use super::{BUSY, FRESH_MS, GRACE_MS};
 use crate::node::Node;
-use crate::node::job::{Job, Work};
+use crate::node::job::{Job, UploadId, Work};
 use crate::overload::overloaded;
 
 /// An upload that has got nowhere for this long is forgotten. Sooner, if its room is wanted.
@@ -21,9 +21,6 @@ const IDLE: Duration = Duration::from_secs(5);
 /// However small a part is, it counts as this large: it takes a file on every node's disk.
 const LEAST_COST: usize = 64 << 10;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-
-/// A part, and who is sending it. Nobody can spoil another's upload.
-pub(in crate::node) type UploadId = (BlobName, DeviceId);
 
 #[derive(Default)]
 pub(super) struct Uploads(BTreeMap<UploadId, Arrival>);

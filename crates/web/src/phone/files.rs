@@ -4,18 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use hawser_client::timeline::{Entry, Errand, Position};
 use hawser_client::{FetchError, FetchId, MessageId, Task};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Text};
 use serde::Deserialize;
-use serde_json::{Value, json};
 
+use super::Phone;
 use crate::error::Error;
-use crate::phone::Phone;
 
 /// What the page says of a file that it is sending.
 #[derive(Deserialize)]
@@ -131,16 +128,4 @@ impl Phone {
     fn file(&self, group: GroupId, position: Position) -> Option<&Attachment> {
         self.conversations.get(&group)?.file(position)
     }
-}
-
-/// A file, as a row has it.
-pub(crate) fn describe(file: &Attachment) -> Value {
-    json!({
-        "name": file.safe_name(),
-        "mediaType": file.media_type,
-        "size": file.size,
-        "width": file.width,
-        "height": file.height,
-        "thumbnail": (!file.thumbnail.is_empty()).then(|| STANDARD.encode(&file.thumbnail)),
-    })
 }

@@ -1,4 +1,4 @@
-//! How many slices may be on their way.
+//! How many slices of files may be on their way.
 //!
 //! Whatever else a device says or hears waits behind them. Each answer shows how many the link
 //! carries in how long, and so how many it could carry with only a short queue.
@@ -10,7 +10,7 @@ const MOST: u64 = 32;
 /// How long slices may wait in queues.
 const QUEUE_MS: u64 = 50;
 
-pub(super) struct Flight {
+pub(crate) struct Flight {
     /// When each unanswered one left, and how many were then on their way with it.
     sent: VecDeque<(u64, u64)>,
     limit: u64,
@@ -24,15 +24,15 @@ impl Default for Flight {
 }
 
 impl Flight {
-    pub(super) fn has_room(&self) -> bool {
+    pub(crate) fn has_room(&self) -> bool {
         (self.sent.len() as u64) < self.limit
     }
 
-    pub(super) fn sent(&mut self, now_ms: u64) {
+    pub(crate) fn sent(&mut self, now_ms: u64) {
         self.sent.push_back((now_ms, self.sent.len() as u64 + 1));
     }
 
-    pub(super) fn answered(&mut self, now_ms: u64) {
+    pub(crate) fn answered(&mut self, now_ms: u64) {
         let Some((sent_ms, company)) = self.sent.pop_front() else { return };
         let took_ms = now_ms - sent_ms;
         self.quickest_ms = self.quickest_ms.min(took_ms);

@@ -8,9 +8,9 @@ use hawser_protocol::limits::{PERSON_UPLOADS, SLICE_BYTES};
 use hawser_protocol::wire::{Receipt, Upload};
 use hawser_protocol::{GroupId, digest_number};
 
-use super::flight::Flight;
 use crate::chance::Chance;
 use crate::event::{Event, MessageId, Task, Transfer};
+use crate::flight::Flight;
 use crate::outlet::Outlet;
 use crate::repeat::Repeat;
 use crate::store::Key;

@@ -8,9 +8,9 @@ use hawser_protocol::limits::{PART_BYTES, SLICE_BYTES};
 use hawser_protocol::wire::{Attachment, Fetch, Refusal, Slice};
 use hawser_protocol::{BadPart, GroupId, digest_number};
 
-use super::flight::Flight;
 use crate::context::Context;
 use crate::event::{Event, FetchError, FetchId, Task, Transfer};
+use crate::flight::Flight;
 use crate::repeat::Repeat;
 
 /// How many times a file is asked of another relay, when one serves the wrong bytes.

@@ -1,0 +1,11 @@
+//! The terms of a turn, which the desk sets and a commit is held to.
+
+use hawser_protocol::DeviceId;
+
+/// What a turn obliges its holder to do.
+#[derive(Clone, Default)]
+pub(crate) struct Grant {
+    pub(crate) remove: Vec<DeviceId>,
+    pub(crate) repair: bool,
+    pub(crate) reseat: bool,
+}
