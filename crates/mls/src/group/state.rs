@@ -110,11 +110,6 @@ impl Group {
         self.epochs.set_limits(limits);
     }
 
-    /// The oldest epoch whose messages can still be read.
-    pub fn oldest_epoch(&self) -> Epoch {
-        self.epochs.oldest()
-    }
-
     /// Wipes the keys of every past epoch before `epoch`. The current epoch is always kept.
     pub fn forget_epochs_before(&mut self, epoch: Epoch) {
         self.epochs.forget_before(epoch);

@@ -1,6 +1,6 @@
 //! A client's standing offer to be added to a group (§10).
 
-use super::extension::{Extension, Extensions};
+use super::extension::Extensions;
 use super::leaf_node::{LeafNode, LeafSource};
 use super::message::{Version, mls_message};
 use super::numbers::Lifetime;
@@ -42,11 +42,6 @@ impl KeyPackage {
     /// The hash by which a Welcome names it.
     pub fn reference(&self) -> KeyPackageRef {
         KeyPackageRef(ref_hash("MLS 1.0 KeyPackage Reference", &self.encoded()))
-    }
-
-    /// Whether its owner allows it to be used more than once (§16.8).
-    pub fn is_last_resort(&self) -> bool {
-        self.extensions.get(Extension::LAST_RESORT).is_some()
     }
 
     /// When it may be used. A valid key package always says.
