@@ -11,6 +11,7 @@ mod doubt;
 mod draft;
 mod feed;
 mod log;
+mod member;
 mod offers;
 mod outbox;
 mod planted;
@@ -25,13 +26,13 @@ mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_mls::{Padding, Write};
-use hawser_protocol::wire::{Create, Enter, Follow, Reason};
-use hawser_protocol::{Denial, DeviceId, Window};
+use hawser_mls::Write;
+use hawser_protocol::wire::{Create, Enter, Follow};
+use hawser_protocol::{Denial, DeviceId};
 
 use crate::context::Scope;
 use crate::error::CommandError;
-use crate::event::{Failure, MessageId};
+use crate::event::MessageId;
 use crate::repeat::Repeat;
 use crate::roster::Roster;
 use crate::wish::{Wish, WishId};
@@ -40,17 +41,13 @@ pub(crate) use content::Content;
 pub use content::NAME_BYTES;
 use doubt::Known;
 use feed::Feed;
+use member::Member;
 use offers::Offers;
 use outbox::Outbox;
 use senders::Senders;
 use turns::Turns;
 pub use view::{GroupView, Status};
 use wishes::Wishes;
-
-/// Hides the exact length of short messages, at 16 bytes each on average.
-const PADDING: Padding = Padding::Block(32);
-/// Soon, yet spread widely enough that a large group which has been reseated hardly notices.
-const LAST_RESORT_ROTATION_MS: u64 = 4 * 60 * 60 * 1000;
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -103,24 +100,6 @@ enum Standing {
     Removed,
 }
 
-struct Member {
-    keys: hawser_mls::Group,
-    roster: Roster,
-    window: Window,
-    /// The first epoch that it has keys for, and when that began by the log's time.
-    since: u64,
-    since_ms: u64,
-    /// Its leaf is still that of a last-resort key package, whose secret is kept for months.
-    last_resort: bool,
-    /// Another copy of the device may hold its leaf key, and so may have used its message keys.
-    copied: bool,
-    /// The group is this device's own, and not in the log yet.
-    creating: bool,
-    /// When its leaf key was last replaced, and when it is next to be.
-    rotated_ms: u64,
-    rotate_ms: Option<u64>,
-}
-
 impl Group {
     pub(crate) fn send(
         &mut self,
@@ -148,7 +127,7 @@ impl Group {
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Scope) {
         if let Standing::Member(member) = &mut self.standing {
-            member.copied = true;
+            member.footing.copied = true;
         }
         self.outbox.mark_copied();
         self.offers.mark_copied(cx);
@@ -168,7 +147,7 @@ impl Group {
         self.rewind();
         self.repeats().into_iter().for_each(Repeat::reset);
         match &self.standing {
-            Standing::Member(member) if member.creating => None,
+            Standing::Member(member) if member.footing.creating => None,
             Standing::Member(_) | Standing::Watching { .. } | Standing::Removed => {
                 Some(self.feed.follow(cx))
             }
@@ -207,7 +186,7 @@ impl Group {
             self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);
             self.claims.advance(&self.wishes, cx);
             let waiting = self.outbox.first();
-            if !member.copied && member.revoked(cx).next().is_none() {
+            if !member.footing.copied && member.revoked(cx).next().is_none() {
                 member.post(&mut self.outbox, self.wishes.first_removal(), cx);
             }
             if self.outbox.first() != waiting {
@@ -230,14 +209,14 @@ impl Group {
             self.unseat(epoch + 1, None, cx);
         }
         let enter = match (&self.standing, self.seats.first_key_value()) {
-            (Standing::Member(member), _) if member.creating && !self.knocked => {
+            (Standing::Member(member), _) if member.footing.creating && !self.knocked => {
                 self.knocked = true;
                 let group_info = member.keys.group_info().to_bytes().into();
                 let tree = member.keys.public().export_tree().into();
                 cx.device.outlet.request(Create { group, group_info, tree }.into());
                 return self.feed.advance(cx);
             }
-            (Standing::Member(member), _) if member.creating => {
+            (Standing::Member(member), _) if member.footing.creating => {
                 self.feed.advance(cx);
                 return cx.device.arm(&mut self.feed.repeat);
             }
@@ -254,7 +233,7 @@ impl Group {
     /// Whether the device is reading the log, and has all that it held on connecting.
     fn is_caught_up(&self) -> bool {
         match &self.standing {
-            Standing::Member(member) => !member.creating && self.feed.is_caught_up(),
+            Standing::Member(member) => !member.footing.creating && self.feed.is_caught_up(),
             Standing::Watching { .. } => self.feed.is_caught_up(),
             Standing::Invited | Standing::Lost { .. } | Standing::Removed => false,
         }
@@ -269,7 +248,7 @@ impl Group {
     pub(crate) fn has_errands(&self) -> bool {
         let queued = self.outbox.first().is_some() || !self.wishes.pending.is_empty();
         (queued && !self.is_unconfirmed())
-            || matches!(&self.standing, Standing::Member(member) if member.creating)
+            || matches!(&self.standing, Standing::Member(member) if member.footing.creating)
     }
 
     /// Whether nothing is needed from the relay.
@@ -327,41 +306,5 @@ impl Group {
             Standing::Watching { roster, .. } => Some(roster),
             Standing::Invited | Standing::Lost { .. } | Standing::Removed => None,
         }
-    }
-}
-
-impl Member {
-    fn post(&mut self, outbox: &mut Outbox, held_by: Option<WishId>, cx: &mut Scope) {
-        if outbox.first().is_none() {
-            return;
-        }
-        if !self.roster.policy().may_post(cx.device.identity.person()) {
-            // The commit that set this policy closed the window, so no earlier copy can get in.
-            let failure = Failure::Refused(Reason::Forbidden.because("only admins may post"));
-            return outbox.fail_all(&failure, &failure, cx);
-        }
-        let seal = |data: &[u8], plaintext: &[u8], cx: &mut Scope| {
-            let rng = cx.device.chance.rng();
-            let leaked = hawser_protocol::planted("leak").then(|| [data, plaintext].concat());
-            self.keys
-                .encrypt(plaintext, leaked.as_deref().unwrap_or(data), PADDING, rng)
-                .ok()
-                .map(Into::into)
-        };
-        outbox.post(self.roster.epoch(), held_by, seal, cx);
-    }
-
-    /// The members that this device has revoked, and so must write nothing for.
-    fn revoked<'a>(&'a self, cx: &'a Scope) -> impl Iterator<Item = DeviceId> {
-        let peers = cx.device.revoked.iter().filter_map(|device| self.roster.peer(*device));
-        peers.filter(|peer| peer.person == cx.device.identity.person()).map(|peer| peer.device)
-    }
-
-    /// Notes that the leaf key was replaced at this time.
-    fn rotated(&mut self, time_ms: u64, cx: &mut Scope) {
-        let soonest_ms = if self.last_resort { LAST_RESORT_ROTATION_MS } else { u64::MAX };
-        let every_ms = cx.device.config.rotate_every_ms.map(|ms| ms.min(soonest_ms));
-        self.rotated_ms = time_ms;
-        self.rotate_ms = every_ms.map(|ms| time_ms.saturating_add(cx.device.chance.around(ms)));
     }
 }

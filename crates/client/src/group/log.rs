@@ -45,13 +45,13 @@ impl Group {
         self.read_ms = record.time_ms;
         cx.touch(Part::Header);
         if let Standing::Member(member) = &mut self.standing {
-            member.keys.forget_epochs_before(Epoch(member.window.oldest(record.time_ms)));
+            member.keys.forget_epochs_before(Epoch(member.footing.window.oldest(record.time_ms)));
         }
     }
 
     fn take_creation(&mut self, record: &Record, cx: &mut Scope) {
         if let Standing::Member(member) = &mut self.standing
-            && std::mem::take(&mut member.creating)
+            && std::mem::take(&mut member.footing.creating)
         {
             member.announce(record.number, record.time_ms, Via::Founding, cx);
         }
@@ -136,13 +136,13 @@ impl Group {
                 match member.keys.apply(&verdict.commit, self.offers.held()) {
                     Ok(true) => {
                         member.roster = verdict.next.clone();
-                        member.window.advance(record.time_ms, verdict.closes_window);
+                        member.footing.window.advance(record.time_ms, verdict.closes_window);
                         if change.updated.contains(&me) {
-                            member.last_resort = false;
-                            member.copied &= self.offers.copied;
+                            member.footing.last_resort = false;
+                            member.footing.copied &= self.offers.copied;
                             member.rotated(cx.device.now_ms, cx);
                         }
-                        self.outbox.rewind_before(member.window.oldest(record.time_ms));
+                        self.outbox.rewind_before(member.footing.window.oldest(record.time_ms));
                         member.announce(
                             record.number,
                             record.time_ms,
@@ -225,7 +225,9 @@ impl Member {
     ) -> Option<Content> {
         let MessageBody { sender, sequence, epoch, .. } = *message;
         // Only a message that raced this device's entry can be from before it.
-        if epoch < self.since && record.time_ms.saturating_sub(self.since_ms) <= Window::SPAN_MS {
+        if epoch < self.footing.since
+            && record.time_ms.saturating_sub(self.footing.since_ms) <= Window::SPAN_MS
+        {
             senders.pass_over(sender, sequence, cx);
             return None;
         }
@@ -233,7 +235,7 @@ impl Member {
             cx.alarm(record.number, lie);
             return None;
         }
-        if !self.window.admits(epoch, record.time_ms) {
+        if !self.footing.window.admits(epoch, record.time_ms) {
             cx.alarm(record.number, Lie::Forbidden { sender });
             return None;
         }

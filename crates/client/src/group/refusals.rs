@@ -113,7 +113,7 @@ impl Group {
         match (refusal.subject(), &self.standing) {
             // If it is this device's own group that exists, its first record will come.
             (Subject::Create, Standing::Member(member))
-                if member.creating
+                if member.footing.creating
                     && denial.reason.is_final()
                     && denial.reason != Reason::GroupExists =>
             {

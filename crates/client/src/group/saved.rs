@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use hawser_mls::{PublicGroup, Write};
-use hawser_protocol::{DeviceId, Window};
+use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
+use super::member::{Footing, Member};
 use super::offers::Offers;
 use super::outbox::Counters;
-use super::{Group, Member, Standing};
+use super::{Group, Standing};
 use crate::context::Scope;
 use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
@@ -30,22 +31,9 @@ struct Header {
 #[derive(Serialize, Deserialize)]
 enum SavedStanding {
     Invited,
-    Member {
-        window: Window,
-        since: u64,
-        since_ms: u64,
-        last_resort: bool,
-        copied: bool,
-        creating: bool,
-        rotated_ms: u64,
-    },
-    Watching {
-        blind: bool,
-        unreadable: Option<u64>,
-    },
-    Lost {
-        epoch: u64,
-    },
+    Member(Footing),
+    Watching { blind: bool, unreadable: Option<u64> },
+    Lost { epoch: u64 },
     Removed,
 }
 
@@ -110,31 +98,10 @@ impl Group {
         let roster = |public| Roster::new(public).map_err(|_| LoadError::Damaged);
         group.standing = match standing {
             SavedStanding::Invited => Standing::Invited,
-            SavedStanding::Member {
-                window,
-                since,
-                since_ms,
-                last_resort,
-                copied,
-                creating,
-                rotated_ms,
-            } => {
+            SavedStanding::Member(footing) => {
                 let keys = hawser_mls::Group::load(cx.device.identity.key().clone(), keys)?;
-                let (roster, rotate_ms) = (roster(keys.public().clone())?, None);
-                let mut member = Member {
-                    keys,
-                    roster,
-                    window,
-                    since,
-                    since_ms,
-                    last_resort,
-                    copied,
-                    creating,
-                    rotated_ms,
-                    rotate_ms,
-                };
-                member.rotated(rotated_ms, cx);
-                Standing::Member(Box::new(member))
+                let roster = roster(keys.public().clone())?;
+                Standing::Member(Box::new(Member::resume(keys, roster, footing, cx)))
             }
             SavedStanding::Watching { blind, unreadable } => Standing::Watching {
                 roster: roster(PublicGroup::from_checkpoint(watched)?)?,
@@ -150,27 +117,7 @@ impl Group {
     fn header(&self) -> Header {
         let standing = match self.standing {
             Standing::Invited => SavedStanding::Invited,
-            Standing::Member(ref member) => {
-                let Member {
-                    ref window,
-                    since,
-                    since_ms,
-                    last_resort,
-                    copied,
-                    creating,
-                    rotated_ms,
-                    ..
-                } = **member;
-                SavedStanding::Member {
-                    window: window.clone(),
-                    since,
-                    since_ms,
-                    last_resort,
-                    copied,
-                    creating,
-                    rotated_ms,
-                }
-            }
+            Standing::Member(ref member) => SavedStanding::Member(member.footing.clone()),
             Standing::Watching { blind, unreadable, .. } => {
                 SavedStanding::Watching { blind, unreadable }
             }

@@ -2,17 +2,16 @@
 
 use std::sync::Arc;
 
-use hawser_mls::{Limits, TreeSource, Welcome};
-use hawser_protocol::limits::{GENERATION_GAP, RETENTION_MS};
+use hawser_mls::{TreeSource, Welcome};
+use hawser_protocol::DeviceId;
+use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Entry, Gap, Head, Reason, Record, Seat};
-use hawser_protocol::{DeviceId, Window};
 
 use super::content::{NAME_EXTENSION, name_in};
 use super::doubt::Known;
-use super::outbox::REORDERING;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
-use crate::event::{Entered, Failure, GapCause, GroupEvent, Lie, Via};
+use crate::event::{Failure, GapCause, GroupEvent, Lie, Via};
 use crate::roster::{Roster, Verdict};
 use crate::shelf::{Pedigree, Shelf};
 use crate::store::Part;
@@ -26,10 +25,8 @@ impl Group {
         creating: bool,
         cx: &mut Scope,
     ) -> Self {
-        let member = Member {
-            creating,
-            ..Member::new(keys, roster, cx.device.log_ms(), Pedigree::default(), cx)
-        };
+        let mut member = Member::new(keys, roster, cx.device.log_ms(), Pedigree::default(), cx);
+        member.footing.creating = creating;
         if !creating {
             member.announce(0, cx.device.log_ms(), Via::Founding, cx);
         }
@@ -220,50 +217,6 @@ impl Group {
         self.outbox.repeat.reset();
         cx.touch(Part::Header);
         cx.touch(Part::Watched);
-    }
-}
-
-impl Member {
-    fn new(
-        mut keys: hawser_mls::Group,
-        roster: Roster,
-        since_ms: u64,
-        Pedigree { last_resort, copied }: Pedigree,
-        cx: &mut Scope,
-    ) -> Self {
-        keys.set_limits(Limits {
-            generation_gap: GENERATION_GAP,
-            reordering: REORDERING,
-            ..keys.limits()
-        });
-        let (since, (creating, rotated_ms, rotate_ms)) = (roster.epoch(), Default::default());
-        let window = Window::new(since);
-        let mut member = Self {
-            keys,
-            roster,
-            window,
-            since,
-            since_ms,
-            last_resort,
-            copied,
-            creating,
-            rotated_ms,
-            rotate_ms,
-        };
-        member.rotated(cx.device.now_ms, cx);
-        member
-    }
-
-    /// Says that the current epoch has been entered.
-    pub(super) fn announce(&self, record: u64, time_ms: u64, via: Via, cx: &mut Scope) {
-        cx.event(GroupEvent::Entered(Entered {
-            epoch: self.roster.epoch(),
-            record,
-            time_ms,
-            commit: self.roster.public().state_hash(),
-            agreement: self.keys.agreement_hash(),
-            via,
-        }));
     }
 }
 

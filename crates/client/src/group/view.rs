@@ -44,7 +44,7 @@ impl Group {
     pub(super) fn status(&self) -> Status {
         match &self.standing {
             _ if self.is_unconfirmed() => Status::Unconfirmed,
-            Standing::Member(member) if member.creating => Status::Creating,
+            Standing::Member(member) if member.footing.creating => Status::Creating,
             Standing::Member(_) => Status::Member,
             Standing::Watching { .. } | Standing::Lost { .. } => Status::Rejoining,
             Standing::Removed if self.seats.is_empty() => Status::Removed,

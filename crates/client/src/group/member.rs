@@ -1,0 +1,124 @@
+//! A group's keys, for as long as the device holds them without a break.
+
+use hawser_mls::{Limits, Padding};
+use hawser_protocol::limits::GENERATION_GAP;
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{DeviceId, Window};
+use serde::{Deserialize, Serialize};
+
+use super::outbox::{Outbox, REORDERING};
+use crate::context::Scope;
+use crate::event::{Entered, Failure, GroupEvent, Via};
+use crate::roster::Roster;
+use crate::shelf::Pedigree;
+use crate::wish::WishId;
+
+/// Hides the exact length of short messages, at 16 bytes each on average.
+const PADDING: Padding = Padding::Block(32);
+/// Soon, yet spread widely enough that a large group which has been reseated hardly notices.
+const LAST_RESORT_ROTATION_MS: u64 = 4 * 60 * 60 * 1000;
+
+pub(super) struct Member {
+    pub(super) keys: hawser_mls::Group,
+    pub(super) roster: Roster,
+    pub(super) footing: Footing,
+    /// When its leaf key is next to be replaced.
+    pub(super) rotate_ms: Option<u64>,
+}
+
+/// What is saved of a member beside its keys.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Footing {
+    pub(super) window: Window,
+    /// The first epoch that it has keys for, and when that began by the log's time.
+    pub(super) since: u64,
+    pub(super) since_ms: u64,
+    /// Its leaf is still that of a last-resort key package, whose secret is kept for months.
+    pub(super) last_resort: bool,
+    /// Another copy of the device may hold its leaf key, and so may have used its message keys.
+    pub(super) copied: bool,
+    /// The group is this device's own, and not in the log yet.
+    pub(super) creating: bool,
+    /// When its leaf key was last replaced.
+    rotated_ms: u64,
+}
+
+impl Member {
+    /// One that has just gained its keys.
+    pub(super) fn new(
+        mut keys: hawser_mls::Group,
+        roster: Roster,
+        since_ms: u64,
+        Pedigree { last_resort, copied }: Pedigree,
+        cx: &mut Scope,
+    ) -> Self {
+        keys.set_limits(Limits {
+            generation_gap: GENERATION_GAP,
+            reordering: REORDERING,
+            ..keys.limits()
+        });
+        let (since, creating, rotated_ms) = (roster.epoch(), false, cx.device.now_ms);
+        let window = Window::new(since);
+        let footing =
+            Footing { window, since, since_ms, last_resort, copied, creating, rotated_ms };
+        Self::resume(keys, roster, footing, cx)
+    }
+
+    pub(super) fn resume(
+        keys: hawser_mls::Group,
+        roster: Roster,
+        footing: Footing,
+        cx: &mut Scope,
+    ) -> Self {
+        let mut member = Self { keys, roster, footing, rotate_ms: None };
+        member.rotated(member.footing.rotated_ms, cx);
+        member
+    }
+
+    /// Says that the current epoch has been entered.
+    pub(super) fn announce(&self, record: u64, time_ms: u64, via: Via, cx: &mut Scope) {
+        cx.event(GroupEvent::Entered(Entered {
+            epoch: self.roster.epoch(),
+            record,
+            time_ms,
+            commit: self.roster.public().state_hash(),
+            agreement: self.keys.agreement_hash(),
+            via,
+        }));
+    }
+
+    /// Encrypts and posts what the outbox will let go.
+    pub(super) fn post(&mut self, outbox: &mut Outbox, held_by: Option<WishId>, cx: &mut Scope) {
+        if outbox.first().is_none() {
+            return;
+        }
+        if !self.roster.policy().may_post(cx.device.identity.person()) {
+            // The commit that set this policy closed the window, so no earlier copy can get in.
+            let failure = Failure::Refused(Reason::Forbidden.because("only admins may post"));
+            return outbox.fail_all(&failure, &failure, cx);
+        }
+        let seal = |data: &[u8], plaintext: &[u8], cx: &mut Scope| {
+            let rng = cx.device.chance.rng();
+            let leaked = hawser_protocol::planted("leak").then(|| [data, plaintext].concat());
+            self.keys
+                .encrypt(plaintext, leaked.as_deref().unwrap_or(data), PADDING, rng)
+                .ok()
+                .map(Into::into)
+        };
+        outbox.post(self.roster.epoch(), held_by, seal, cx);
+    }
+
+    /// The members that this device has revoked, and so must write nothing for.
+    pub(super) fn revoked<'a>(&'a self, cx: &'a Scope) -> impl Iterator<Item = DeviceId> {
+        let peers = cx.device.revoked.iter().filter_map(|device| self.roster.peer(*device));
+        peers.filter(|peer| peer.person == cx.device.identity.person()).map(|peer| peer.device)
+    }
+
+    /// Notes that the leaf key was replaced at this time.
+    pub(super) fn rotated(&mut self, time_ms: u64, cx: &mut Scope) {
+        let soonest_ms = if self.footing.last_resort { LAST_RESORT_ROTATION_MS } else { u64::MAX };
+        let every_ms = cx.device.config.rotate_every_ms.map(|ms| ms.min(soonest_ms));
+        self.footing.rotated_ms = time_ms;
+        self.rotate_ms = every_ms.map(|ms| time_ms.saturating_add(cx.device.chance.around(ms)));
+    }
+}
