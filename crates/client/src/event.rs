@@ -2,12 +2,17 @@
 //!
 //! Events come in the order in which things happened, and only once their cause is saved.
 
+mod lie;
+mod transfer;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::Policy;
-use hawser_protocol::{BadPart, Denial, DeviceId, GroupId};
+use hawser_protocol::{Denial, DeviceId, GroupId};
 
+pub use self::lie::Lie;
+pub use self::transfer::{FetchError, Task, Transfer};
 use crate::wish::{Outcome, WishId};
 
 /// Counts a device's messages to one group from 1, across all its seats there.
@@ -281,64 +286,6 @@ pub enum GapCause {
     Unreadable,
 }
 
-/// What a relay was caught doing.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Lie {
-    /// The device stays in its epoch and sends nothing until it is shown a valid record instead.
-    #[error("the relay served an invalid commit: {0}")]
-    BadCommit(Denial),
-    /// The device does not join until it is shown a valid one.
-    #[error("the relay served an invalid group: {0}")]
-    BadEntry(Denial),
-    /// The device asks again for what was left out.
-    #[error("the relay skipped from record {expected}")]
-    SkippedRecords {
-        /// The record that was due.
-        expected: u64,
-    },
-    /// The message is dropped.
-    #[error("a message's sender, number or epoch is not what the relay says")]
-    WrongSender,
-    /// The message is dropped.
-    #[error("message {sequence} of {sender} came again, or late")]
-    Replayed {
-        /// Whose.
-        sender: DeviceId,
-        /// Its number.
-        sequence: u64,
-    },
-    /// The message that shows this is delivered.
-    #[error("{missing} messages of {sender} are missing")]
-    SkippedMessages {
-        /// Whose.
-        sender: DeviceId,
-        /// How many.
-        missing: u64,
-    },
-    /// The message is dropped.
-    #[error("the relay let through a message of {sender} that the group's rules forbid")]
-    Forbidden {
-        /// Whose.
-        sender: DeviceId,
-    },
-    /// The device makes no such commit, and believes no such departure.
-    #[error("the relay asked for a removal that no member wished")]
-    UnwarrantedRemoval,
-    /// The commit stands, as its author could not tell. The device can be added again.
-    #[error("the relay had a device removed by a request from before it was last added")]
-    OldRemoval,
-    /// By the device's own clock. If the relay's clock agrees, the device keeps its keys and asks
-    /// again. If not, one of the two is wrong, and it rejoins as after any gap.
-    #[error("the relay says that recent messages have expired")]
-    EarlyGap,
-    /// The device is not added.
-    #[error("the relay offered a key package that is not a valid one of {device}")]
-    WrongKeyPackage {
-        /// Whose was asked for.
-        device: DeviceId,
-    },
-}
-
 /// A device whose certificate has been checked.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Peer {
@@ -355,47 +302,4 @@ pub struct Listing {
     pub devices: Vec<Peer>,
     /// Whether there were too many to list.
     pub more: bool,
-}
-
-/// How far a file has come.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Transfer {
-    /// Whose file it is.
-    pub group: GroupId,
-    /// Which way it is going.
-    pub task: Task,
-    /// Sealed bytes that have arrived. This can fall, if a relay dies before it has stored them.
-    pub done: u64,
-    /// Sealed bytes in all.
-    pub total: u64,
-}
-
-/// What a [`Transfer`] is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Task {
-    /// Sending this message.
-    Sending(MessageId),
-    /// This fetch.
-    Fetching(FetchId),
-}
-
-impl Transfer {
-    /// Whether it has moved by a hundredth, which is worth an event.
-    pub(crate) fn is_news_after(&self, before: &Self) -> bool {
-        100 * self.done / self.total != 100 * before.done / before.total
-    }
-}
-
-/// Why a file could not be had. Being offline is no reason: a fetch waits.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum FetchError {
-    /// It has expired, or this device may not have it.
-    #[error(transparent)]
-    Refused(Denial),
-    /// Its bytes are not the ones that its message names, on three tries; or its key is wrong.
-    #[error(transparent)]
-    Bad(#[from] BadPart),
-    /// Its owner said to stop.
-    #[error("it was cancelled")]
-    Cancelled,
 }
