@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hawser_client::timeline::Position;
-use hawser_client::{Doubt, GroupView, Status, Task, agreement_code};
+use hawser_client::{Doubt, GroupView, Task, agreement_code};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
@@ -43,14 +43,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
     json!({
         "id": group.id().to_string(),
         "name": group.name(),
-        "status": match group.status() {
-            Status::Creating => "creating",
-            Status::Joining => "joining",
-            Status::Member => "member",
-            Status::Rejoining => "rejoining",
-            Status::Unconfirmed => "unconfirmed",
-            Status::Removed => "removed",
-        },
+        "status": group.status().name(),
         "muted": habits.muted,
         "unread": unread.count,
         "mentioned": unread.mentioned,

@@ -98,7 +98,7 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     session.freshen().await?;
     let describe = |group: GroupView| {
         let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
-        let (status, devices) = (text::status(group.status()).into(), group.member_count());
+        let (status, devices) = (group.status().name().into(), group.member_count());
         let row = [line(group.name()), short(group.id()), status, devices.to_string(), epoch];
         (row, group.id(), shape::group(group))
     };
@@ -137,7 +137,7 @@ pub(super) fn describe(group: GroupView) -> String {
     let (name, topic) = (line(group.name()), line(group.topic()));
     let title = format!("{BOLD}{name}{BOLD:#} ({})\n{topic}", group.id()).trim_end().to_owned();
     let (Some(epoch), Some(policy)) = (group.epoch(), group.policy()) else {
-        return format!("{title}\nThis device's status: {}.", text::status(group.status()));
+        return format!("{title}\nThis device's status: {}.", group.status().name());
     };
     let mut people: BTreeMap<String, Vec<String>> = BTreeMap::new();
     for peer in group.members() {

@@ -6,7 +6,7 @@ use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde_json::{Value, json};
 
-use super::text::{status, who};
+use super::text::who;
 
 pub(super) fn peer(peer: &Peer) -> Value {
     json!({ "person": peer.person, "device": peer.device.to_string() })
@@ -26,7 +26,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "group": group.id().to_string(),
         "name": group.name(),
         "topic": group.topic(),
-        "status": status(group.status()),
+        "status": group.status().name(),
         "epoch": group.epoch(),
         "devices": group.member_count(),
         "unsent": group.unsent().count(),

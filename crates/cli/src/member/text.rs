@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use anstyle::{AnsiColor, Style};
 use hawser_client::conversation::{Said, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{Label, Peer, Status};
+use hawser_client::{Label, Peer};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
 use indicatif::HumanBytes;
@@ -60,17 +60,6 @@ pub(super) fn table<const N: usize>(heading: [&str; N], rows: &[[String; N]]) ->
     };
     rows.iter()
         .fold(format!("{DIM}{}{DIM:#}", lay(&heading)), |table, row| table + "\n" + &lay(row))
-}
-
-pub(super) fn status(status: Status) -> &'static str {
-    match status {
-        Status::Creating => "creating",
-        Status::Joining => "joining",
-        Status::Member => "member",
-        Status::Rejoining => "rejoining",
-        Status::Unconfirmed => "unconfirmed",
-        Status::Removed => "removed",
-    }
 }
 
 /// Each device with its owner, as a known person's new device is as much a stranger as any.

@@ -29,6 +29,20 @@ pub enum Status {
     Removed,
 }
 
+impl Status {
+    /// The word for it in what programs read.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Creating => "creating",
+            Self::Joining => "joining",
+            Self::Member => "member",
+            Self::Rejoining => "rejoining",
+            Self::Unconfirmed => "unconfirmed",
+            Self::Removed => "removed",
+        }
+    }
+}
+
 /// A group as the device knows it now, which can be ahead of the events that it has released.
 #[derive(Clone, Copy)]
 pub struct GroupView<'a> {
