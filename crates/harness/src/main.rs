@@ -23,6 +23,7 @@ mod run;
 mod script;
 mod stage;
 mod timers;
+mod tls;
 
 use std::io::{BufWriter, stdout};
 use std::path::PathBuf;

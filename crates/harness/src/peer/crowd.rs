@@ -28,7 +28,12 @@ pub(crate) fn serve() -> anyhow::Result<()> {
         let offset = (device.0 - first) as usize;
         (offset % count, offset / count)
     };
-    let setting = Arc::new(Setting { tls: site.tls()?, lag: Lag::new(), plan, site });
+    let setting = Arc::new(Setting {
+        tls: crate::tls::trusting(&site.certificate)?,
+        lag: Lag::new(),
+        plan,
+        site,
+    });
 
     let mut shares: Vec<Vec<_>> = (0..count).map(|_| Vec::new()).collect();
     for subscriber in seat(&setting, part, record.recorder()?)? {

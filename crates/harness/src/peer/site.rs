@@ -3,11 +3,8 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
 
 use hawser_workload::{DeviceId, GroupId, Plan, Region};
-use rustls::client::Resumption;
-use rustls::{ClientConfig, RootCertStore};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "site";
@@ -38,19 +35,6 @@ impl Site {
 
     pub(super) fn stream(&self, plan: &Plan, group: GroupId) -> String {
         stream_name(plan.groups()[group.index()].home, group.0 % self.streams)
-    }
-
-    /// As Hawser's phones have it: TLS 1.3, and no resumption.
-    pub(super) fn tls(&self) -> anyhow::Result<Arc<ClientConfig>> {
-        let mut roots = RootCertStore::empty();
-        roots.add(self.certificate.clone().into())?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut tls = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        tls.resumption = Resumption::disabled();
-        Ok(Arc::new(tls))
     }
 }
 

@@ -69,7 +69,7 @@ fn ask(site: &Site, what: &str, body: &Value) -> anyhow::Result<Value> {
     let address = site.servers[0][0];
     let socket = TcpStream::connect(address)?;
     socket.set_read_timeout(Some(ANSWERING))?;
-    let tls = ClientConnection::new(site.tls()?, address.ip().into())?;
+    let tls = ClientConnection::new(crate::tls::trusting(&site.certificate)?, address.ip().into())?;
     let reply = format!("answer.{}", socket.local_addr()?.port());
     let mut stream = StreamOwned::new(tls, socket);
     let request = wire::request(&format!("$JS.API.STREAM.{what}"), &reply, &body.to_string());

@@ -12,14 +12,14 @@ use hawser_protocol::{PATH, limits};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
-use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tungstenite::handshake::{HandshakeError, MidHandshake};
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, Message, WebSocket};
 
 use super::socket::{Socket, Thirst};
+use crate::tls;
 
 type Stream = StreamOwned<ClientConnection, Socket>;
 type Progress = Result<WebSocket<Stream>, HandshakeError<ClientHandshake<Stream>>>;
@@ -33,17 +33,9 @@ pub(crate) struct Directory {
 
 impl Directory {
     pub(crate) fn new(federation: &Federation) -> anyhow::Result<Self> {
-        let mut roots = RootCertStore::empty();
-        roots.add(federation.tls_root.to_vec().into())?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut tls = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        // One phone must not resume another's session.
-        tls.resumption = Resumption::disabled();
+        let tls = tls::trusting(&federation.tls_root)?;
         let addresses = federation.relays.iter().map(|it| Ok((it.name.clone(), resolve(it)?)));
-        Ok(Self { tls: Arc::new(tls), addresses: addresses.collect::<io::Result<_>>()? })
+        Ok(Self { tls, addresses: addresses.collect::<io::Result<_>>()? })
     }
 
     fn address(&self, relay: &Relay) -> io::Result<SocketAddr> {
