@@ -24,6 +24,8 @@ mod origin;
 mod output;
 mod reseats;
 mod sequencer;
+#[cfg(feature = "sim")]
+pub mod sim;
 mod state;
 mod trees;
 

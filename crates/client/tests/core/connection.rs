@@ -144,11 +144,11 @@ fn a_busy_cluster_meets_few_dials_and_loses_no_connection() {
 #[test]
 fn a_shard_with_no_leader_causes_pings_but_no_dial() {
     let (mut world, group) = pair(1, 0);
-    world.relay.stalled = true;
+    world.relay.host.stalled = true;
     world.send(0, group, "hello");
     world.run(10_000);
     assert_eq!(world.phones[0].dials, 1);
-    world.relay.stalled = false;
+    world.relay.host.stalled = false;
     world.verify(group);
 }
 

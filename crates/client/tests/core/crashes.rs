@@ -56,7 +56,7 @@ fn life(crash_at: Option<(usize, Crash)>) -> (World, GroupId) {
     world.grant(0, group, Wish::Add(vec![world.id(VICTIM)]));
     talk(&mut world);
     world.settle();
-    world.relay.stalled = true;
+    world.relay.host.stalled = true;
     world.wish(VICTIM, group, Wish::Rotate);
     talk(&mut world);
     world.run(100);
@@ -143,7 +143,7 @@ fn turmoil(seed: u64) {
             26..=28 => world.crash(other),
             29 => world.go_offline(other),
             30..=33 => world.go_online(other),
-            34 => world.relay.stalled = true,
+            34 => world.relay.host.stalled = true,
             35 | 36 => world.relay.fail_over(),
             37 | 38 => {
                 let health =
@@ -157,7 +157,7 @@ fn turmoil(seed: u64) {
         let pause_ms = [0, 5, 30, 200][world.below(4)];
         world.run(pause_ms);
     }
-    world.relay.stalled = false;
+    world.relay.host.stalled = false;
     // An idle device takes this long to notice a silent node.
     world.run(30_000);
     world.verify(group);

@@ -102,7 +102,7 @@ fn a_lost_post_is_repeated_ahead_of_those_after_it() {
 #[test]
 fn what_a_failover_drops_is_sent_again() {
     let (mut world, group) = World::with_group(3);
-    world.relay.stalled = true;
+    world.relay.host.stalled = true;
     world.send(0, group, "one");
     world.wish(1, group, Wish::Rotate);
     world.send(0, group, "two");
@@ -316,12 +316,12 @@ fn a_slow_acknowledgement_does_not_put_off_the_repeat_of_a_later_message() {
     world.intercept = Box::new(move |request| {
         (request.about().number == 2 && !std::mem::replace(&mut lost, true)).then(Vec::new)
     });
-    world.relay.stalled = true;
+    world.relay.host.stalled = true;
     for text in ["a", "b", "c"] {
         world.send(0, group, text);
     }
     world.run(40);
-    world.relay.stalled = false;
+    world.relay.host.stalled = false;
     world.run(300);
     assert_eq!(world.phones[1].heard(group), ["a", "b", "c"]);
 }

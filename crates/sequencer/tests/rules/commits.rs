@@ -11,7 +11,7 @@ use crate::phone::{Phone, upload};
 fn an_epoch_gets_one_commit() {
     let mut dock = Dock::open(3);
     let [first, second] = [1, 2].map(|phone| dock.build(phone, vec![]));
-    dock.node.stalled = true;
+    dock.node.host.stalled = true;
     assert_eq!(dock.refusal(1, first.clone()), None);
     assert_eq!(dock.refusal(2, second.clone()), Some(Reason::WrongEpoch));
     dock.node.resume();
@@ -96,11 +96,11 @@ fn a_member_can_rejoin_and_a_removed_device_cannot() {
     assert_eq!(dock.refusal(1, commit), None);
     dock.phones[0].follow(&dock.node.records);
     assert_eq!(dock.phones[0].mls().public().member_count(), 2);
-    assert_eq!(dock.node.sequencer.seats(dock.id(1)).len(), 1, "the seat carries on");
+    assert_eq!(dock.node.host.sequencer.seats(dock.id(1)).len(), 1, "the seat carries on");
 }
 
 fn external_commit(dock: &mut Dock, phone: usize, entry: &Entry) -> Commit {
-    let now = unix_time(dock.node.now.wall_ms);
+    let now = unix_time(dock.node.host.now.wall_ms);
     let Phone { identity, trust, rng, .. } = &mut dock.phones[phone];
     let info = GroupInfo::from_bytes(&entry.group_info).unwrap();
     let public = PublicGroup::new(&info, Some(&entry.tree), trust).unwrap();

@@ -68,7 +68,7 @@ fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     };
     assert_eq!(claim(&mut dock, 1), Err(Reason::NoKeyPackage));
 
-    let time_ms = dock.node.now.wall_ms;
+    let time_ms = dock.node.host.now.wall_ms;
     let [a, b, last]: [Bytes; 3] =
         [(); 3].map(|()| dock.phones[1].key_package(time_ms).key_package().to_bytes().into());
     let stock = Stock { batch: 1, one_time: vec![a.clone(), b.clone()], last_resort: last.clone() };
@@ -84,7 +84,7 @@ fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     assert_eq!(claim(&mut dock, 3), Ok(last.clone()));
 
     // Unless the repeat comes when its package is too old to hand out.
-    dock.node.now.wall_ms += RETENTION_MS;
+    dock.node.host.now.wall_ms += RETENTION_MS;
     assert_eq!(claim(&mut dock, 1), Ok(last));
 }
 
@@ -94,7 +94,7 @@ fn a_leader_that_cannot_commit_calls_no_device_unknown_or_unstocked() {
     let invitation = dock.invite();
     let absent = dock.unbox(&invitation);
     // Another leader may have enrolled the one and stocked the other since.
-    dock.node.stalled = true;
+    dock.node.host.stalled = true;
     assert_eq!(dock.send(0, Claim { id: 1, device: dock.id(absent) }), []);
     assert_eq!(dock.send(0, Claim { id: 2, device: dock.id(1) }), []);
     assert_eq!(dock.send(0, dock.phones[0].identity.revoke(dock.id(absent))), []);
@@ -120,7 +120,7 @@ fn a_sender_whose_enrolment_has_not_reached_the_leader_is_told_to_wait() {
 fn a_package_that_was_stocked_late_in_its_life_is_not_handed_out_once_it_has_expired() {
     let mut dock = Dock::open(2);
     let package = |dock: &mut Dock| -> Bytes {
-        dock.phones[1].key_package(dock.node.now.wall_ms).key_package().to_bytes().into()
+        dock.phones[1].key_package(dock.node.host.now.wall_ms).key_package().to_bytes().into()
     };
     let one_time = vec![package(&mut dock), package(&mut dock)];
     dock.node.skip_days(80.0);

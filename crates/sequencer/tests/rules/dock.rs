@@ -51,7 +51,7 @@ impl Dock {
             Federation { authority_key: self.authority.public_key(), ..Default::default() };
         let terms = Terms {
             person: format!("docker {}", self.phones.len()),
-            enrol_by_ms: self.node.now.wall_ms + 1000,
+            enrol_by_ms: self.node.host.now.wall_ms + 1000,
             valid_until_ms: u64::MAX,
         };
         self.authority.invite(federation, terms, &mut self.rng).unwrap()
@@ -130,11 +130,13 @@ impl Dock {
     }
 
     pub(crate) fn add(&mut self, phone: usize) -> Proposal {
-        Proposal::Add(self.phones[phone].key_package(self.node.now.wall_ms).key_package().clone())
+        Proposal::Add(
+            self.phones[phone].key_package(self.node.host.now.wall_ms).key_package().clone(),
+        )
     }
 
     pub(crate) fn build(&mut self, phone: usize, proposals: Vec<Proposal>) -> Commit {
-        self.phones[phone].commit(proposals, &Turn::default(), self.node.now.wall_ms)
+        self.phones[phone].commit(proposals, &Turn::default(), self.node.host.now.wall_ms)
     }
 
     /// Commits without a turn, which must succeed, and lets everyone follow.
@@ -144,7 +146,7 @@ impl Dock {
     }
 
     pub(crate) fn take(&mut self, (phone, turn): (usize, Turn)) {
-        let commit = self.phones[phone].commit(vec![], &turn, self.node.now.wall_ms);
+        let commit = self.phones[phone].commit(vec![], &turn, self.node.host.now.wall_ms);
         self.land(phone, commit);
     }
 
@@ -173,7 +175,7 @@ impl Dock {
 
     /// Takes up the phone's latest seat.
     pub(crate) fn join(&mut self, phone: usize) {
-        let seat = self.node.sequencer.seats(self.id(phone)).pop().unwrap();
+        let seat = self.node.host.sequencer.seats(self.id(phone)).pop().unwrap();
         let entry = self.entry(phone, seat.epoch, false);
         self.phones[phone].join(&entry);
         self.follow();

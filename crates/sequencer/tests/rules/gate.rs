@@ -12,7 +12,7 @@ use crate::phone::GROUP;
 #[test]
 fn pipelined_messages_are_taken_once_and_in_order() {
     let mut dock = Dock::open(2);
-    dock.node.stalled = true;
+    dock.node.host.stalled = true;
     let answers = [1, 2, 2, 4, 1, 3, 4].map(|sequence| dock.post(1, sequence));
     assert_eq!(answers, [None, None, None, Some(Reason::OutOfOrder), None, None, None]);
     assert_eq!(dock.messages(), [0; 0], "nothing is shown before it is committed");
@@ -24,7 +24,7 @@ fn pipelined_messages_are_taken_once_and_in_order() {
 fn a_new_leader_knows_repeats_and_forgets_what_was_never_committed() {
     let mut dock = Dock::open(2);
     dock.post(1, 1);
-    dock.node.stalled = true;
+    dock.node.host.stalled = true;
     dock.post(1, 2);
     dock.node.fail_over();
     assert_eq!([3, 1, 2].map(|n| dock.post(1, n)), [Some(Reason::OutOfOrder), None, None]);
@@ -36,11 +36,11 @@ fn a_message_that_lost_to_a_removal_never_reaches_the_log() {
     let mut dock = Dock::open(3);
     let removal = dock.phones[0].remove(dock.id(2));
     let commit = dock.build(0, vec![removal]);
-    dock.node.stalled = true;
+    dock.node.host.stalled = true;
     dock.send(0, commit);
     assert_eq!(dock.post(1, 1), Some(Reason::WrongEpoch));
     assert_eq!(dock.post(2, 1), Some(Reason::NotAMember));
-    assert_eq!(dock.node.uncommitted.len(), 1, "only the commit");
+    assert_eq!(dock.node.host.uncommitted.len(), 1, "only the commit");
     dock.node.resume();
     dock.follow();
     assert_eq!(dock.post(1, 1), None);

@@ -14,7 +14,7 @@ fn add_an_absentee(dock: &mut Dock) -> usize {
     let add = dock.add(absent);
     dock.commit(0, vec![add]);
     (0..200).for_each(|_| dock.commit(1, vec![]));
-    assert!(dock.node.history[&Stream::Checkpoints(GROUP)].len() > 1);
+    assert!(dock.node.host.history[&Stream::Checkpoints(GROUP)].len() > 1);
     absent
 }
 
@@ -34,12 +34,12 @@ fn history_is_freed_after_30_days_but_a_silent_group_still_works() {
     let absent = add_an_absentee(&mut dock);
     dock.node.fail_over();
     dock.node.skip_days(90.0);
-    let kept = dock.node.history.iter().filter(|(_, items)| !items.is_empty());
+    let kept = dock.node.host.history.iter().filter(|(_, items)| !items.is_empty());
     let kept: Vec<_> = kept.map(|(stream, items)| (*stream, items.len())).collect();
     assert_eq!(kept, [(Stream::Checkpoints(GROUP), 1)]);
 
     dock.node.fail_over();
-    let epoch = dock.node.sequencer.seats(dock.id(absent))[0].epoch;
+    let epoch = dock.node.host.sequencer.seats(dock.id(absent))[0].epoch;
     let enter = Enter { group: GROUP, epoch, rejoin: false };
     assert_eq!(dock.refusal(absent, enter), Some(Reason::Expired));
     dock.commit(0, vec![]);
@@ -49,8 +49,8 @@ fn history_is_freed_after_30_days_but_a_silent_group_still_works() {
 #[test]
 fn thirty_days_run_from_the_acknowledgement_of_a_message_that_a_long_stop_held_up() {
     let mut dock = Dock::open(2);
-    let kept = |dock: &Dock| dock.node.history[&Stream::Records(GROUP)].contains_key(&2);
-    dock.node.stalled = true;
+    let kept = |dock: &Dock| dock.node.host.history[&Stream::Records(GROUP)].contains_key(&2);
+    dock.node.host.stalled = true;
     dock.post(1, 1);
     dock.node.skip_days(40.0);
     dock.node.resume();
@@ -63,8 +63,8 @@ fn thirty_days_run_from_the_acknowledgement_of_a_message_that_a_long_stop_held_u
 #[test]
 fn a_message_that_two_stops_in_a_row_held_up_is_kept_for_thirty_days_from_the_second() {
     let mut dock = Dock::open(2);
-    let kept = |dock: &Dock| dock.node.history[&Stream::Records(GROUP)].contains_key(&2);
-    dock.node.stalled = true;
+    let kept = |dock: &Dock| dock.node.host.history[&Stream::Records(GROUP)].contains_key(&2);
+    dock.node.host.stalled = true;
     dock.post(1, 1);
     dock.node.skip_days(9.0);
     dock.node.skip_days(31.0);
@@ -79,12 +79,12 @@ fn a_message_that_two_stops_in_a_row_held_up_is_kept_for_thirty_days_from_the_se
 fn a_message_acknowledged_while_a_leap_was_being_agreed_is_kept_for_thirty_days_from_it() {
     for leaps_in_doubt in [true, false] {
         let mut dock = Dock::open(2);
-        let kept = |dock: &Dock| dock.node.history[&Stream::Records(GROUP)].contains_key(&2);
-        dock.node.sequencer.doubt_time(dock.node.now, true);
+        let kept = |dock: &Dock| dock.node.host.history[&Stream::Records(GROUP)].contains_key(&2);
+        dock.node.host.sequencer.doubt_time(dock.node.host.now, true);
         dock.post(1, 1);
-        dock.node.sequencer.doubt_time(dock.node.now, leaps_in_doubt);
-        dock.node.now.wall_ms += 40 * 86_400_000;
-        dock.node.sequencer.doubt_time(dock.node.now, false);
+        dock.node.host.sequencer.doubt_time(dock.node.host.now, leaps_in_doubt);
+        dock.node.host.now.wall_ms += 40 * 86_400_000;
+        dock.node.host.sequencer.doubt_time(dock.node.host.now, false);
         dock.node.skip_days(0.0);
         dock.node.skip_days(29.9);
         assert_eq!(kept(&dock), leaps_in_doubt);

@@ -44,7 +44,7 @@ fn creation((group, keys): &(GroupId, Group)) -> Create {
 #[test]
 fn a_person_gets_half_of_the_packages_that_are_left_whatever_their_devices() {
     let mut dock = Dock::open(3);
-    let (twin, time_ms) = (sponsor(&mut dock, 1), dock.node.now.wall_ms);
+    let (twin, time_ms) = (sponsor(&mut dock, 1), dock.node.host.now.wall_ms);
     let mut id = 0;
     for batch in 1..=2 {
         let mut package = || dock.phones[0].key_package(time_ms).key_package().to_bytes().into();
@@ -85,14 +85,14 @@ fn post_until_refused(dock: &mut Dock, phone: usize, bytes: usize) -> (u64, Dura
 fn a_person_who_has_stored_a_days_quota_must_wait_and_nobody_else() {
     let mut dock = Dock::open(4);
     let twin = sponsor(&mut dock, 1);
-    dock.node.sequencer.set_quota(1 << 20);
+    dock.node.host.sequencer.set_quota(1 << 20);
     let (taken, wait) = post_until_refused(&mut dock, 1, 100_000);
     assert_eq!(taken, 11);
     // Small messages count for a kibibyte, a run at a time.
     assert_eq!(post_until_refused(&mut dock, 2, 1).0, 1024 + 32);
 
-    dock.node.sequencer.resign(0);
-    dock.node.sequencer.lead(dock.node.now, 0);
+    dock.node.host.sequencer.resign(0);
+    dock.node.host.sequencer.lead(dock.node.host.now, 0);
     let group = new_group(&mut dock, twin, 1);
     assert_eq!(dock.refusal(twin, creation(&group)), Some(Reason::Overloaded));
     assert_eq!(dock.post(0, 1), None);
@@ -122,7 +122,7 @@ fn a_person_founds_only_so_many_groups_whatever_their_devices() {
 fn a_tree_that_could_outgrow_a_frame_is_refused() {
     let mut dock = Dock::open(1);
     let mut group = new_group(&mut dock, 0, 1);
-    let (federation, now) = (dock.invite().federation, unix_time(dock.node.now.wall_ms));
+    let (federation, now) = (dock.invite().federation, unix_time(dock.node.host.now.wall_ms));
     let rng = &mut dock.phones[0].rng;
     // The longest certificates that there are.
     let terms =
@@ -169,14 +169,14 @@ fn a_group_that_everyone_has_left_is_freed_thirty_days_later_but_keeps_its_id() 
     dock.ask_to_remove(0, 0);
     dock.node.wait(Duration::from_secs(5));
     dock.node.skip_days(29.9);
-    assert_eq!(dock.node.sequencer.seats(dock.id(0)).len(), 1);
+    assert_eq!(dock.node.host.sequencer.seats(dock.id(0)).len(), 1);
     dock.node.skip_days(0.2);
     for _ in 0..2 {
-        assert_eq!(dock.node.sequencer.seats(dock.id(0)), []);
+        assert_eq!(dock.node.host.sequencer.seats(dock.id(0)), []);
         assert_eq!(dock.post(0, 1), Some(Reason::NotAMember));
         assert_eq!(dock.refusal(0, again.clone()), Some(Reason::GroupExists));
         dock.node.fail_over();
     }
     dock.node.skip_days(30.0);
-    assert!(dock.node.history.values().all(|items| items.is_empty()));
+    assert!(dock.node.host.history.values().all(|items| items.is_empty()));
 }

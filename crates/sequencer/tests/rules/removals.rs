@@ -60,7 +60,7 @@ fn a_leave_is_committed_by_whoever_is_online() {
     let turn = dock.only_turn();
     dock.take(turn);
     assert_eq!(dock.members(), [0, 2]);
-    let [seat] = dock.node.sequencer.seats(dock.id(1)).try_into().unwrap();
+    let [seat] = dock.node.host.sequencer.seats(dock.id(1)).try_into().unwrap();
     assert_eq!(seat.last_record, Some(dock.node.records.len() as u64 - 1));
 }
 
@@ -95,7 +95,7 @@ fn an_old_warrant_does_not_end_a_new_seat() {
     assert_eq!(dock.turns(), []);
     let warrants = Warrants { removals: old.removals, revocations: vec![] };
     let turn = Turn { remove: vec![dock.id(2)], warrants, ..Turn::default() };
-    let commit = dock.phones[1].commit(vec![], &turn, dock.node.now.wall_ms);
+    let commit = dock.phones[1].commit(vec![], &turn, dock.node.host.now.wall_ms);
     assert_eq!(dock.refusal(1, commit), Some(Reason::Forbidden));
 }
 
@@ -145,7 +145,7 @@ fn a_revoked_device_halts_its_groups_until_it_is_removed() {
 #[test]
 fn a_revocation_is_confirmed_only_once_the_halt_is_committed() {
     let mut dock = Dock::open(3);
-    dock.node.stalled = true;
+    dock.node.host.stalled = true;
     dock.node.request(dock.id(1), dock.authority.revoke(dock.id(2)));
     let mut steps = Vec::new();
     while dock.node.commit_one() {

@@ -1,15 +1,13 @@
-//! A whole cluster as one sequencer, with just enough gateway to serve cursors.
+//! One sequencer in memory, with just enough gateway to serve cursors.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use bytes::Bytes;
 use hawser_protocol::wire::request::Kind;
 use hawser_protocol::wire::*;
 use hawser_protocol::{About, Trust};
-use hawser_sequencer::{Layout, Now, Origin, Output, Sequencer, Stream};
-
-const LAYOUT: Layout = Layout { regions: 1, shards_per_region: 1 };
+use hawser_sequencer::sim::{Errand, Host};
+use hawser_sequencer::{Now, Origin, Stream};
 
 #[derive(Default)]
 struct Session {
@@ -22,64 +20,42 @@ struct Session {
 }
 
 pub(crate) struct Relay {
-    /// While this is set, entries are proposed but not committed.
-    pub(crate) stalled: bool,
+    pub(crate) host: Host,
     /// What each session is to be sent.
     pub(super) outbound: BTreeMap<u64, Vec<Notice>>,
-    sequencer: Sequencer,
     sessions: BTreeMap<u64, Session>,
-    uncommitted: VecDeque<Bytes>,
-    history: HashMap<Stream, BTreeMap<u64, (u64, Bytes)>>,
     trust: Trust,
     start: Now,
-    now: Now,
 }
 
 impl Relay {
     pub(super) fn new(trust: Trust, now_ms: u64) -> Self {
-        let now = Now { instant: Instant::now(), wall_ms: now_ms };
-        let mut sequencer = Sequencer::new(now, LAYOUT, trust.clone());
-        sequencer.lead(now, 0);
-        let (stalled, outbound, sessions, uncommitted, history) = Default::default();
-        Self {
-            stalled,
-            outbound,
-            sequencer,
-            sessions,
-            uncommitted,
-            history,
-            trust,
-            start: now,
-            now,
-        }
+        let (host, (outbound, sessions)) =
+            (Host::new(trust.clone(), now_ms, 64), Default::default());
+        Self { start: host.now, host, outbound, sessions, trust }
     }
 
     pub(crate) fn records(&self, group: GroupId) -> Vec<Record> {
-        let items = self.history.get(&Stream::Records(group)).into_iter().flatten();
+        let items = self.host.history.get(&Stream::Records(group)).into_iter().flatten();
         items.map(|(_, (_, bytes))| Record::decode(bytes.clone()).unwrap()).collect()
     }
 
     /// Another node takes over, and what was uncommitted is lost.
     pub(crate) fn fail_over(&mut self) {
-        let snapshot = self.sequencer.snapshot(0).encode();
-        self.sequencer = Sequencer::new(self.now, LAYOUT, self.trust.clone());
-        self.sequencer.restore(self.now, 0, &snapshot).unwrap();
-        self.sequencer.lead(self.now, 0);
-        self.uncommitted.clear();
-        self.stalled = false;
+        self.host.fail_over();
         self.ready_sessions().into_iter().for_each(|session| self.tell(session, Retry {}));
     }
 
     pub(super) fn deadline_ms(&self) -> u64 {
-        let elapsed = self.sequencer.deadline() - self.start.instant;
+        let elapsed = self.host.sequencer.deadline() - self.start.instant;
         self.start.wall_ms + elapsed.as_micros().div_ceil(1000) as u64
     }
 
     pub(super) fn set_time(&mut self, now_ms: u64) {
         let instant = self.start.instant + Duration::from_millis(now_ms - self.start.wall_ms);
-        self.now = Now { instant, wall_ms: now_ms };
-        if self.sequencer.deadline() <= instant {
-            self.sequencer.handle_timeout(self.now);
+        self.host.now = Now { instant, wall_ms: now_ms };
+        if self.host.sequencer.deadline() <= instant {
+            self.host.sequencer.handle_timeout(self.host.now);
         }
         self.settle();
     }
@@ -109,11 +85,11 @@ impl Relay {
                 assert!(certificate.is_proved_by(&session.challenge, &hello.proof));
                 (session.device, session.credit) = (certificate.device(), hello.credit as i64);
                 session.hello_cursors = hello.cursors.clone();
-                self.sequencer.handle_request(self.now, self.origin(id), request);
+                self.host.sequencer.handle_request(self.host.now, self.origin(id), request);
             }
             _ if !session.ready => panic!("a request before Ready: {request:?}"),
             Some(Kind::Follow(follow)) => self.follow(id, *follow),
-            _ => self.sequencer.handle_request(self.now, self.origin(id), request),
+            _ => self.host.sequencer.handle_request(self.host.now, self.origin(id), request),
         }
         self.settle();
     }
@@ -128,19 +104,21 @@ impl Relay {
 
     /// The end of the seat that a cursor reads in. One at a seat's first record has not entered it.
     fn end(&self, device: DeviceId, Follow { group, next }: Follow) -> Option<u64> {
-        let mut spans = self.sequencer.seats(device).into_iter().filter(|span| span.group == group);
+        let mut spans =
+            self.host.sequencer.seats(device).into_iter().filter(|span| span.group == group);
         let span = spans.rfind(|span| span.record < next || span.record == 0)?;
-        span.last_record.map(|last| last + 1).or(self.sequencer.head(group))
+        span.last_record.map(|last| last + 1).or(self.host.sequencer.head(group))
     }
 
     fn follow(&mut self, id: u64, follow: Follow) {
         let (Follow { group, next }, device) = (follow, self.sessions[&id].device);
-        let unborn = self.sequencer.head(group).is_none().then_some(0);
+        let unborn = self.host.sequencer.head(group).is_none().then_some(0);
         let Some(end) = self.end(device, follow).or(unborn) else {
             let about = About { subject: Subject::Follow, group, number: 0 };
             return self.tell(id, about.refusal(Reason::NotAMember.because("no seat")));
         };
-        let kept = self.history.get(&Stream::Records(group)).and_then(|items| items.keys().next());
+        let kept =
+            self.host.history.get(&Stream::Records(group)).and_then(|items| items.keys().next());
         let first_kept = kept.copied().unwrap_or(end);
         if next < first_kept.min(end) {
             return self.tell(id, Gap { group, first_kept });
@@ -154,7 +132,7 @@ impl Relay {
         session.ready = true;
         let (device, cursors) = (session.device, std::mem::take(&mut session.hello_cursors));
         cursors.iter().for_each(|follow| self.follow(id, *follow));
-        for span in self.sequencer.seats(device) {
+        for span in self.host.sequencer.seats(device) {
             let covers =
                 |f: &Follow| f.group == span.group && (f.next > span.record || span.record == 0);
             if !cursors.iter().any(covers) {
@@ -164,19 +142,15 @@ impl Relay {
     }
 
     fn settle(&mut self) {
-        loop {
-            while let Some(output) = self.sequencer.poll() {
-                self.act(output);
-            }
-            let Some(entry) = self.uncommitted.pop_front_if(|_| !self.stalled) else { break };
-            self.sequencer.apply(self.now, 0, &entry).unwrap();
+        while let Some(errand) = self.host.poll() {
+            self.run(errand);
         }
         self.ready_sessions().into_iter().for_each(|id| self.serve(id));
     }
 
     fn serve(&mut self, id: u64) {
         for (group, mut next) in self.sessions[&id].cursors.clone() {
-            let Some(items) = self.history.get(&Stream::Records(group)) else { continue };
+            let Some(items) = self.host.history.get(&Stream::Records(group)) else { continue };
             if !items.contains_key(&next) {
                 continue;
             }
@@ -192,13 +166,9 @@ impl Relay {
         }
     }
 
-    fn act(&mut self, output: Output) {
-        match output {
-            Output::Propose { entry, .. } => self.uncommitted.push_back(entry),
-            Output::Append { stream, number, time_ms, bytes, .. } => {
-                self.history.entry(stream).or_default().insert(number, (time_ms, bytes));
-            }
-            Output::Publish(published) => {
+    fn run(&mut self, errand: Errand) {
+        match errand {
+            Errand::Publish(published) => {
                 let (group, record, epoch) = (published.group, published.number, published.epoch);
                 for id in self.ready_sessions() {
                     if published.added.contains(&self.sessions[&id].device) {
@@ -206,33 +176,21 @@ impl Relay {
                     }
                 }
             }
-            Output::Notify { to, notice } => {
+            Errand::Notify(to, notice) => {
                 let ready = matches!(notice.kind, Some(notice::Kind::Ready(_)));
                 self.tell(to.session, *notice);
                 if ready {
                     self.welcome(to.session);
                 }
             }
-            Output::Read { ticket, stream, from, .. } => {
-                let items =
-                    self.history.get(&stream).into_iter().flat_map(|items| items.range(from..));
-                let page = items.take(64).map(|(number, (_, bytes))| (*number, bytes.clone()));
-                self.sequencer.handle_read(self.now, ticket, page.collect());
-            }
-            Output::Job(job) => self.sequencer.handle_done(self.now, job.run()),
-            Output::Canvass(group) => {
-                let head = self.sequencer.head(group);
+            Errand::Canvass(group) => {
+                let head = self.host.sequencer.head(group);
                 let present = |id: &u64| self.sessions[id].cursors.get(&group).copied() == head;
                 let present = self.ready_sessions().into_iter().filter(present);
                 let present: Vec<Origin> = present.map(|id| self.origin(id)).collect();
-                self.sequencer.handle_present(self.now, group, &present);
+                self.host.sequencer.handle_present(self.host.now, group, &present);
             }
-            Output::Expire { before_ms, .. } => {
-                for items in self.history.values_mut() {
-                    items.retain(|_, (time_ms, _)| *time_ms >= before_ms);
-                }
-            }
-            Output::Revoked(device) => {
+            Errand::Revoked(device) => {
                 for id in self.ready_sessions() {
                     if self.sessions[&id].device == device {
                         let denial = Reason::Revoked.because("revoked");

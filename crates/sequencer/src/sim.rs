@@ -1,0 +1,103 @@
+//! A whole cluster as one sequencer, with its log and history in memory, for tests.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Instant;
+
+use bytes::Bytes;
+use hawser_protocol::wire::Notice;
+use hawser_protocol::{DeviceId, GroupId, Trust};
+
+use crate::{Layout, Now, Origin, Output, Published, Sequencer, Stream};
+
+const LAYOUT: Layout = Layout { regions: 1, shards_per_region: 1 };
+
+/// Does all that a [`Sequencer`] asks of its node, but for what needs devices.
+pub struct Host {
+    /// It leads the only shard.
+    pub sequencer: Sequencer,
+    /// Only the test moves it.
+    pub now: Now,
+    /// While this is set, entries are proposed but not committed.
+    pub stalled: bool,
+    /// The oldest first.
+    pub uncommitted: VecDeque<Bytes>,
+    /// Each item with its time.
+    pub history: HashMap<Stream, BTreeMap<u64, (u64, Bytes)>>,
+    page_items: usize,
+    trust: Trust,
+}
+
+/// The [`Output`]s that are left to the test's own gateway.
+#[expect(missing_docs, reason = "each is the output of the same name")]
+pub enum Errand {
+    Publish(Published),
+    Notify(Origin, Box<Notice>),
+    Canvass(GroupId),
+    Revoked(DeviceId),
+}
+
+impl Host {
+    /// A read of its history gives at most `page_items`.
+    pub fn new(trust: Trust, wall_ms: u64, page_items: usize) -> Self {
+        let now = Now { instant: Instant::now(), wall_ms };
+        let mut sequencer = Sequencer::new(now, LAYOUT, trust.clone());
+        sequencer.lead(now, 0);
+        let (stalled, uncommitted, history) = Default::default();
+        Self { sequencer, now, stalled, uncommitted, history, page_items, trust }
+    }
+
+    /// Another node takes over, with only a snapshot and the history. What was uncommitted is lost.
+    pub fn fail_over(&mut self) {
+        let snapshot = self.sequencer.snapshot(0).encode();
+        self.sequencer = Sequencer::new(self.now, LAYOUT, self.trust.clone());
+        self.sequencer.restore(self.now, 0, &snapshot).expect("it was just encoded");
+        self.sequencer.lead(self.now, 0);
+        self.uncommitted.clear();
+        self.stalled = false;
+    }
+
+    /// Commits the oldest entry, even while stalled. Returns whether there was one.
+    pub fn commit_one(&mut self) -> bool {
+        let Some(entry) = self.uncommitted.pop_front() else { return false };
+        self.sequencer.apply(self.now, 0, &entry).expect("a leader proposes only what applies");
+        true
+    }
+
+    /// Works until there is an errand, or nothing left to do.
+    pub fn poll(&mut self) -> Option<Errand> {
+        loop {
+            match self.sequencer.poll().map(|output| self.act(output)) {
+                Some(Some(errand)) => return Some(errand),
+                None if self.stalled || !self.commit_one() => return None,
+                _ => {}
+            }
+        }
+    }
+
+    fn act(&mut self, output: Output) -> Option<Errand> {
+        match output {
+            Output::Publish(published) => return Some(Errand::Publish(published)),
+            Output::Notify { to, notice } => return Some(Errand::Notify(to, notice)),
+            Output::Canvass(group) => return Some(Errand::Canvass(group)),
+            Output::Revoked(device) => return Some(Errand::Revoked(device)),
+            Output::Propose { entry, .. } => self.uncommitted.push_back(entry),
+            Output::Append { stream, number, time_ms, bytes, .. } => {
+                let items = self.history.entry(stream).or_default();
+                assert!(items.last_key_value().is_none_or(|(last, _)| *last < number));
+                items.insert(number, (time_ms, bytes));
+            }
+            Output::Read { ticket, stream, from, .. } => {
+                let items = self.history.get(&stream).into_iter().flat_map(|it| it.range(from..));
+                let page = items.map(|(number, (_, bytes))| (*number, bytes.clone()));
+                self.sequencer.handle_read(self.now, ticket, page.take(self.page_items).collect());
+            }
+            Output::Job(job) => self.sequencer.handle_done(self.now, job.run()),
+            Output::Expire { before_ms, .. } => {
+                for items in self.history.values_mut() {
+                    items.retain(|_, (time_ms, _)| *time_ms >= before_ms);
+                }
+            }
+        }
+        None
+    }
+}
