@@ -1,0 +1,59 @@
+//! Links between the documents, and from them to the code.
+
+use std::path::Path;
+
+use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+
+use crate::tree::{assert_none, files, read, root};
+
+/// Where a document's links and pictures point, within the project.
+fn links(document: &Path) -> Vec<String> {
+    let target = |event| match event {
+        Event::Start(Tag::Link { dest_url, .. } | Tag::Image { dest_url, .. }) => Some(dest_url),
+        _ => None,
+    };
+    let text = read(document);
+    let targets = Parser::new_ext(&text, Options::ENABLE_TABLES).filter_map(target);
+    targets.filter(|it| !it.contains("://")).map(|it| it.to_string()).collect()
+}
+
+/// What a link calls each of a document's headings.
+fn anchors(document: &Path) -> Vec<String> {
+    let (mut anchors, mut heading) = (Vec::new(), String::new());
+    for event in Parser::new(&read(document)) {
+        match event {
+            Event::Start(Tag::Heading { .. }) => heading.clear(),
+            Event::Text(text) | Event::Code(text) => heading += &text.to_lowercase(),
+            Event::End(TagEnd::Heading(_)) => {
+                heading.retain(|it| it.is_alphanumeric() || " -_".contains(it));
+                anchors.push(heading.replace(' ', "-"));
+            }
+            _ => {}
+        }
+    }
+    anchors
+}
+
+fn resolves(document: &Path, link: &str) -> bool {
+    let (file, anchor) = link.split_once('#').map_or((link, None), |(a, b)| (a, Some(b)));
+    let target = if file.is_empty() { document.into() } else { document.with_file_name(file) };
+    root().join(&target).exists()
+        && anchor.is_none_or(|anchor| anchors(&target).iter().any(|it| it == anchor))
+}
+
+#[test]
+fn every_link_resolves() {
+    assert_none(files("", "md").iter().flat_map(|document| {
+        let broken = links(document).into_iter().filter(|link| !resolves(document, link));
+        broken.map(|link| format!("{} links to {link}", document.display()))
+    }));
+}
+
+#[test]
+fn every_entry_of_the_journal_is_indexed() {
+    let index = Path::new("journal/README.md");
+    let listed = links(index);
+    let is_listed = |entry: &Path| entry == index || listed.iter().any(|it| entry.ends_with(it));
+    let missing = files("journal", "md").into_iter().filter(|entry| !is_listed(entry));
+    assert_none(missing.map(|entry| entry.display().to_string()));
+}

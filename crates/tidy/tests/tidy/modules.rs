@@ -1,0 +1,69 @@
+//! How each crate is divided.
+
+use std::collections::BTreeMap;
+
+use petgraph::algo::tarjan_scc;
+use petgraph::graphmap::DiGraphMap;
+
+use crate::imports::Imports;
+use crate::tree::{assert_none, crates, files, read};
+
+/// Most files have fewer than 400. One that passes this holds more than one idea.
+const LINES: usize = 600;
+
+/// The uses that lie on a cycle of siblings. A module stands for all that is inside it, and may
+/// use what its parent defines, since that is how a large type is spread over files.
+fn cycles(imports: &Imports) -> Vec<String> {
+    let mut siblings = BTreeMap::new();
+    for (user, used) in imports.uses() {
+        if let Some(fork) = user.iter().zip(&used).position(|(one, other)| one != other) {
+            let example = format!("{} uses {}", user.join("::"), used.join("::"));
+            siblings.insert((user[..=fork].join("::"), used[..=fork].join("::")), example);
+        }
+    }
+    let graph = DiGraphMap::<_, ()>::from_edges(siblings.keys().map(|(user, used)| (user, used)));
+    let knots = tarjan_scc(&graph);
+    let is_tied = |pair: [&String; 2]| knots.iter().any(|it| pair.iter().all(|x| it.contains(x)));
+    let tied = siblings.iter().filter(|((user, used), _)| is_tied([user, used]));
+    tied.map(|(_, example)| example.clone()).collect()
+}
+
+#[test]
+fn modules_form_no_cycles() {
+    assert_none(crates().iter().flat_map(|folder| {
+        let uses = cycles(&Imports::of_crate(folder));
+        uses.into_iter().map(move |it| format!("{}: {it}", folder.display()))
+    }));
+}
+
+#[test]
+fn a_cycle_is_found_through_a_child_and_a_re_export() {
+    let modules = [
+        ("", "pub use b::B;"),
+        ("a", "pub struct A;"),
+        ("a inner", "use super::A; fn f(_: crate::B) {}"),
+        ("b", "use crate::{a::A, c::C};"),
+        ("c", "mod tests { use crate::B; }"),
+    ];
+    let name = |name: &str| name.split_whitespace().map(String::from).collect();
+    let imports = Imports::of_modules(modules.map(|(module, code)| (name(module), code.into())));
+    assert_eq!(cycles(&imports), ["a::inner uses b", "b uses a"]);
+}
+
+#[test]
+fn each_module_opens_with_its_contract_is_short_and_is_named_for_one_idea() {
+    let paths = [files("crates", "rs"), files("fuzz", "rs")].concat();
+    assert_none(paths.iter().filter_map(|path| {
+        let (code, name) = (read(path), path.with_extension(""));
+        let fault = if !code.starts_with("//! ") {
+            "has no contract"
+        } else if code.lines().count() > LINES {
+            "is too long"
+        } else if ["util", "utils", "common", "manager"].iter().any(|it| name.ends_with(it)) {
+            "is named for nothing"
+        } else {
+            return None;
+        };
+        Some(format!("{} {fault}", path.display()))
+    }));
+}
