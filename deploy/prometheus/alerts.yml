@@ -73,7 +73,7 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing its leader"
       - alert: HawserOverloaded
-        expr: sum(rate(hawser_overloads_total[5m])) > 0.01 * sum(rate(hawser_requests_total[5m]))
+        expr: sum(rate(hawser_overloads_total[5m]) + rate(hawser_throttled_total[5m])) > 0.01 * sum(rate(hawser_requests_total[5m]))
         for: 5m
         labels: { severity: page }
         annotations:
