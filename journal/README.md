@@ -65,6 +65,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A device saves before it speaks, and retries by forgetting](device-saves-then-speaks.md)
 - [A refused message keeps its number, and a blank fills it](numbers-never-move.md)
 - [Suspect a relay early, and leave it only when another answers](suspect-early-switch-late.md)
+- [Only a device that is watched pings often](only-the-watched-ping-often.md)
 - [A used key is erased by overwriting its seed, in a row that never moves](seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
@@ -82,6 +83,9 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [What is scarce is shared by giving each taker half of what is left](half-of-what-is-left.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md)
 - [A relay times its own way out, and writes no faster than that carries](govern-the-way-out.md)
+- [A node judges overload by how long its rounds take](overload-is-judged-by-time.md), replaced by the next
+- [The backlog waits on the phones, behind a window that follows the cluster's pace](the-backlog-waits-on-the-phones.md)
+- [A stalled node keeps its devices](a-stalled-node-keeps-its-devices.md)
 
 ## Proof and measurement
 

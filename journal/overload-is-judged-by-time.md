@@ -1,5 +1,7 @@
 # A node judges overload by how long its rounds take
 
+The rule about long rounds has since given way to [a window](the-backlog-waits-on-the-phones.md). Bounded rounds remain.
+
 ## The problem
 
 Gateways refused requests once 48 MiB of them were waiting, and the node's thread took all that was waiting in

@@ -56,8 +56,25 @@ overloaded machine, so the changes below are not the only difference from the la
 | The search backed off after six dials, though 19 of 40 nodes may be silent. | It stays brisk for a third of the relays. | `minority.toml`: 3.4 s |
 | A cluster with no majority refuses quickly, which ran the back-off up to its limit. | The gap is at most an eighth of the time spent searching, or a third if nobody is waiting. | After a 10 s outage: 9.6 s more, then 3.3 s |
 
+## With 19 of 40 gone, the stall is a lottery
+
+`minority.toml` once stalled for 8.0 s, on a contended machine, and that run's record was not kept. We ran its seed again and
+read the relays' logs against each send. Every shard had a leader again 1.4 s after the fault, and all but 15 of the
+sends were acknowledged within 2.5 s. The rest of the 3.7 s was a few devices dialling one dead node after another.
+
+A device spends 0.9 s suspecting, 0.3 s on each dead node, and up to 0.9 s to connect and send. Ten dead in a row come to 4.8 s, and
+by arithmetic one device in 14,000 draws that. An earlier false alarm doubled the 0.5 s given to a ping, so three of them, as a contended
+machine raises, added 3.5 s. That is our reading of the 8.0 s; we did not reproduce it.
+
+| Cause | Change |
+|---|---|
+| Patience stayed doubled until a send was answered promptly, which a listener never sees. | A prompt pong resets it too. |
+| Each dead node cost 300 ms, and after 13 the search backed off. | After two silent dials the gap falls to about 180 ms, for half of the relays. Even 18 dead in a row take under 3.5 s. |
+| Racing that fast made 17 dials in the test of a busy cluster, which allows 16. | Only a device with no earlier alarm and no refusal does it. |
+| Dials piled up for 15 s each, and used up the load machines' descriptors. | Five at most, or two if nobody is waiting. The oldest is spared, so that a slow handshake can finish. |
+| An idle device chose among equally tried relays at random, 24 s apart, so it could miss the only living one for 90 s. | It goes round in a fixed order, and gives a silent dial at most 8 s. |
+
 ## What remains
 
-A listener that has had no message for half a minute still takes up to 20 s to notice a silent node. Pinging sooner would
-cost every idle phone its battery. The early pings cost the relay up to four more frames after each lull; that has not been
-measured apart.
+[A quiet listener](only-the-watched-ping-often.md) notices a silent node only at its next ping. The early pings cost the relay up to
+four more frames after each lull; that has not been measured apart.
