@@ -60,7 +60,7 @@ overloaded machine, so the changes below are not the only difference from the la
 
 `minority.toml` once stalled for 8.0 s, on a contended machine, and that run's record was not kept. We ran its seed again and
 read the relays' logs against each send. Every shard had a leader again 1.4 s after the fault, and all but 15 of the
-sends were acknowledged within 2.5 s. The rest of the 3.7 s was a few devices dialling one dead node after another.
+sends of devices that stayed online were acknowledged within 2.5 s. The rest of the 3.7 s was a few devices dialling one dead node after another.
 
 A device spends 0.9 s suspecting, 0.3 s on each dead node, and up to 0.9 s to connect and send. Ten dead in a row come to 4.8 s, and
 by arithmetic one device in 14,000 draws that. An earlier false alarm doubled the 0.5 s given to a ping, so three of them, as a contended

@@ -2,7 +2,7 @@
 //!
 //! A stalled node's records are all committed, so it may pass them on. But it may have missed more
 //! of them, or a revocation. So it accepts no Hello, tells nobody where a log ends or who has a seat
-//! or a device, and serves no history.
+//! or a device, and serves no history and no files.
 
 use hawser_protocol::Denial;
 use hawser_protocol::wire::{Reason, Resumed, Stalled, request::Kind};
@@ -29,7 +29,11 @@ impl Service {
 
     /// Whether this node would answer a request itself, from what may be out of date.
     pub(super) fn withholds(self, request: &Kind) -> bool {
-        self.is_stalled() && matches!(request, Kind::Follow(_) | Kind::Enter(_) | Kind::Lookup(_))
+        self.is_stalled()
+            && matches!(
+                request,
+                Kind::Follow(_) | Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_)
+            )
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::Reason::{self, *};
 use hawser_protocol::wire::{
-    Ask, Challenge, Credit, Enter, Entry, Follow, Hello, Lookup, Ping, Pong, Removal, Resumed,
-    Retry, Stalled, Subject, notice::Kind,
+    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Ping, Pong, Removal,
+    Resumed, Retry, Stalled, Subject, notice::Kind,
 };
 use hawser_protocol::{About, Authority, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
@@ -234,8 +234,10 @@ fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
     rig.send(live, Lookup::default());
     rig.send(live, Enter::default());
     rig.send(live, Follow { group: GROUP, next: 0 });
+    rig.send(live, Fetch::default());
     rig.send(live, Ask::default());
-    let withheld = [Subject::Lookup, Subject::Enter, Subject::Follow].map(|it| (it, Unavailable));
+    let withheld = [Subject::Lookup, Subject::Enter, Subject::Follow, Subject::Fetch]
+        .map(|it| (it, Unavailable));
     assert_eq!((rig.refusals(live), rig.passed_on.len()), (withheld.into(), 1));
     rig.send(behind, Credit { bytes: PLENTY });
     rig.chatter(1, 10);
