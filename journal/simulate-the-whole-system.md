@@ -10,6 +10,8 @@ has the fault model and the counts.
 
 - **Real MLS, tiny groups.** Stubbing the cryptography would make seeds cheaper, but the worst bug below was in
   how keys are kept, and a stub would have hidden it.
+- **Crowds apart.** Small groups folded in 27 runs of 6,000, and never repaired. With `--crowd`, 189 runs of 400 folded and 85
+  repaired, at five times the cost. It is a flag, so that the other seeds do what they did.
 - **Its own checker.** `hawser-checker` reads a plan and a record on disk, and has no notion of a crash that undoes
   a command. The simulator's works in memory, and asks no core what it thinks.
 - **Sizes drawn small.** Segments of 1 KiB, a snapshot after every seal, no caches, 1 KiB of credit. A few hundred
@@ -54,7 +56,7 @@ No seed forked a log. The first 15,000 destroyed no record on the relay either, 
 100,000 to find the two that did. The layers had been simulated alone, and the bugs were between them.
 
 ## Still open
-Eleven seeds in 100,000 fail; [docs/reliability.md](../docs/reliability.md) lists them.
+An idle phone that no living relay has answered still waits up to 24 s at each closed port, after two minutes of outage.
 
 One seed in 15,000 did not drain in 90 s. With 1 KiB segments and 4 KiB fetched at a time, each seat that a returning device
 entered took 12 s or more. It was still making progress, and the cause has not been confirmed.
