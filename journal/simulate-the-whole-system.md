@@ -47,6 +47,7 @@ Each has a regression test of its own, since any change to a core changes what a
 | archive | Other nodes still believed that report. | [Verdicts are dated](verdicts-are-dated.md). |
 | sequencer | A deposed leader answered a Claim from its own state, so a device that had just enrolled or stocked could not be added. A Revocation could be refused likewise. | Both go through the log before they are refused. |
 | relay | Reading for more of the same: any node answered a Lookup from its own state, so adding a person could miss a device that had just enrolled. | The node first has a mark put in every log, and applies it. That costs a commit's wait, and at most ten entries a second in each log for each node. |
+| relay | Found by reading that fix: a leader that was elected before it knew the time waits for an idle log, and marks kept the log busy. Under steady lookups its shard took no messages until a check happened to fall between two of them. | Only a leader that reigns logs marks. |
 | sequencer | A leader that had not yet applied a sender's enrolment, in another shard, refused its message for good. | It says to wait. |
 | sequencer | A Stock that arrived 47 days after it was made was handed out for 30 more, though its packages last 60. | A shelf ends when its first package does. |
 | sequencer | **A record expired a second after it was first served (P11).** It was in flight through two stops, of 9 and 31 days, and only the second was allowed for. It showed as a false alarm of an early gap. | Stops in a row count as one. |

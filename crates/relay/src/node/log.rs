@@ -137,9 +137,10 @@ impl Node {
         }
     }
 
-    /// Puts some node's mark in a log, if this node leads it.
+    /// Puts some node's mark in a log, if this node reigns there. One whose reign is interrupted
+    /// waits for its log to be idle, which a stream of marks would never let it be.
     pub(super) fn log_mark(&mut self, shard: u16, mark: u64) {
-        if shard < self.settings.layout.shards() {
+        if self.shards.get(usize::from(shard)).is_some_and(|state| state.leading) {
             let entry = [&[MARK], &mark.to_be_bytes()[..]].concat();
             _ = self.cluster.propose(ShardId(shard), entry.into());
         }

@@ -1,0 +1,96 @@
+//! Bare nodes, in plights that the whole system's faults seldom bring about.
+
+use std::time::Duration;
+
+use hawser_cluster::sim::Hardware;
+use hawser_cluster::{Config, Done, Job, NodeId, Timing};
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::Lookup;
+use hawser_protocol::{Authority, DeviceId};
+use hawser_relay::link::{Caller, Command, SessionId};
+use hawser_relay::node::{Node, Settings};
+use hawser_relay::{Layout, Now};
+
+/// One of `count` nodes that share a single shard.
+fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
+    let region = String::from("here");
+    let node = |id| hawser_cluster::Node {
+        id: NodeId(id),
+        name: format!("n{id}"),
+        region: region.clone(),
+        address: format!("n{id}:1"),
+        client_address: format!("n{id}:2"),
+    };
+    let (nodes, homes) = ((0..count).map(node).collect(), vec![region.clone()]);
+    let config =
+        Config { id: NodeId(id), nodes, homes, may_found: true, timing: Timing::default() };
+    let settings = Settings {
+        layout: Layout { regions: 1, shards_per_region: 1 },
+        regions: vec![region],
+        trust: Authority::new(SigningKey::from_seed(&[7; 32])).trust(),
+        gateways: 1,
+        pulse_ms: 0,
+        snapshot_bytes: 1,
+        uncommitted_bytes: 1 << 20,
+        backlog_bytes: 1 << 20,
+        daily_bytes: hawser_relay::DAILY_BYTES,
+        archive: Default::default(),
+        files: Default::default(),
+    };
+    Node::new(now, settings, hardware.boot(config).unwrap(), 1 + (u64::from(id) << 32))
+}
+
+/// The node's disk takes its log, but never finishes a snapshot.
+#[test]
+fn snapshots_do_not_pile_up_behind_a_slow_disk() {
+    let mut hardware = Hardware::new(1, |_, _| Duration::ZERO);
+    let mut now = Now { instant: hardware.now(), wall_ms: 1 << 40 };
+    let mut node = boot(&mut hardware, 0, 1, now);
+    let (files, mut snapshots) = (hawser_archive::SimDisk::default(), 0);
+
+    // Each hour's sweep calls for a snapshot.
+    for _ in 0..1000 {
+        now.instant += Duration::from_millis(100);
+        now.wall_ms += 3_600_000;
+        node.cluster_mut().handle_timeout(now.instant);
+        node.handle_time(now);
+        node.advance().unwrap();
+        while let Some(job) = node.poll_job() {
+            node.handle_done(job.run(&files));
+        }
+        while let Some(job) = node.cluster_mut().poll_job(now.instant) {
+            match job {
+                Job::Write(_) => node.cluster_mut().handle_done(now.instant, Done::Written),
+                _ => snapshots += 1,
+            }
+        }
+    }
+    assert!(node.stats().entries > 10, "{:?}", node.stats());
+    assert_eq!(snapshots, 1);
+}
+
+/// Such a leader waits for its log to be idle, so the marks of lookups must not keep it busy.
+#[test]
+fn a_leader_elected_before_the_time_is_known_begins_its_reign_under_constant_lookups() {
+    let mut hardware = Hardware::new(1, |_, _| Duration::from_millis(75));
+    let start = Now { instant: hardware.now(), wall_ms: 0 };
+    let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
+    let caller = Caller { session: SessionId(1), device: DeviceId::default() };
+    let [clocks_read, end] = [10, 12].map(|seconds| start.instant + Duration::from_secs(seconds));
+
+    while let Some((id, input)) = hardware.next(end) {
+        let (node, instant) = (&mut nodes[usize::from(id.0)], hardware.now());
+        input.give_to(node.cluster_mut(), instant);
+        match instant.checked_duration_since(clocks_read) {
+            Some(since) => {
+                node.handle_time(Now { instant, wall_ms: (1 << 40) + since.as_millis() as u64 });
+                node.handle_command(Command::Request(caller, Lookup::default().into()));
+            }
+            None => assert!(!node.cluster().knows_time()),
+        }
+        node.advance().unwrap();
+        hardware.collect(node.cluster_mut());
+    }
+    // A reign begins with a sweep.
+    assert!(nodes.iter().all(|node| node.stats().entries > 0));
+}
