@@ -152,10 +152,11 @@ impl Steward {
 
     /// Starts to place a blob, unless that is under way.
     pub(crate) fn deposit(&mut self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
+        if self.placements.contains_key(&segment) {
+            return;
+        }
         self.review_nodes(context);
-        if !self.placements.contains_key(&segment)
-            && let Some(layout) = self.plan(context)
-        {
+        if let Some(layout) = self.plan(context) {
             let content = Content { length: bytes.len() as u32, checksum: format::checksum(bytes) };
             let manifest = Manifest { generation: 1, content, layout: Arc::new(layout) };
             let mut placement = Placement::new(segment, Purpose::Deposit, manifest);

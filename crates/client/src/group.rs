@@ -115,6 +115,11 @@ impl Group {
         self.outbox.withdraw(id, denial, cx);
     }
 
+    /// Whether a message is queued, and no ciphertext of it can be in the log.
+    pub(crate) fn is_unposted(&self, id: MessageId) -> bool {
+        self.outbox.letter(id).is_some_and(|letter| letter.fingerprints.is_empty())
+    }
+
     /// Whether a message is queued, and has not been refused or withdrawn.
     pub(crate) fn means_to_send(&self, id: MessageId) -> bool {
         self.outbox.letter(id).is_some_and(|letter| letter.refused.is_none())

@@ -58,10 +58,11 @@ impl Device {
     }
 
     /// Gives up a queued file, so that the messages behind it can go. It ends in
-    /// [`Failed`](crate::GroupEvent::Failed), unless it was already on its way into the log.
+    /// [`Failed`](crate::GroupEvent::Failed), unless its message has been posted already.
     pub fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) {
         self.set_time(now_ms);
-        if self.cx.uploads.part(group, id, 0).is_some() {
+        let unposted = self.groups.get(&group).is_some_and(|group| group.is_unposted(id));
+        if unposted && self.cx.uploads.part(group, id, 0).is_some() {
             self.withdraw(group, id, Reason::Invalid.because("it was cancelled"));
         }
         self.hurry();

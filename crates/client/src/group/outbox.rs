@@ -48,7 +48,7 @@ pub(super) struct Letter {
     /// Its newest ciphertext, with that one's epoch.
     sealed: Option<(u64, Bytes)>,
     /// The ciphertexts that this copy of the device made of it.
-    fingerprints: Vec<Fingerprint>,
+    pub(super) fingerprints: Vec<Fingerprint>,
     /// Set once the relay has refused it for good. A blank then goes in its place.
     #[serde(with = "crate::store::denial")]
     pub(super) refused: Option<Denial>,
