@@ -47,6 +47,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Small codes evaluate the erasure locator directly](small-decodes-skip-the-whole-field.md)
 - [After a long stop, what was in flight is kept for thirty days more](thirty-days-from-the-acknowledgement.md)
 - [A time is believed only if a majority of clocks showed it at one moment](clocks-must-agree-at-one-moment.md)
+- [A file is sealed parts, and each part is a segment that never enters a log](files-are-segments.md)
 
 ## Speed
 
@@ -69,6 +70,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A used key is erased by overwriting its seed, in a row that never moves](seeds-that-never-move.md)
 - [Processes pass the device between them, and all read one timeline](processes-pass-the-device.md)
 - [Edits, reactions and deletions are messages, and a conversation is a fold over them](conversations-are-folds.md)
+- [A file keeps its place among its sender's messages](a-file-keeps-its-place.md)
 - [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)
 - [A browser's values are sealed under seeds in a file, because IndexedDB forgets nothing](a-browsers-seeds-are-in-a-file.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)

@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release --example files -- FEDERATION_DIR PAIRS FILES`. In each pair one person
 //! sends files and the other, in the next region, fetches each. Both talk in a second group, first
-//! for ten quiet seconds and then throughout.
+//! for five quiet seconds each and then throughout.
 
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
@@ -16,7 +16,7 @@ use hawser_protocol::{GroupId, Terms};
 use hawser_relay::federation::{self, Federation};
 use tokio::task::JoinSet;
 
-const QUIET: Duration = Duration::from_secs(10);
+const QUIET: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
 
 type Samples = Vec<(&'static str, Duration)>;
@@ -36,7 +36,7 @@ async fn main() -> Result<()> {
     for alike in samples.chunk_by(|one, two| one.0 == two.0) {
         let [p50, p99, most] = [50, 99, 100].map(|it| alike[(alike.len() - 1) * it / 100].1);
         println!(
-            "{:<28} {:>5}: p50 {p50:.0?}, p99 {p99:.0?}, most {most:.0?}",
+            "{:<28} {:>5}: p50 {p50:.1?}, p99 {p99:.1?}, most {most:.1?}",
             alike[0].0,
             alike.len()
         );
@@ -67,7 +67,11 @@ async fn play(sender: Client, reader: Client, files: usize) -> Result<Samples> {
     let [cargo, chat] =
         [share_group(&sender, &reader).await?, share_group(&sender, &reader).await?];
     let (mut samples, mut entries) = (Samples::new(), reader.follow(Some(cargo), 0));
-    beside("message, no file", &sender, chat, &mut samples, tokio::time::sleep(QUIET)).await?;
+    for (label, client) in
+        [("message, before sending", &sender), ("message, before fetching", &reader)]
+    {
+        beside(label, client, chat, &mut samples, tokio::time::sleep(QUIET)).await?;
+    }
     for _ in 0..files {
         let mut file = vec![0; FILE_BYTES];
         rand::fill(&mut file[..]);
