@@ -36,6 +36,9 @@ use crate::{
 
 const TICK: Duration = Duration::from_millis(100);
 
+/// Blobs that stay in memory however small their cache, or each slice of one would fetch it all.
+const LEAST_BLOBS: usize = 4;
+
 /// One node's share of the history store.
 ///
 /// # Calling contract
@@ -80,7 +83,7 @@ impl Archive {
         Self {
             deposits: Deposits::default(),
             blob_reads: BTreeMap::new(),
-            blob_cache: Cache::new(config.blob_cache_bytes),
+            blob_cache: Cache::new(config.blob_cache_bytes).keeping(LEAST_BLOBS),
             next_tick: Duration::ZERO,
             reads: Reads::new(&config),
             fetches: Fetches::default(),

@@ -12,11 +12,17 @@ pub(crate) struct Cache<K> {
     entries: LruCache<K, Bytes>,
     bytes: usize,
     limit: usize,
+    least: usize,
 }
 
 impl<K: Hash + Eq> Cache<K> {
     pub(crate) fn new(limit: usize) -> Self {
-        Self { entries: LruCache::unbounded(), bytes: 0, limit }
+        Self { entries: LruCache::unbounded(), bytes: 0, limit, least: 0 }
+    }
+
+    /// Keeps this many of the latest, whatever their size.
+    pub(crate) fn keeping(self, least: usize) -> Self {
+        Self { least, ..self }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -42,7 +48,7 @@ impl<K: Hash + Eq> Cache<K> {
                 self.bytes -= value.len() + ENTRY_OVERHEAD;
                 evicted.push(value);
             }
-            if self.bytes <= self.limit {
+            if self.bytes <= self.limit || self.entries.len() <= self.least {
                 return evicted;
             }
             next = self.entries.pop_lru().map(|(_, value)| value);

@@ -64,6 +64,19 @@ fn any_minority_can_be_lost_as_soon_as_a_blob_is_stored() {
 }
 
 #[test]
+fn the_blobs_read_last_stay_however_small_the_cache() {
+    let config = hawser_archive::Config { blob_cache_bytes: 0, ..uncached() };
+    let mut world = World::new(3, 1, config, 1);
+    for name in 0..6 {
+        put(&mut world, name, 1000);
+        world.cluster.run_for(seconds(1));
+        assert!(is_readable(&mut world, NodeId(0), name));
+    }
+    let archive = world.cluster.archive(NodeId(0));
+    assert!((0..6).filter(|name| archive.cached_blob([*name; 32]).is_some()).eq(2..6));
+}
+
+#[test]
 fn history_is_not_settled_while_a_blob_lacks_fragments() {
     for repairs in [false, true] {
         let repair_bytes_per_s = if repairs { 32 << 20 } else { 0 };

@@ -81,7 +81,7 @@ impl Gateway {
                     }
                 };
                 let admitted = admitted.and_then(|()| match kind {
-                    Kind::Post(_) => {
+                    Kind::Post(_) | Kind::DatedPost(_) => {
                         let About { group, number: sequence, .. } = request.about();
                         self.admission.admit(now.instant, caller.device, Letter { group, sequence })
                     }
