@@ -17,11 +17,15 @@ than a "not now", so that it cannot block a group for a day.
 
 Slices share one WebSocket with everything else, so what is on its way is what a message waits behind. A fixed 512 KiB would
 be four seconds at 1 Mbit/s, and a fixed 32 KiB is half a megabyte a second at a round trip of 60 ms. So each answer sets the
-number: as many as the link was seen to carry in its best round trip and 50 ms more.
+number: as many as the link was seen to carry in one and a half of its best round trips, and 50 ms more.
 
-The first rule added a slice for each prompt answer and took one away for each late one. A whole flight is late together, so it
-collapsed after every overshoot, and filled 57% of a modelled 30 Mbit/s link. The present one fills over 90%, and on a modelled
-1 Mbit/s link a message waits behind at most four slices, half a second. Both are `flight.rs`'s test; no real slow link was tried.
+| Rule, on a modelled link | 30 Mbit/s filled | Slices in 10 s, with 300 ms of jitter | Once the round trip rises from 20 to 300 ms |
+|---|---|---|---|
+| One more for a prompt answer, one fewer for a late one | 57%: a whole flight is late together | | |
+| What the latest answer shows would fit | over 90% | 65 | 133 |
+| **The best answer of three seconds; a slice that goes alone resets the best round trip** | 98% | 830 | 494 |
+
+At 1 Mbit/s a message then waits at most 333 ms. These are `flight.rs`'s tests; no real slow link was tried.
 
 Files also have a meter of their own at the gateway. On the common one, the second large file would have had its sender's messages refused.
 
