@@ -3,10 +3,24 @@
 
     hawser-load history DIR | audit/check.py
 
-The format is in workloads/REPORT.md. Command-line clients tell more, which gives three more events:
-`refused` (n), `change` (epoch, added, removed) and `confirmed` (epoch: a command has returned it).
+The format is in workloads/REPORT.md. The audit's own people tell more: a message's `record`, a
+send's `file` (its hash), and these events.
+
+    refused    n                        A message was refused for good.
+    abandoned  n                        Its sender's store was lost, so it may or may not have gone.
+    saved      sender, n, file          A message's file was fetched, and had this hash.
+    change     epoch, added, removed    What a commit did.
+    confirmed  epoch                    A command returned this epoch.
+    wish       verb, people, asked, epoch    A change was reported done, or with no epoch, never answered.
+    absent     days                     The device was away for so long.
+    restored                            Its store was put back from a backup.
+    gap        record                   It was told that it has missed this record, and those after.
+    rejoined   record                   It came back by this record.
+    doubt      since                    From then until now, nobody that it knew had vouched for the group.
+    revoked                             Its revocation was confirmed.
 """
 
+import argparse
 import json
 import sys
 from array import array
@@ -19,9 +33,18 @@ class Message:
     """All that anyone said about one sender's nth message."""
 
     def __init__(self):
-        self.sent_at = self.hash = self.epoch = None
-        self.acknowledged = self.refused = False
+        self.sent_at = self.hash = self.epoch = self.record = self.file = None
+        self.acknowledged = self.refused = self.abandoned = False
+        self.seen_at = inf
         self.readers = array("I")
+
+
+class Lapse:
+    """What a device was told that it had missed."""
+
+    def __init__(self, record, epoch):
+        self.from_record, self.to_record = record, inf
+        self.after_epoch, self.before_epoch = epoch, inf
 
 
 class Seat:
@@ -30,12 +53,30 @@ class Seat:
     def __init__(self, number):
         self.number, self.tenures, self.inside = number, [], False
         self.heard = {}
-        self.removed_at = []
+        self.removed_at, self.removed_in = [], []
         # The lowest epoch that it decrypted while in each epoch.
         self.oldest_read = {}
+        # Each long absence or restore excuses one lapse.
+        self.excuses, self.lapses, self.lapse = 0, [], None
+        self.restored = False
+        self.revoked_at, self.doubts, self.files = None, [], {}
+
+    def last_epoch(self):
+        return self.tenures[-1][1] if self.tenures else -1
 
     def covers(self, epoch):
         return any(first <= epoch <= last for first, last in self.tenures)
+
+    def blind(self, epoch):
+        """Whether it may have been a member of an epoch that it could not enter."""
+        if self.revoked_at is not None and epoch > self.last_epoch():
+            return True
+        return any(lapse.after_epoch < epoch < lapse.before_epoch for lapse in self.lapses)
+
+    def excused(self, message):
+        if self.revoked_at is not None and message.epoch >= self.last_epoch():
+            return True
+        return any(lapse.from_record <= message.record < lapse.to_record for lapse in self.lapses)
 
 
 class Group:
@@ -43,13 +84,14 @@ class Group:
         self.seats, self.epochs, self.changes = {}, {}, {}
         self.messages = defaultdict(Message)
         self.known_at = defaultdict(lambda: inf)
-        self.removals = set()
+        self.removals, self.wishes = set(), []
 
 
 class Checker:
     """Give it every event with `take`, each device's in its own order, and then call `finish`."""
 
-    def __init__(self):
+    def __init__(self, clock_error=0):
+        self.clock_error = clock_error
         self.groups = defaultdict(Group)
         self.secrets = {}
         self.counts, self.broken, self.examples = Counter(), Counter(), []
@@ -77,16 +119,25 @@ class Checker:
 
     def on_send(self, group, seat, event):
         message = group.messages[event["device"], event["n"]]
-        message.sent_at = event["t"]
+        message.sent_at, message.file = event["t"], event.get("file")
         self.agree(message, "hash", event["hash"], event)
 
     def on_ack(self, group, seat, event):
         message = group.messages[event["device"], event["n"]]
         message.acknowledged = True
-        self.agree(message, "epoch", event["epoch"], event)
+        message.seen_at = min(message.seen_at, event["t"])
+        for field in "epoch", "record":
+            if event.get(field) is not None:
+                self.agree(message, field, event[field], event)
 
     def on_refused(self, group, seat, event):
         group.messages[event["device"], event["n"]].refused = True
+
+    def on_abandoned(self, group, seat, event):
+        group.messages[event["device"], event["n"]].abandoned = True
+
+    def on_saved(self, group, seat, event):
+        seat.files[event["sender"], event["n"]] = event["file"]
 
     def on_decrypt(self, group, seat, event):
         sender, n, epoch = event["sender"], event["n"], event["epoch"]
@@ -94,6 +145,9 @@ class Checker:
         if message.hash != event["hash"] or message.epoch != epoch:
             self.agree(message, "hash", event["hash"], event)
             self.agree(message, "epoch", epoch, event)
+        if "record" in event:
+            self.agree(message, "record", event["record"], event)
+            message.seen_at = min(message.seen_at, event["t"])
         message.readers.append(seat.number)
         if n <= seat.heard.get(sender, 0):
             self.fail("P10", f"after number {seat.heard[sender]} came {event}")
@@ -113,7 +167,8 @@ class Checker:
             self.fail("P5", f"another derived {secret}, but {event}")
         if self.secrets.setdefault(event["secret"], (self.where, epoch)) != (self.where, epoch):
             self.fail("P5", f"the secret of {self.secrets[event['secret']]} again in {event}")
-        last = seat.tenures[-1][1] if seat.tenures else -1
+        self.end_lapse(seat, epoch)
+        last = seat.last_epoch()
         if epoch <= last or seat.inside and epoch != last + 1:
             self.fail("P4", f"after epoch {last} came {event}")
         if seat.inside:
@@ -124,10 +179,13 @@ class Checker:
         self.on_confirmed(group, seat, event)
 
     def on_removed(self, group, seat, event):
-        if not seat.inside or event["epoch"] != seat.tenures[-1][1] + 1:
+        if seat.lapse and event["epoch"] > seat.last_epoch():
+            self.end_lapse(seat, event["epoch"])
+        elif not seat.inside or event["epoch"] != seat.last_epoch() + 1:
             self.fail("P4", f"a member for {seat.tenures}, and then {event}")
         seat.inside = False
         seat.removed_at.append(event["t"])
+        seat.removed_in.append(event["epoch"])
         group.removals.add(event["epoch"])
         self.on_confirmed(group, seat, event)
 
@@ -136,6 +194,42 @@ class Checker:
 
     def on_change(self, group, seat, event):
         group.changes[event["epoch"]] = set(event["added"]), set(event["removed"])
+
+    def on_wish(self, group, seat, event):
+        group.wishes.append(event)
+
+    def on_absent(self, group, seat, event):
+        seat.excuses += event["days"] > 30
+
+    def on_restored(self, group, seat, event):
+        seat.excuses, seat.restored = seat.excuses + 1, True
+
+    def on_gap(self, group, seat, event):
+        if not seat.lapse:
+            seat.lapse = Lapse(event["record"], seat.last_epoch())
+            seat.lapses.append(seat.lapse)
+            self.use_excuse(seat, event)
+
+    def on_rejoined(self, group, seat, event):
+        if seat.lapse:
+            seat.lapse.to_record = event["record"]
+        else:
+            self.use_excuse(seat, event)
+
+    def use_excuse(self, seat, event):
+        seat.excuses -= 1
+        if seat.excuses < 0:
+            self.fail("P11", f"neither away for 30 days nor restored, yet {event}")
+
+    def end_lapse(self, seat, epoch):
+        if seat.lapse:
+            seat.lapse.before_epoch, seat.lapse, seat.inside = epoch, None, False
+
+    def on_doubt(self, group, seat, event):
+        seat.doubts.append((event["since"], event["t"]))
+
+    def on_revoked(self, group, seat, event):
+        seat.revoked_at = event["t"]
 
     def finish(self):
         for self.where, group in self.groups.items():
@@ -147,6 +241,10 @@ class Checker:
             self.check_epochs(group, members)
             self.check_removals(group)
             self.check_messages(group, members)
+            self.check_holes(group)
+            self.check_wishes(group)
+            self.check_revocations(group)
+            self.counts["acknowledged"] += sum(it.acknowledged for it in group.messages.values())
             self.counts["commits"] += max(len(group.epochs) - 1, 0)
         return self
 
@@ -156,13 +254,15 @@ class Checker:
             if epoch not in group.epochs:
                 self.fail("P3", f"no member entered epoch {epoch}")
         for device, seat in group.seats.items():
-            if seat.inside and seat.tenures[-1][1] != latest:
+            if seat.lapse:
+                self.fail("P11", f"{device} never came back from its gap")
+            elif seat.inside and seat.last_epoch() != latest and seat.revoked_at is None:
                 self.fail("P4", f"{device} ended in epoch {seat.tenures[-1][1]} of {latest}")
         names = list(group.seats)
         for epoch, (added, removed) in group.changes.items():
             before, after = ({names[seat] for seat in members[e]} for e in (epoch - 1, epoch))
-            if after != before - removed | added:
-                wrong = after ^ (before - removed | added)
+            unsure = {name for name, seat in group.seats.items() if seat.blind(epoch - 1) or seat.blind(epoch)}
+            if wrong := (after ^ (before - removed | added)) - unsure:
                 self.fail("P1", f"the commit for epoch {epoch} did not take effect for {wrong}")
 
     def check_removals(self, group):
@@ -175,11 +275,11 @@ class Checker:
         for key, message in group.messages.items():
             if message.epoch is not None and message.sent_at is not None:
                 for removal in removals[bisect_left(removals, message.epoch + 1) :][:1]:
-                    if group.known_at[removal] < message.sent_at:
+                    if group.known_at[removal] + self.clock_error < message.sent_at:
                         self.fail("P7", f"{key} was sent after removal {removal}, under older keys")
 
     def check_messages(self, group, members):
-        names = list(group.seats)
+        names, seats = list(group.seats), list(group.seats.values())
         for key, message in group.messages.items():
             sender = group.seats.get(key[0])
             if message.sent_at is None:
@@ -187,26 +287,75 @@ class Checker:
             elif message.epoch is None:
                 self.counts["moot"] += 1
                 lost_seat = not sender.inside or any(t >= message.sent_at for t in sender.removed_at)
-                if not lost_seat:
+                if message.acknowledged:
+                    self.fail("P9", f"{key} was called saved, and nobody has it")
+                elif not (lost_seat or message.abandoned or sender.revoked_at is not None):
                     self.fail("P12", f"{key} was never acknowledged, though its sender is a member")
             else:
                 if message.refused:
                     self.fail("P3", f"{key} was refused, and yet appeared")
-                if not message.acknowledged:
+                if not (message.acknowledged or message.abandoned or sender.revoked_at is not None):
                     self.fail("P12", f"{key} was delivered, and its sender never learned so")
-                if not sender.covers(message.epoch):
+                if not (sender.covers(message.epoch) or sender.blind(message.epoch)):
                     self.fail("P7", f"{key} is from no member of epoch {message.epoch}")
                 owed = members[message.epoch] - {sender.number} - set(message.readers)
-                if owed:
+                if owed := [seat for seat in owed if not seats[seat].excused(message)]:
                     some = [names[seat] for seat in owed][:5]
                     self.fail("P9", f"{key}, epoch {message.epoch}, missed {len(owed)}: {some}")
+                for reader in message.readers if message.file else ():
+                    if seats[reader].files.get(key) != message.file:
+                        self.fail("files", f"{names[reader]} has {seats[reader].files.get(key)} for {key}")
+                if any(since <= message.sent_at and message.seen_at < end for since, end in sender.doubts):
+                    self.fail("vouching", f"{key} went into a group that nobody known had vouched for")
+
+    def check_holes(self, group):
+        """Where a sender's message is missing between two that arrived, it was removed in between."""
+        numbers = defaultdict(list)
+        for device, n in group.messages:
+            numbers[device].append(n)
+        for device, seat in group.seats.items():
+            removals = seat.removed_in + [epoch for epoch, (_, gone) in group.changes.items() if device in gone]
+            before, hole = None, None
+            for n in sorted(numbers[device]):
+                message = group.messages[device, n]
+                if message.epoch is not None:
+                    if hole and not any(before < epoch <= message.epoch for epoch in removals):
+                        self.fail("P10", f"{device}'s number {hole} was dropped, though it kept its seat")
+                    before, hole = message.epoch, None
+                # An old copy may still think that it is out of the group, and say so.
+                elif before is not None and not (message.abandoned or message.refused and seat.restored and removals):
+                    hole = n
+
+    def check_wishes(self, group):
+        for wish in group.wishes:
+            epoch = wish["epoch"]
+            if epoch is None:
+                self.fail("P14", f"no answer to {wish}")
+            elif wish["verb"] == "rotate" and group.known_at[epoch] < wish["asked"]:
+                self.fail("P14", f"an epoch older than the request is the answer to {wish}")
+            else:
+                for seat in (group.seats.get(name, Seat(None)) for name in wish["people"]):
+                    if not seat.blind(epoch) and seat.covers(epoch) != (wish["verb"] in ("add", "rotate")):
+                        self.fail("P14", f"called done, but without effect: {wish}")
+
+    def check_revocations(self, group):
+        """Whatever is sent once a revocation is confirmed is under keys that the device never had."""
+        for device, seat in group.seats.items():
+            if seat.revoked_at is not None and seat.tenures:
+                out = min((epoch for epoch, (_, gone) in group.changes.items() if device in gone), default=inf)
+                for key, message in group.messages.items():
+                    if message.epoch is None or message.sent_at is None:
+                        continue
+                    too_early = message.epoch < out and message.sent_at > seat.revoked_at
+                    if too_early or key[0] == device and message.epoch >= out:
+                        self.fail("revocation", f"{device} left at epoch {out}, yet {key} is in {message.epoch}")
 
     def summary(self):
         count = self.counts
-        return (
-            f"{count['ack']} acknowledged, {count['moot']} moot, {count['decrypt']} decrypted, "
-            f"{count['commits']} commits, {count['removed']} removals"
-        )
+        words = dict(acknowledged="acknowledged", moot="moot", decrypt="decrypted", commits="commits")
+        words |= dict(removed="removals", wish="changes answered", saved="files saved", restored="restores")
+        words |= dict(gap="gaps", rejoined="rejoins", revoked="seats revoked")
+        return ", ".join(f"{count[kind]} {word}" for kind, word in words.items() if count[kind])
 
     def problems(self):
         """What broke. A history with nothing in it to check is no pass."""
@@ -215,14 +364,16 @@ class Checker:
         return totals + self.examples + [f"the history has no {kind}" for kind in empty]
 
 
-def check(events):
-    checker = Checker()
+def check(events, clock_error=0):
+    checker = Checker(clock_error)
     for event in events:
         checker.take(event)
     return checker.finish()
 
 
 if __name__ == "__main__":
-    verdict = check(map(json.loads, sys.stdin))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--clock-error", type=float, default=0, help="seconds, between the machines that recorded")
+    verdict = check(map(json.loads, sys.stdin), parser.parse_args().clock_error)
     print(verdict.summary(), *verdict.problems(), sep="\n")
     sys.exit(bool(verdict.problems()))

@@ -5,59 +5,139 @@ from math import inf
 from check import check
 
 
-def doctorings(history):
-    """Yields what was done, the promise that it breaks, and the history that results."""
+def seat(event):
+    return event["device"], event["group"]
 
-    def find(kind, test=lambda event: True):
-        return next(event for event in history if event["event"] == kind and test(event))
 
-    def seat(event):
-        return event["device"], event["group"]
+def message(event):
+    return event["group"], event.get("sender", event["device"]), event.get("n")
 
-    def without(test):
-        return [event for event in history if not test(event)]
 
-    def swap(old, *new):
-        return [e for event in history for e in (new if event is old else [event])]
+def is_message(event, of):
+    return "sender" in event and message(event) == message(of)
 
-    def is_message(event, of):
-        return (event["group"], event.get("sender"), event.get("n")) == (of["group"], of["sender"], of["n"])
 
-    read = find("decrypt", lambda event: event["n"] > 3)
-    earlier = find("decrypt", lambda e: seat(e) == seat(read) and e["sender"] == read["sender"])
-    later = find("decrypt", lambda e: seat(e) == seat(read) and e["sender"] == read["sender"] and e["n"] > earlier["n"])
-    removal = find("removed", lambda event: event["epoch"] > 2)
-    entry = find("epoch", lambda event: seat(event) == seat(removal))
+class Patient:
+    """A sound history, and ways to spoil a copy of it."""
+
+    def __init__(self, history):
+        self.history = history
+
+    def find(self, kind, test=lambda event: True):
+        return next(event for event in self.history if event["event"] == kind and test(event))
+
+    def without(self, test):
+        return [event for event in self.history if not test(event)]
+
+    def swap(self, old, *new):
+        return [e for event in self.history for e in (new if event is old else [event])]
+
+    def swallow(self, read):
+        """Leaves nothing of a message but its sending."""
+        return self.without(lambda event: event["event"] != "send" and message(event) == message(read))
+
+
+# Each of these yields what was done, the promise that it breaks, and the history that results.
+
+
+def blackbox(it, history):
+    read = it.find("decrypt", lambda event: event["n"] > 3)
+    earlier = it.find("decrypt", lambda e: seat(e) == seat(read) and e["sender"] == read["sender"])
+    later = it.find("decrypt", lambda e: seat(e) == seat(read) and e["sender"] == read["sender"] and e["n"] > earlier["n"])
+    removal = it.find("removed", lambda event: event["epoch"] > 2)
+    entry = it.find("epoch", lambda event: seat(event) == seat(removal))
     stay = [event for event in history if event["event"] == "epoch" and seat(event) == seat(history[0])]
-    old = find("ack", lambda event: event["group"] == removal["group"] and event["epoch"] < removal["epoch"])
-    old_send = find("send", lambda event: seat(event) == seat(old) and event["n"] == old["n"])
-    joiner = find("change", lambda event: event["added"])
+    old = it.find("ack", lambda event: event["group"] == removal["group"] and event["epoch"] < removal["epoch"])
+    old_send = it.find("send", lambda event: seat(event) == seat(old) and event["n"] == old["n"])
+    joiner = it.find("change", lambda event: event["added"])
     accepted = dict(removal, event="confirmed", t=0)
     stale = dict(read, device=stay[0]["device"], group=removal["group"], n=inf, epoch=removal["epoch"] - 1)
 
-    yield "an added device never joins", "P1", without(lambda e: seat(e) == (joiner["added"][0], joiner["group"]))
-    yield "two commits for an epoch", "P3", swap(entry, dict(entry, commit="00"))
+    yield "an added device never joins", "P1", it.without(lambda e: seat(e) == (joiner["added"][0], joiner["group"]))
+    yield "two commits for an epoch", "P3", it.swap(entry, dict(entry, commit="00"))
     yield "a refused message appears", "P3", history + [dict(old, event="refused")]
-    yield "an epoch is skipped", "P4", swap(stay[2])
-    yield "a device rolls back", "P4", swap(stay[2], stay[2], stay[1], stay[2])
-    yield "a device is left behind", "P4", swap(stay[-1])
-    yield "members' secrets differ", "P5", swap(entry, dict(entry, secret="00"))
+    yield "an epoch is skipped", "P4", it.swap(stay[2])
+    yield "a device rolls back", "P4", it.swap(stay[2], stay[2], stay[1], stay[2])
+    yield "a device is left behind", "P4", it.swap(stay[-1])
+    yield "members' secrets differ", "P5", it.swap(entry, dict(entry, secret="00"))
     yield "a secret is used again", "P5", [dict(e, secret="00") for e in history]
     stolen = dict(read, device=removal["device"], group=removal["group"], epoch=removal["epoch"])
-    yield "a removed device decrypts", "P6", swap(removal, removal, stolen)
-    yield "old keys are used after a removal", "P7", swap(old_send, dict(old_send, t=inf), accepted)
+    yield "a removed device decrypts", "P6", it.swap(removal, removal, stolen)
+    yield "old keys are used after a removal", "P7", it.swap(old_send, dict(old_send, t=inf), accepted)
     yield "an old message is served after a removal", "P7", history + [stale]
-    yield "one member misses a message", "P9", swap(read)
-    yield "an acknowledged message vanishes", "P9", without(lambda event: is_message(event, read))
-    yield "a message is altered", "P9", swap(read, dict(read, hash="00"))
-    yield "a message is forged", "P9", swap(read, read, dict(read, n=inf))
-    yield "a message comes twice", "P10", swap(read, read, read)
+    yield "one member misses a message", "P9", it.swap(read)
+    yield "an acknowledged message vanishes", "P9", it.without(lambda event: is_message(event, read))
+    yield "a message is altered", "P9", it.swap(read, dict(read, hash="00"))
+    yield "a message is forged", "P9", it.swap(read, read, dict(read, n=inf))
+    yield "a message comes twice", "P10", it.swap(read, read, read)
     yield "messages change places", "P10", [later if e is earlier else earlier if e is later else e for e in history]
     yield "a send never ends", "P12", history + [dict(stay[0], event="send", n=inf, hash="00")]
 
 
-def examine(history):
+def expiry(it, history):
+    gap = it.find("gap", lambda event: any(e["event"] == "decrypt" and seat(e) == seat(event) for e in history))
+    back = it.find("rejoined", lambda event: seat(event) == seat(gap))
+    before = it.find("decrypt", lambda event: seat(event) == seat(gap) and event["record"] < gap["record"])
+    after = it.find("decrypt", lambda event: seat(event) == seat(gap) and event["record"] > back["record"])
+    doubt = it.find("doubt")
+    held = it.find("ack", lambda event: seat(event) == seat(doubt) and event["t"] > doubt["t"])
+
+    yield "a gap at 29.9 days", "P11", [dict(e, days=29.9) if e["event"] == "absent" else e for e in history]
+    yield "a gap is not announced", "P4", it.without(lambda event: event["event"] == "gap")
+    later = history[history.index(gap) + 1 :]
+    yield "a device never rejoins", "P11", it.without(lambda event: seat(event) == seat(gap) and event in later)
+    yield "a message before the gap is missed", "P9", it.swap(before)
+    yield "a message after the rejoin is missed", "P9", it.swap(after)
+    yield "a message is sent in doubt", "vouching", it.swap(held, dict(held, t=doubt["since"]))
+
+
+def files(it, history):
+    saved = it.find("saved")
+    yield "a file is altered", "files", it.swap(saved, dict(saved, file="00"))
+    yield "one member cannot fetch a file", "files", it.swap(saved)
+
+
+def backups(it, history):
+    gap = it.find("gap")
+    abandoned = {message(event) for event in history if event["event"] == "abandoned"}
+    acks = {message(event): event["epoch"] for event in history if event["event"] == "ack"}
+    restored = {seat(event) for event in history if event["event"] == "restored"}
+
+    def amid_others(event):
+        group, sender, n = message(event)
+        neighbours = {acks.get((group, sender, n + step)) for step in (-1, 1)}
+        return (sender, group) in restored and message(event) not in abandoned and neighbours == {event["epoch"]}
+
+    read = it.find("decrypt", amid_others)
+    yield "a copy sends a message again", "P10", it.swap(read, read, dict(read, record=inf))
+    yield "a copy swallows a message", "P10", it.swallow(read)
+    yield "a gap with no restore", "P11", it.without(lambda e: e["event"] == "restored" and seat(e) == seat(gap))
+
+
+def revocation(it, history):
+    revoked = it.find("revoked")
+    out = it.find("change", lambda e: e["group"] == revoked["group"] and revoked["device"] in e["removed"])
+    yield "a message follows under keys that it has", "revocation", it.swap(revoked, dict(revoked, t=0))
+    stays = [dict(e, removed=[]) if e["event"] == "change" and e["epoch"] == out["epoch"] else e for e in history]
+    yield "it is never removed", "revocation", stays
+    late = [dict(revoked, event=kind, n=inf, hash="00", epoch=out["epoch"]) for kind in ("send", "ack")]
+    yield "it sends after its removal", "revocation", history + late
+
+
+def storm(it, history):
+    rotation, addition, removal = (it.find("wish", lambda e: e["verb"] == verb) for verb in ("rotate", "add", "remove"))
+    yield "a request starves", "P14", it.swap(rotation, dict(rotation, epoch=None))
+    yield "an old commit passes for a rotation", "P14", it.swap(rotation, dict(rotation, asked=inf))
+    yield "an addition adds nobody", "P14", it.swap(addition, dict(addition, people=["nobody"]))
+    yield "a removal removes nobody", "P14", it.swap(removal, dict(removal, people=[removal["device"]]))
+
+
+DOCTORINGS = {it.__name__: it for it in (blackbox, expiry, files, backups, revocation, storm)} | {"resize": files}
+
+
+def examine(scene, history):
     """Returns a summary, and the doctorings that went unnoticed."""
-    caught = {what: check(doctored).broken[promise] for what, promise, doctored in doctorings(history)}
+    doctorings = DOCTORINGS[scene](Patient(history), history)
+    caught = {what: check(doctored).broken[promise] for what, promise, doctored in doctorings}
     missed = [f"unnoticed: {what}" for what, count in caught.items() if not count]
     return f"{len(caught) - len(missed)} of {len(caught)} doctored histories caught", missed

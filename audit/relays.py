@@ -1,11 +1,16 @@
-"""Five real relay processes, and the harm that can be done to them from outside."""
+"""Real relay processes, their operator, and the harm that can be done to them from outside."""
 
+import json
 import random
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from http.client import HTTPConnection, HTTPException
+
+import cable
+from clock import Clock
 
 REGIONS = ["east", "east", "west", "west", "south"]
 # Small enough that, within a minute, history leaves the log and is read from the archive.
@@ -22,18 +27,31 @@ seal_age_s = 3
 """
 
 
+def wait_until(test, what, seconds=90):
+    deadline = time.monotonic() + seconds
+    while not test():
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"not within {seconds} s: {what}")
+        time.sleep(0.2)
+
+
 class Relay:
-    def __init__(self, hawser, folder, host):
-        self.hawser, self.folder, self.host = hawser, folder, host
-        self.data, self.process = folder / "data", None
+    def __init__(self, hawser, federation, name, host):
+        self.hawser, self.name, self.host = hawser, name, host
+        self.folder = federation / "nodes" / name
+        self.data, self.process = self.folder / "data", None
+        self.clock = Clock(federation, name)
         self.old_disks = []
-        with open(folder / "relay.toml", "a") as config:
-            config.write(SETTINGS)
+        self.configure(lambda text: text + SETTINGS)
+
+    def configure(self, edit):
+        config = self.folder / "relay.toml"
+        config.write_text(edit(config.read_text()))
 
     def start(self):
         command = [self.hawser, "relay", "--config", self.folder / "relay.toml"]
         with open(self.folder / "log", "a") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.clock.environment)
 
     def kill(self):
         if self.process:
@@ -41,15 +59,23 @@ class Relay:
             self.process.wait()
         self.process = None
 
-    def ready(self):
+    def get(self, path):
+        """The body of a 200, or None."""
         if self.process.poll() is not None:
-            raise RuntimeError(f"relay {self.folder.name} exited by itself")
+            raise RuntimeError(f"relay {self.name} exited by itself")
         try:
             connection = HTTPConnection(self.host, 7402, timeout=2)
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == 200
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read() if response.status == 200 else None
         except (OSError, HTTPException):
-            return False
+            return None
+
+    def ready(self):
+        return self.get("/readyz") is not None
+
+    def connections(self):
+        return json.loads(self.get("/status") or "{}").get("connections", 0)
 
     def back_up(self):
         """Copies the disk of a stopped relay. The copy stays, to be searched for plaintext."""
@@ -75,49 +101,93 @@ class Relay:
 
 
 class Relays:
-    def __init__(self, hawser, federation):
-        network = f"127.{random.randrange(2, 250)}.{random.randrange(250)}"
-        nodes = [(f"{region}-{n}", region, f"{network}.{n + 1}") for n, region in enumerate(REGIONS)]
+    def __init__(self, hawser, federation, regions):
+        self.hawser, self.federation = hawser, federation
+        self.network = f"127.{random.randrange(2, 250)}.{random.randrange(250)}"
+        self.named, self.cable = 0, None
+        nodes = self.name(regions)
         options = [f"--node={','.join(node)}" for node in nodes]
         subprocess.run([hawser, "init", federation, *options], check=True, capture_output=True)
-        self.all = [Relay(hawser, federation / "nodes" / name, host) for name, _, host in nodes]
+        self.all = [Relay(hawser, federation, name, host) for name, _, host in nodes]
+        self.clock = Clock(federation, "operator")
+
+    def name(self, regions):
+        numbers = range(self.named, self.named + len(regions))
+        self.named += len(regions)
+        return [(f"{region}-{n}", region, f"{self.network}.{n + 1}") for n, region in zip(numbers, regions)]
+
+    def admin(self, *words, seconds=120):
+        """What `hawser admin` prints, or None if it failed or was killed after `seconds`."""
+        command = [self.hawser, "admin", "--federation", self.federation, *words]
+        with open(self.federation / "admin.log", "a") as log:
+            print(*words, file=log, flush=True)
+            options = dict(stdout=subprocess.PIPE, stderr=log, text=True, env=self.clock.environment)
+            try:
+                return subprocess.run(command, timeout=seconds, check=True, **options).stdout
+            except (subprocess.TimeoutExpired, subprocess.CalledProcessError):
+                return None
+
+    def order(self, *words):
+        """Repeats a command, as the guide says that one may."""
+        wait_until(lambda: self.admin(*words) is not None, f"admin {words}")
+
+    def certify(self, regions):
+        """Starts new relays, which are not members yet."""
+        nodes = self.name(regions)
+        self.order("certify", *map(",".join, nodes))
+        new = [Relay(self.hawser, self.federation, name, host) for name, _, host in nodes]
+        self.all += new
+        for relay in new:
+            relay.start()
+        wait_until(lambda: all(relay.get("/healthz") is not None for relay in new), "new relays start")
+        return new
+
+    def forget(self, relays):
+        """Switches relays off for good, and gives the rest the operator's list."""
+        for relay in relays:
+            relay.kill()
+            self.all.remove(relay)
+        for relay in self.all:
+            shutil.copy(self.federation / "federation.toml", relay.folder)
+
+    def lay_cable(self, island):
+        """Before the start, leads all of a relay's links to its peers through `self.cable`."""
+        addresses = []
+        for relay in self.all:
+            peers = [peer for peer in self.all if peer is not relay and island in (peer, relay)]
+            lines = "".join(f'"{peer.name}" = "{peer.host}:7403"\n' for peer in peers)
+            relay.configure(lambda text: text.replace("[dial]\n", "[dial]\n" + lines))
+            addresses += [f"{relay.host}:7403", f"{relay.host}:7401"]
+        self.cable = subprocess.Popen([sys.executable, cable.__file__, *addresses])
 
     def mend(self):
         """Brings back every relay. None is struck again before all are ready, as the promise asks."""
         for relay in self.all:
             relay.mend()
-        deadline = time.monotonic() + 90
-        while not all(relay.ready() for relay in self.all):
-            if time.monotonic() > deadline:
-                raise RuntimeError("the relays were not all ready within 90 s")
-            time.sleep(0.2)
+        wait_until(lambda: all(relay.ready() for relay in self.all), "all relays are ready")
 
-    def torment(self, draw):
-        """Damages at most two disks at once, and in the end destroys two relays for good."""
-        rounds = [
-            ["kill"] * 5,
-            ["pause", "wipe"],
-            ["roll back", "roll back"],
-            ["pause", "pause", "pause"],
-            ["wipe", "wipe"],
-            ["kill", "kill", "kill", "roll back", "wipe"],
-            ["pause", "roll back"],
-            ["kill", "kill"],
-        ]
-        for faults in rounds[:1] + draw.sample(rounds[1:], len(rounds) - 1):
+    def heal(self):
+        """The same, and waits as the guide says to before the next disk is emptied."""
+        self.mend()
+        wait_until(lambda: "outlasts any minority" in (self.admin("status") or ""), "history is safe")
+
+    def torment(self, draw, rounds):
+        """Each round is a list of faults, which strike different relays at once."""
+        for faults in rounds:
             time.sleep(draw.uniform(3, 5))
+            if {"wipe", "roll back"} & set(faults):
+                self.heal()
             for relay, fault in zip(draw.sample(self.all, len(faults)), faults):
                 relay.strike(fault, draw)
             time.sleep(draw.uniform(1, 4))
             self.mend()
-        time.sleep(2)
-        for relay in draw.sample(self.all, 2):
-            relay.strike("wipe", draw)
-        time.sleep(8)
 
     def stop(self):
         """Kills them all, and returns the names of any that had exited by themselves."""
-        exited = [r.folder.name for r in self.all if r.process and r.process.poll() is not None]
+        exited = [r.name for r in self.all if r.process and r.process.poll() is not None]
         for relay in self.all:
             relay.kill()
+        if self.cable:
+            self.cable.kill()
+            self.cable.wait()
         return exited

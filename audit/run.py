@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays every audit workload and the black-box run side by side, and checks each. See README.md."""
+"""Plays the audit's workloads and scenes side by side, and checks each. See README.md."""
 
 import argparse
 import json
@@ -8,12 +8,17 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-import blackbox
+import costs
 import doctor
 from check import check
+from port import Port
+from relays import REGIONS, Relays
+from scenes import SCENES
+from search import blindness, leaks
 
 WORKLOADS = sorted((Path(__file__).parent / "workloads").glob("*.toml"))
 # So that faults also meet snapshots, trimmed logs and history that only the archive has.
@@ -40,18 +45,39 @@ def play_workload(binaries, folder, seed, workload):
     struck = sum(bool(fault["nodes"]) for fault in report["faults"])
     if not struck:
         problems.append("no fault struck")
-    return f"{verdict.summary()}, {struck} of {len(report['faults'])} faults struck", problems
+    summary = f"{verdict.summary()}, {struck} of {len(report['faults'])} faults struck"
+    if workload.stem == costs.WORKLOAD:
+        remark, more = costs.examine(report)
+        return f"{summary}; {remark}", problems + more
+    return summary, problems
 
 
-def play_blackbox(binaries, folder, seed):
+def play_scene(binaries, folder, seed, name):
+    scene, hawser, federation = SCENES[name], binaries / "hawser", folder / "federation"
+    port = Port(hawser, folder, federation, seed)
+    relays = Relays(hawser, federation, getattr(scene, "REGIONS", REGIONS))
     try:
-        summary, problems, history = blackbox.play(binaries / "hawser", folder, seed)
+        remark = scene.play(port, relays, random.Random(seed))
+        summary, problems, history = port.judge()
     except RuntimeError as error:
-        return "did not finish", [str(error)]
+        return "did not finish", [str(error), *(it for person in port.people for it in person.problems[:2])]
+    finally:
+        exited = relays.stop()
+    problems += [f"relay {name} exited by itself" for name in exited] + leaks(folder) + blindness(federation)
+    problems += [f"the history has no {kind}" for kind in set(scene.SHOWS) - {it["event"] for it in history}]
     if problems:
         return summary, problems
-    caught, missed = doctor.examine(history)
-    return f"{summary}; {caught}", missed
+    caught, missed = doctor.examine(name, history)
+    return "; ".join(filter(None, [summary, remark, caught])), missed
+
+
+def play(how, binaries, folder, *more):
+    """Keeps a run's folder only as evidence."""
+    began = time.monotonic()
+    summary, problems = how(binaries, folder, *more)
+    if not problems:
+        shutil.rmtree(folder)
+    return f"{summary} ({time.monotonic() - began:.0f} s)", problems
 
 
 def main():
@@ -59,17 +85,18 @@ def main():
     parser.add_argument("binaries", type=Path, help="the folder with hawser and hawser-load")
     parser.add_argument("only", nargs="*", help="names of runs; all by default")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
+    parser.add_argument("--jobs", type=int, default=7, help="how many runs at once")
     args = parser.parse_args()
-    runs = {path.stem: (play_workload, path) for path in WORKLOADS} | {"blackbox": (play_blackbox,)}
+    runs = {name: (play_scene, name) for name in SCENES} | {path.stem: (play_workload, path) for path in WORKLOADS}
     runs = {name: runs[name] for name in args.only or runs}
     out = Path(tempfile.mkdtemp(prefix="hawser-audit-"))
     print(f"Seed {args.seed}. This takes a few minutes.", flush=True)
 
     failed = False
-    with ProcessPoolExecutor(len(runs)) as pool:
+    with ProcessPoolExecutor(args.jobs) as pool:
         results = {
-            name: pool.submit(play, args.binaries.resolve(), out / name, args.seed, *more)
-            for name, (play, *more) in runs.items()
+            name: pool.submit(play, how, args.binaries.resolve(), out / name, args.seed, what)
+            for name, (how, what) in runs.items()
         }
         for name, result in results.items():
             summary, problems = result.result()

@@ -1,0 +1,41 @@
+"""Forty people change one group in the same instant, again and again, as relays fail. None may starve."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from port import together
+from relays import REGIONS
+
+SHOWS = ["wish"]
+ROUNDS = [["kill"], ["pause", "pause"], ["kill"] * 5, ["wipe", "kill"], ["pause"] * 3, ["roll back", "pause"]]
+
+
+def play(port, relays, draw):
+    relays.mend()
+    everyone = port.enrol(40, REGIONS)
+    hall = port.create(everyone[0], everyone[1:32])
+    inside, outside = everyone[:32], everyone[32:]
+    port.settle(inside)
+
+    for faults in ROUNDS:
+        draw.shuffle(inside)
+        leavers, removed, removers, adders = inside[:3], inside[3:8], inside[8:13], inside[13:21]
+        deeds = {person: ["rotate"] for person in inside}
+        deeds |= {person: ["leave"] for person in leavers}
+        deeds |= {person: ["remove", target.name] for person, target in zip(removers, removed)}
+        deeds |= {person: ["add", target.name] for person, target in zip(adders, outside)}
+
+        def ask(person):
+            person.change(hall, *deeds[person], patient=True)
+            person.send(hall)
+
+        with ThreadPoolExecutor() as beside:
+            storm = beside.submit(together, inside, ask)
+            time.sleep(draw.uniform(0.05, 0.4))
+            for relay, fault in zip(draw.sample(relays.all, len(faults)), faults):
+                relay.strike(fault, draw)
+            time.sleep(draw.uniform(1, 4))
+            relays.heal()
+            storm.result()
+        inside, outside = inside[8:] + outside, inside[:8]
+        port.settle(everyone)
