@@ -132,7 +132,7 @@ def storm(it, history):
     yield "a removal removes nobody", "P14", it.swap(removal, dict(removal, people=[removal["device"]]))
 
 
-DOCTORINGS = {it.__name__: it for it in (blackbox, expiry, files, backups, revocation, storm)} | {"resize": files}
+DOCTORINGS = {it.__name__: it for it in (blackbox, expiry, files, backups, revocation, storm)} | dict(resize=files, upkeep=files)
 
 
 def examine(scene, history):

@@ -160,6 +160,10 @@ class Relays:
             addresses += [f"{relay.host}:7403", f"{relay.host}:7401"]
         self.cable = subprocess.Popen([sys.executable, cable.__file__, *addresses])
 
+    def set_clocks(self, days):
+        for it in [self, *self.all]:
+            it.clock.set(days)
+
     def mend(self):
         """Brings back every relay. None is struck again before all are ready, as the promise asks."""
         for relay in self.all:

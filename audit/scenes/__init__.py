@@ -4,6 +4,6 @@ It is given five relays that have not started, unless its `REGIONS` says otherwi
 events without which it has shown nothing.
 """
 
-from . import backups, blackbox, expiry, files, resize, revocation, storm
+from . import backups, blackbox, expiry, files, resize, revocation, storm, upkeep
 
-SCENES = {it.__name__.split(".")[1]: it for it in (blackbox, expiry, resize, files, revocation, backups, storm)}
+SCENES = {it.__name__.split(".")[1]: it for it in (blackbox, expiry, resize, files, revocation, backups, storm, upkeep)}

@@ -15,8 +15,8 @@ def stored(relays):
 def play(port, relays, draw):
     def skip_to(day):
         time.sleep(5)
-        for clock in [port.clock, relays.clock, *(relay.clock for relay in relays.all)]:
-            clock.set(day)
+        relays.set_clocks(day)
+        port.clock.set(day)
         time.sleep(5)
 
     def mislead(day, wrong, days):

@@ -48,6 +48,10 @@ fn every_promise_holds_under_every_fault() {
     ] {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
     }
+    // Users confirm whatever they are asked to, which would hide a device that always asks.
+    let asked = |what| coverage.hits(&format!("recovery: a user has to confirm {what}"));
+    let asked = asked("being added again") + asked("a rejoin");
+    assert!(asked * 25 <= coverage.hits("device: joins"), "users are asked too often:\n{coverage}");
 }
 
 #[test]
