@@ -119,7 +119,7 @@ impl Sequencer {
 
     fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
         if let Some(backer) = request.backer() {
-            let person = self.state.vouched(backer)?.parsed().grant.person;
+            let person = self.owner(backer)?;
             let enrolling = matches!(request, DeviceRequest::Enrol(_));
             if enrolling && self.state.devices_of(&person).count() >= PERSON_DEVICES {
                 let detail = format!("after {PERSON_DEVICES} devices, ask for an invitation");
@@ -133,7 +133,7 @@ impl Sequencer {
                 (device, Action::Stock { device, batch, one_time, last_resort, expires_ms })
             }
             DeviceRequest::Claim(Claim { id, device }) => {
-                let person = self.state.vouched(origin.device)?.parsed().grant.person;
+                let person = self.owner(origin.device)?;
                 (device, Action::Claim { device, claimer: origin.device, person, id })
             }
             DeviceRequest::Revoke(revocation, _) => (revocation.device, Action::Revoke(revocation)),

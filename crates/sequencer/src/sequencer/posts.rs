@@ -23,13 +23,7 @@ impl Sequencer {
 
     /// Whose device this is, if it is enrolled and not revoked.
     pub fn owner(&self, device: DeviceId) -> Result<String, Denial> {
-        match self.state.active(device) {
-            // The device's own shard may be behind on this node.
-            Err(denial) if denial.reason == Reason::UnknownDevice => {
-                Err(Reason::Unavailable.because(denial))
-            }
-            found => Ok(found?.parsed().grant.person),
-        }
+        Ok(self.state.vouched(device)?.parsed().grant.person)
     }
 
     pub(super) fn post_by(&mut self, origin: Origin, dated: DatedPost) -> Result<(), Denial> {
@@ -60,7 +54,7 @@ impl Sequencer {
             desk.turns.volunteer(origin);
             self.schedule(group);
         } else if desk.tip.policy.post() == Who::Admins {
-            let person = self.state.vouched(sender)?.parsed().grant.person;
+            let person = self.owner(sender)?;
             if !self.desk(group)?.tip.policy.may_post(&person) {
                 return Err(Reason::Forbidden.because("only admins may post in this group"));
             }
