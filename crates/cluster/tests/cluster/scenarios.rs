@@ -1,5 +1,9 @@
 //! One fault at a time, on the simulated clock: how long things take, and what must not happen.
 
+mod changes;
+mod clocks;
+mod restarts;
+
 use std::time::Duration;
 
 use hawser_cluster::sim::{Backup, Weather};
@@ -248,75 +252,6 @@ fn a_rolling_restart_stalls_writes_for_under_a_second() {
 }
 
 #[test]
-fn growing_from_three_to_nine_and_back_stalls_writes_for_under_a_second() {
-    let mut world = World::serving(10, 3, 3);
-    for id in 3..9 {
-        world.start(NodeId(id));
-        world.cluster(NodeId(id % 3)).change_nodes(Change::Add(node(id))).unwrap();
-    }
-    world.run_until("nine serve", secs(10), World::all_serve);
-    world.run(secs(1));
-    assert_eq!(world.cluster(NodeId(8)).status().spare_nodes, 4);
-
-    world.cluster(NodeId(8)).change_nodes(Change::Drain(NodeId(0))).unwrap();
-    world.run(secs(3));
-    assert!(!world.cluster(NodeId(0)).serving() && world.leader(0) != Some(NodeId(0)));
-    for id in ids(0..6) {
-        world.cluster(NodeId(7)).change_nodes(Change::Remove(id)).unwrap();
-    }
-    world.run_until("six have no votes", secs(10), |world| {
-        world.processes[&NodeId(7)].cluster.status().nodes[..6].iter().all(|it| it.votes == 0)
-    });
-    ids(0..6).into_iter().for_each(|id| world.kill(id));
-    world.run(secs(2));
-    let stall = world.longest_stall();
-    assert!(stall < secs(1), "{stall:?}");
-    world.drain(&ids(6..9), secs(1));
-}
-
-#[test]
-fn votes_change_only_when_the_application_completes_the_changes() {
-    let mut world = World::serving(13, 3, 2);
-    world.holds_changes = true;
-    world.start(NodeId(3));
-    world.cluster(NodeId(1)).change_nodes(Change::Add(node(3))).unwrap();
-    world.cluster(NodeId(1)).change_nodes(Change::Remove(NodeId(0))).unwrap();
-    let ends = |world: &mut World| {
-        let nodes = world.cluster(NodeId(2)).status().nodes;
-        [0, 3].map(|node| (nodes[node].standing, nodes[node].votes))
-    };
-    world.run(secs(10));
-    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
-    assert!(world.cluster(NodeId(3)).status().shards.iter().all(|shard| shard.applied > 0));
-
-    // A cold start gives the joiner no vote either.
-    ids(0..4).into_iter().for_each(|id| world.cut_power(id));
-    ids(0..4).into_iter().for_each(|id| world.start(id));
-    world.run(secs(10));
-    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
-
-    world.holds_changes = false;
-    world.run(secs(3));
-    assert_eq!(ends(&mut world), [(Standing::Removed, 0), (Standing::Active, 2)]);
-    world.kill(NodeId(0));
-    world.drain(&ids(1..4), secs(1));
-}
-
-#[test]
-fn a_node_shown_without_votes_is_not_waited_for_after_a_power_cut() {
-    let mut world = World::serving(23, 2, 1);
-    world.hardware.disk(NodeId(0)).latency = ms(100);
-    world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(1))).unwrap();
-    let end = world.hardware.now() + secs(10);
-    while world.cluster(NodeId(0)).status().nodes[1].votes > 0 {
-        assert!(world.step(end));
-    }
-    ids(0..2).into_iter().for_each(|id| world.cut_power(id));
-    world.start(NodeId(0));
-    world.drain(&ids(0..1), secs(5));
-}
-
-#[test]
 fn a_node_with_a_slow_disk_applies_what_the_others_have_saved() {
     let mut world = World::serving(24, 3, 1);
     world.hardware.disk(NodeId(2)).latency = secs(1);
@@ -325,110 +260,6 @@ fn a_node_with_a_slow_disk_applies_what_the_others_have_saved() {
         world.run(ms(100));
         assert!(world.processes[&NodeId(2)].replicas[0].index >= committed);
     }
-}
-
-#[test]
-fn changes_that_make_no_sense_are_refused() {
-    let mut world = World::serving(11, 1, 1);
-    let mut refusal = |change| world.cluster(NodeId(0)).change_nodes(change).unwrap_err();
-    assert_eq!(refusal(Change::Remove(NodeId(0))), ChangeError::Last(NodeId(0)));
-    assert_eq!(refusal(Change::Drain(NodeId(5))), ChangeError::Unknown(NodeId(5)));
-    assert_eq!(
-        refusal(Change::Add(Node { id: NodeId(5), ..node(0) })),
-        ChangeError::Taken(NodeId(0))
-    );
-}
-
-#[test]
-fn a_cold_start_waits_for_a_missing_node_until_it_is_declared_dead() {
-    let mut world = World::serving(12, 5, 2);
-    ids(0..5).into_iter().for_each(|id| world.cut_power(id));
-    ids(1..5).into_iter().for_each(|id| world.start(id));
-    world.run(secs(20));
-    assert_eq!(world.leader(0), None);
-    let waiting = Some(ColdStart::Missing(vec![NodeId(0)]));
-    assert_eq!(world.cluster(NodeId(4)).status().cold_start, waiting);
-    world.cluster(NodeId(4)).change_nodes(Change::DeclareDead(NodeId(0))).unwrap();
-    world.drain(&ids(1..5), secs(3));
-    world.run(secs(1));
-    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(0)), Some(Standing::Dead));
-}
-
-#[test]
-fn a_power_cut_to_all_loses_nothing_though_a_minority_of_disks_go_back() {
-    let mut world = World::serving(13, 5, 2);
-    let old = world.hardware.disk(NodeId(0)).backup();
-    world.partition(&ids(3..5), true, true);
-    world.run(secs(3));
-    ids(0..5).into_iter().for_each(|id| world.cut_power(id));
-    world.hardware.heal();
-    world.hardware.disk(NodeId(0)).restore(old);
-    world.hardware.disk(NodeId(1)).restore(Backup::default());
-    ids(0..5).into_iter().for_each(|id| world.start(id));
-    world.drain(&ids(0..5), secs(3));
-}
-
-#[test]
-fn emptied_nodes_neither_found_a_cluster_nor_resume_one_as_a_majority() {
-    let mut world = World::serving(14, 3, 1);
-    world.partition(&ids(2..3), true, true);
-    for id in ids(0..2) {
-        world.cut_power(id);
-        world.hardware.disk(id).restore(Backup::default());
-        world.start(id);
-    }
-    world.run(secs(20));
-    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Missing(ids(2..3))));
-    world.hardware.heal();
-    world.run(secs(20));
-    assert_eq!(world.leader(0), None);
-    for id in ids(0..3) {
-        assert_eq!(world.cluster(id).status().cold_start, Some(ColdStart::Emptied(ids(0..2))));
-    }
-}
-
-#[test]
-fn a_node_cut_off_at_the_founding_does_not_count_as_emptied() {
-    let mut world = World::new(21, 3, 1);
-    ids(0..3).into_iter().for_each(|id| world.start(id));
-    world.run_until("node 0 is elected", secs(3), |it| {
-        it.processes[&NodeId(0)].cluster.leader(ShardId(0)).is_some()
-    });
-    world.cut_power(NodeId(2));
-    world.run(secs(2));
-    ids(0..2).into_iter().for_each(|id| world.cut_power(id));
-    world.hardware.disk(NodeId(1)).restore(Backup::default());
-    ids(0..3).into_iter().for_each(|id| world.start(id));
-    world.drain(&ids(0..3), secs(3));
-}
-
-/// Only nodes 0 and 1 hold the latest entries. Node 0 is down, and node 1's disk goes back.
-fn tempt_a_stale_node_to_lead(reuses_ids: bool) {
-    let mut world = World::serving(19, 3, 1);
-    world.reuses_ids = reuses_ids;
-    let old = world.hardware.disk(NodeId(1)).backup();
-    world.run(secs(1));
-    world.partition(&ids(2..3), true, true);
-    world.run(secs(2));
-    ids(0..2).into_iter().for_each(|id| world.cut_power(id));
-    world.hardware.disk(NodeId(1)).restore(old);
-    world.start(NodeId(1));
-    world.hardware.heal();
-    world.run(secs(20));
-    assert_eq!(world.leader(0), None);
-    world.start(NodeId(0));
-    world.drain(&ids(0..3), secs(3));
-}
-
-#[test]
-fn a_rolled_back_node_does_not_vote() {
-    tempt_a_stale_node_to_lead(false);
-}
-
-#[test]
-#[should_panic = "broken promise"]
-fn the_checker_catches_a_vote_under_an_old_id() {
-    tempt_a_stale_node_to_lead(true);
 }
 
 #[test]
@@ -444,78 +275,6 @@ fn a_far_follower_catches_up_however_fast_the_log_is_trimmed() {
 }
 
 #[test]
-fn another_clusters_disk_is_never_mixed_in() {
-    let foreign = World::serving(15, 3, 1).hardware.disk(NodeId(2)).backup();
-    let mut world = World::serving(16, 3, 1);
-
-    world.cut_power(NodeId(2));
-    world.hardware.disk(NodeId(2)).restore(foreign);
-    world.start(NodeId(2));
-    // What it replays from that disk is no part of this cluster's history.
-    world.processes.get_mut(&NodeId(2)).unwrap().replicas.clear();
-    world.run(secs(5));
-    assert!(!world.cluster(NodeId(2)).status().shards[0].voter);
-    ids(0..2).into_iter().for_each(|id| world.kill(id));
-    ids(0..2).into_iter().for_each(|id| world.start(id));
-    world.run(secs(10));
-    assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Foreign(ids(2..3))));
-}
-
-#[test]
-fn one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed() {
-    let mut world = World::serving(17, 3, 1);
-    let assert_ahead_by = |world: &mut World, offset: Duration| {
-        world.run(ms(250));
-        let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed() + offset);
-        for id in ids(0..3) {
-            assert!(world.cluster(id).wall_time(now).abs_diff(truth) < ms(100));
-        }
-    };
-    let month = secs(30 * 86_400);
-    world.clock_offsets.insert(NodeId(0), month);
-    assert_ahead_by(&mut world, Duration::ZERO);
-    world.clock_offsets.extend([(NodeId(1), month), (NodeId(2), month)]);
-    assert_ahead_by(&mut world, month);
-    world.clock_offsets.remove(&NodeId(1));
-    assert_ahead_by(&mut world, month);
-}
-
-/// Runs for a while, and checks all along that no node's time is ahead.
-fn assert_never_ahead(world: &mut World, nodes: u16, span_ms: u64) {
-    for _ in 0..span_ms / 5 {
-        world.run(ms(5));
-        let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed());
-        for id in ids(0..nodes) {
-            assert!(world.cluster(id).wall_time(now) < truth + secs(1), "node {id} is ahead");
-        }
-    }
-}
-
-#[test]
-fn clocks_that_go_wrong_in_turn_are_never_a_majority() {
-    let mut world = World::serving(19, 3, 1);
-    for turn in 0..30 {
-        world.clock_offsets = [(NodeId(turn % 3), secs(40 * 86_400))].into();
-        assert_never_ahead(&mut world, 3, 30 + 20 * u64::from(turn));
-    }
-    // The last that the others hear of a node is its wrong time.
-    (0..2).for_each(|node| world.hardware.cut(NodeId(2), NodeId(node)));
-    world.clock_offsets = [(NodeId(0), secs(40 * 86_400))].into();
-    assert_never_ahead(&mut world, 3, 5000);
-}
-
-#[test]
-fn a_minority_of_wrong_clocks_is_outvoted_though_most_sound_ones_are_gone() {
-    let mut world = World::serving(20, 5, 1);
-    for (from, to) in (3..5).flat_map(|from| (0..3).map(move |to| (from, to))) {
-        world.hardware.cut(NodeId(from), NodeId(to));
-    }
-    world.clock_offsets = [0, 1].map(|node| (NodeId(node), secs(40 * 86_400))).into();
-    assert_never_ahead(&mut world, 5, 5000);
-    assert!(ids(0..3).into_iter().all(|id| world.cluster(id).knows_time()));
-}
-
-#[test]
 fn an_idle_link_carries_one_small_frame_a_heartbeat() {
     let mut world = World::serving(18, 9, 9);
     world.load = None;
@@ -525,23 +284,6 @@ fn an_idle_link_carries_one_small_frame_a_heartbeat() {
     let (frames, bytes) = (world.hardware.sent().0 - before.0, world.hardware.sent().1 - before.1);
     assert_eq!(frames, 9 * 8 * 10);
     assert!(bytes / frames < 100, "{} bytes a frame", bytes / frames);
-}
-
-/// The last change of voters is in the survivors' logs, so they look able to elect a leader.
-#[test]
-fn a_shard_that_elects_nobody_says_whom_it_waits_for() {
-    for delay in (0..600).step_by(20) {
-        let mut world = World::serving(21, 5, 1);
-        world.cut_power(NodeId(4));
-        world.kill(NodeId(1));
-        world.start(NodeId(1));
-        world.run(ms(delay));
-        world.cut_power(NodeId(0));
-        world.run(secs(12));
-        let status = world.cluster(NodeId(2)).status();
-        let waiting = Some(ColdStart::Missing(vec![NodeId(0), NodeId(4)]));
-        assert!(status.serving || status.cold_start == waiting, "after {delay} ms: {status:?}");
-    }
 }
 
 #[test]

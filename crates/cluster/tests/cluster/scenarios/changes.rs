@@ -1,0 +1,84 @@
+//! Adding and removing nodes.
+
+use super::*;
+
+#[test]
+fn growing_from_three_to_nine_and_back_stalls_writes_for_under_a_second() {
+    let mut world = World::serving(10, 3, 3);
+    for id in 3..9 {
+        world.start(NodeId(id));
+        world.cluster(NodeId(id % 3)).change_nodes(Change::Add(node(id))).unwrap();
+    }
+    world.run_until("nine serve", secs(10), World::all_serve);
+    world.run(secs(1));
+    assert_eq!(world.cluster(NodeId(8)).status().spare_nodes, 4);
+
+    world.cluster(NodeId(8)).change_nodes(Change::Drain(NodeId(0))).unwrap();
+    world.run(secs(3));
+    assert!(!world.cluster(NodeId(0)).serving() && world.leader(0) != Some(NodeId(0)));
+    for id in ids(0..6) {
+        world.cluster(NodeId(7)).change_nodes(Change::Remove(id)).unwrap();
+    }
+    world.run_until("six have no votes", secs(10), |world| {
+        world.processes[&NodeId(7)].cluster.status().nodes[..6].iter().all(|it| it.votes == 0)
+    });
+    ids(0..6).into_iter().for_each(|id| world.kill(id));
+    world.run(secs(2));
+    let stall = world.longest_stall();
+    assert!(stall < secs(1), "{stall:?}");
+    world.drain(&ids(6..9), secs(1));
+}
+
+#[test]
+fn votes_change_only_when_the_application_completes_the_changes() {
+    let mut world = World::serving(13, 3, 2);
+    world.holds_changes = true;
+    world.start(NodeId(3));
+    world.cluster(NodeId(1)).change_nodes(Change::Add(node(3))).unwrap();
+    world.cluster(NodeId(1)).change_nodes(Change::Remove(NodeId(0))).unwrap();
+    let ends = |world: &mut World| {
+        let nodes = world.cluster(NodeId(2)).status().nodes;
+        [0, 3].map(|node| (nodes[node].standing, nodes[node].votes))
+    };
+    world.run(secs(10));
+    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
+    assert!(world.cluster(NodeId(3)).status().shards.iter().all(|shard| shard.applied > 0));
+
+    // A cold start gives the joiner no vote either.
+    ids(0..4).into_iter().for_each(|id| world.cut_power(id));
+    ids(0..4).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    assert_eq!(ends(&mut world), [(Standing::Leaving, 2), (Standing::Joining, 0)]);
+
+    world.holds_changes = false;
+    world.run(secs(3));
+    assert_eq!(ends(&mut world), [(Standing::Removed, 0), (Standing::Active, 2)]);
+    world.kill(NodeId(0));
+    world.drain(&ids(1..4), secs(1));
+}
+
+#[test]
+fn a_node_shown_without_votes_is_not_waited_for_after_a_power_cut() {
+    let mut world = World::serving(23, 2, 1);
+    world.hardware.disk(NodeId(0)).latency = ms(100);
+    world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(1))).unwrap();
+    let end = world.hardware.now() + secs(10);
+    while world.cluster(NodeId(0)).status().nodes[1].votes > 0 {
+        assert!(world.step(end));
+    }
+    ids(0..2).into_iter().for_each(|id| world.cut_power(id));
+    world.start(NodeId(0));
+    world.drain(&ids(0..1), secs(5));
+}
+
+#[test]
+fn changes_that_make_no_sense_are_refused() {
+    let mut world = World::serving(11, 1, 1);
+    let mut refusal = |change| world.cluster(NodeId(0)).change_nodes(change).unwrap_err();
+    assert_eq!(refusal(Change::Remove(NodeId(0))), ChangeError::Last(NodeId(0)));
+    assert_eq!(refusal(Change::Drain(NodeId(5))), ChangeError::Unknown(NodeId(5)));
+    assert_eq!(
+        refusal(Change::Add(Node { id: NodeId(5), ..node(0) })),
+        ChangeError::Taken(NodeId(0))
+    );
+}

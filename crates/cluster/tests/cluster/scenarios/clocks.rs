@@ -1,0 +1,57 @@
+//! Wrong clocks, and the time that the nodes agree on.
+
+use super::*;
+
+#[test]
+fn one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed() {
+    let mut world = World::serving(17, 3, 1);
+    let assert_ahead_by = |world: &mut World, offset: Duration| {
+        world.run(ms(250));
+        let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed() + offset);
+        for id in ids(0..3) {
+            assert!(world.cluster(id).wall_time(now).abs_diff(truth) < ms(100));
+        }
+    };
+    let month = secs(30 * 86_400);
+    world.clock_offsets.insert(NodeId(0), month);
+    assert_ahead_by(&mut world, Duration::ZERO);
+    world.clock_offsets.extend([(NodeId(1), month), (NodeId(2), month)]);
+    assert_ahead_by(&mut world, month);
+    world.clock_offsets.remove(&NodeId(1));
+    assert_ahead_by(&mut world, month);
+}
+
+/// Runs for a while, and checks all along that no node's time is ahead.
+fn assert_never_ahead(world: &mut World, nodes: u16, span_ms: u64) {
+    for _ in 0..span_ms / 5 {
+        world.run(ms(5));
+        let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed());
+        for id in ids(0..nodes) {
+            assert!(world.cluster(id).wall_time(now) < truth + secs(1), "node {id} is ahead");
+        }
+    }
+}
+
+#[test]
+fn clocks_that_go_wrong_in_turn_are_never_a_majority() {
+    let mut world = World::serving(19, 3, 1);
+    for turn in 0..30 {
+        world.clock_offsets = [(NodeId(turn % 3), secs(40 * 86_400))].into();
+        assert_never_ahead(&mut world, 3, 30 + 20 * u64::from(turn));
+    }
+    // The last that the others hear of a node is its wrong time.
+    (0..2).for_each(|node| world.hardware.cut(NodeId(2), NodeId(node)));
+    world.clock_offsets = [(NodeId(0), secs(40 * 86_400))].into();
+    assert_never_ahead(&mut world, 3, 5000);
+}
+
+#[test]
+fn a_minority_of_wrong_clocks_is_outvoted_though_most_sound_ones_are_gone() {
+    let mut world = World::serving(20, 5, 1);
+    for (from, to) in (3..5).flat_map(|from| (0..3).map(move |to| (from, to))) {
+        world.hardware.cut(NodeId(from), NodeId(to));
+    }
+    world.clock_offsets = [0, 1].map(|node| (NodeId(node), secs(40 * 86_400))).into();
+    assert_never_ahead(&mut world, 5, 5000);
+    assert!(ids(0..3).into_iter().all(|id| world.cluster(id).knows_time()));
+}
