@@ -1,7 +1,7 @@
 //! The whole of Hawser on one thread and a virtual clock, with everything drawn from one seed.
 //!
 //! The nodes, gateways and devices are the production cores, with real MLS. Only disks, sockets,
-//! threads and clocks are simulated. A [`run`] has three parts:
+//! threads and clocks are simulated. A [`run()`] has three parts:
 //!
 //! 1. **The storm.** Users talk and change their groups, while faults strike and an operator
 //!    changes the list of nodes.

@@ -19,7 +19,7 @@ const HEADER: &str =
     "# A Hawser federation. This file is public, and every node needs a recent copy.
 # `name`, `regions` and `shards_per_region` must never change.\n\n";
 
-/// The directory that [`found`](super::found) made. Certifying needs its `authority` folder.
+/// The directory that [`found`](super::found()) made. Certifying needs its `authority` folder.
 #[derive(Debug)]
 pub struct Directory {
     /// Where it is.
