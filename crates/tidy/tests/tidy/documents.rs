@@ -57,3 +57,17 @@ fn every_entry_of_the_journal_is_indexed() {
     let missing = files("journal", "md").into_iter().filter(|entry| !is_listed(entry));
     assert_none(missing.map(|entry| entry.display().to_string()));
 }
+
+/// A name of five words or more can only be a test's. Like a filter, it may be part of one.
+#[test]
+fn every_test_that_a_document_names_exists() {
+    let code = String::from_iter(files("crates", "rs").iter().map(read));
+    let is_test = |name: &&str| {
+        name.split('_').count() >= 5 && name.chars().all(|it| it == '_' || it.is_alphanumeric())
+    };
+    assert_none(files("", "md").iter().flat_map(|document| {
+        let text = read(document);
+        let missing = text.split('`').filter(is_test).filter(|name| !code.contains(name));
+        Vec::from_iter(missing.map(|name| format!("{} names {name}", document.display())))
+    }));
+}
