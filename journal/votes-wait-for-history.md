@@ -22,3 +22,10 @@ check of the archive taken out, both lose history for good. With it, both read e
   refuses a node that does not answer.
 - **A stalled archive refuses sends.** Only archiving trims the log, so the choice is that or a full disk on every
   node at once. A leader refuses at 64 MiB unarchived in a shard, and commits and removals at twice that.
+
+## Later: ready is not whole
+
+The audit emptied two disks of five, waited for `/readyz`, and destroyed two other nodes. History was unreadable: the first two had rebuilt
+a third of their fragments. That is more than a minority damaged, but our guide invited it. Holding `/readyz` down until the repair ends would
+keep a sound gateway idle for hours, so there is `hawser admin wait` instead. Changing all three disks of three in turn loses nothing with
+it, and the same test fails when it waits for `/readyz`.

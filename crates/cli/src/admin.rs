@@ -32,6 +32,8 @@ pub(crate) struct Args {
 enum Command {
     /// Show the nodes, what they lead, how far they lag, and how many more may be lost
     Status,
+    /// Wait until every node votes and history outlasts any minority: run it before the next restart
+    Wait,
     /// Make folders for new nodes. Start them, and then add them
     Certify {
         /// It takes devices at PORT (7400 by default), peers at PORT+1 and operators at PORT+2
@@ -102,6 +104,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             certificates::renew(&directory, &nodes, lifetime.valid_for)
         }
         Command::Status => status::show(&console(directory)?),
+        Command::Wait => status::wait(&console(directory)?),
         Command::Add { nodes } => nodes::change(console(directory)?, all(Goal::Active, nodes)),
         Command::Drain { nodes } => nodes::change(console(directory)?, all(Goal::Drained, nodes)),
         Command::Remove { nodes } => nodes::change(console(directory)?, all(Goal::Removed, nodes)),

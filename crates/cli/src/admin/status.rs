@@ -1,4 +1,4 @@
-//! `hawser admin status`.
+//! `hawser admin status` and `hawser admin wait`.
 
 use std::fmt::Write;
 use std::thread;
@@ -18,12 +18,9 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) fn show(console: &Console) -> Result<()> {
-    let asked = Instant::now();
-    let survey = console.survey(&[]);
-    let (node, view) = survey.best()?;
-    let view = &confirm(view.clone(), asked, || console.order(node, &Order::Status).ok());
+    let (survey, view) = &look(console)?;
     let members = view.nodes.iter().filter(|node| node.standing.is_member() || node.votes > 0);
-    let rows = members.map(|node| row(node, view, &survey));
+    let rows = members.map(|node| row(node, view, survey));
     let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
     let text = format!(
         "{}, as {} sees it\n\n{}\n{}",
@@ -36,6 +33,45 @@ pub(super) fn show(console: &Console) -> Result<()> {
     let answers =
         survey.0.iter().map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
     console.say(json!({ "view": view, "nodes": Value::Object(Map::from_iter(answers)) }), text)
+}
+
+/// A node is ready long before the history that it lost is rebuilt, so scripts wait for this.
+pub(super) fn wait(console: &Console) -> Result<()> {
+    let mut said = String::new();
+    loop {
+        let lacking = match look(console) {
+            Ok((_, view)) => lack(&view),
+            Err(error) => Some(format!("{error:#}")),
+        };
+        let Some(lacking) = lacking else { break };
+        if lacking != said {
+            eprintln!("Waiting: {lacking}.");
+            said = lacking;
+        }
+        thread::sleep(5 * PAUSE);
+    }
+    console.say(json!({ "whole": true }), "Every node votes, and history outlasts any minority.")
+}
+
+/// What keeps the cluster from being whole, if anything.
+fn lack(view: &Status) -> Option<String> {
+    let absent = view.nodes.iter().filter(|node| node.standing.is_member());
+    let absent = absent.filter(|node| !node.live || node.votes < view.shards.len());
+    let absent: Vec<_> = absent.map(|node| node.name.as_str()).collect();
+    match view.history() {
+        _ if !absent.is_empty() => Some(format!("no vote from {}", absent.join(", "))),
+        Some(health) if health.settled => None,
+        _ => Some("history does not yet outlast any minority".into()),
+    }
+}
+
+/// Every node's answer, and the best of their views.
+fn look(console: &Console) -> Result<(Survey, Status)> {
+    let asked = Instant::now();
+    let survey = console.survey(&[]);
+    let (node, view) = survey.best()?;
+    let view = confirm(view.clone(), asked, || console.order(node, &Order::Status).ok());
+    Ok((survey, view))
 }
 
 /// An operator empties a disk on hearing that history is safe. So a view says so only on the word

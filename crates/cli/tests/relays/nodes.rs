@@ -45,6 +45,20 @@ fn history_outlasts_a_minority_of_those_that_stay_from_the_moment_that_the_rest_
 }
 
 #[test]
+fn every_disk_can_be_changed_in_turn_by_an_operator_who_waits() {
+    let (mut fleet, mut ben, said) = three_with_a_past();
+    for node in 0..3 {
+        fleet.end(node, "KILL");
+        std::fs::remove_dir_all(fleet.path(node, "data")).unwrap();
+        fleet.launch(node);
+        fleet.admin(&["wait"]);
+    }
+    fleet.end(0, "KILL");
+    ben.reconnect(&fleet, 2);
+    assert!(ben.hear(said.len()) == said);
+}
+
+#[test]
 fn a_node_that_has_failed_is_replaced_and_one_that_is_drained_comes_back() {
     let mut fleet = Fleet::start(3, "");
     let [mut ana, mut ben] = Phone::crew(&fleet, [1, 1]);
