@@ -86,7 +86,7 @@ export class Harbor {
   }
 }
 
-/** The first of a run of free ports, below those that the system hands out. */
+/** The first of a run of free ports, above any that browsers bar, and below those handed out. */
 async function freePorts(count: number): Promise<number> {
   const isFree = (port: number) =>
     new Promise((answer) => {
@@ -94,7 +94,7 @@ async function freePorts(count: number): Promise<number> {
       server.listen(port, () => server.close(() => answer(true)));
     });
   for (;;) {
-    const first = 10_000 + 10 * Math.floor(Math.random() * 900);
+    const first = 10_100 + 10 * Math.floor(Math.random() * 890);
     const free = await Promise.all(Array.from({ length: count }, (_, n) => isFree(first + n)));
     if (free.every(Boolean)) return first;
   }

@@ -26,7 +26,7 @@ test("a profile holds no words in the clear, nor the seed of a key that was used
   const holds = rummage(`${harbor.dir}/profile`);
   const found = ({ seed }: { seed: string }) => holds(Buffer.from(seed, "hex"));
   const replaced = before.filter(({ seed }) => !after.some((it) => it.seed === seed));
-  expect(replaced.filter(({ name }) => name.startsWith("pair/")).length).toBeGreaterThan(1);
+  expect(replaced.filter(({ name }) => name.startsWith("pairs/")).length).toBeGreaterThan(1);
   expect(replaced.filter(found)).toEqual([]);
   expect(after.every(found)).toBe(true);
   for (const words of ["gate code", "Now it is", GROUP]) {

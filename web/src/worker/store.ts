@@ -1,15 +1,16 @@
 // A device's pairs, timeline, notes and files, as values in the vault.
 //
-// Entries are sealed a page at a time, as opening each of 50,000 alone would take seconds.
+// The vault costs far more for each value than for each byte, and a large group's tree is 16,000
+// pairs. So neighbours share a page: pairs whose keys differ only at the very end, and entries
+// whose positions do.
 
 import type { Bytes } from "../model";
 import type { Vault } from "./vault";
 
-const PAGE_ENTRIES = 32;
-const [PAIR, PAGE, NOTES, FILE] = ["pair/", "page/", "notes", "file/"];
-
-/** Names sort as their numbers do, and none is the start of another. */
-const numbered = (start: string, number: number) => start + String(number).padStart(12, "0");
+const PAGE_PLACES = 32;
+/** A larger value has a page to itself, or each change of a neighbour would write it again. */
+const SHARED_BYTES = 16 << 10;
+const [PAIRS, LARGE, ENTRIES, NOTES, FILE] = ["pairs/", "large/", "entries/", "notes", "file/"];
 
 export type Batch = [
   changes: [key: Bytes, value: Bytes | null][],
@@ -25,79 +26,103 @@ export interface Saved {
   notes: string;
 }
 
+/** Values by their places, which are below `PAGE_PLACES`. */
+type Page = Map<number, Bytes>;
+type Edit = [page: string, place: number, value: Bytes | null];
+
 export class Store {
   private notes = "";
-  /** The pages that the last entries went into, as the next are likely to go there too. */
-  private recent = new Map<string, Bytes[]>();
-  private newest = 0;
+  /** The pages that the last batch changed, as the next is likely to change them too. */
+  private recent = new Map<string, Page>();
 
   constructor(private vault: Vault) {}
 
   async load(): Promise<Saved | null> {
-    const [pairs, pages, notes] = await Promise.all(
-      [PAIR, PAGE, NOTES].map((start) => this.vault.read(start)),
+    const [pairs, large, entries] = await Promise.all(
+      [PAIRS, LARGE, ENTRIES].map((it) => this.vault.list(it)),
     );
     if (pairs.length === 0) return null;
-    const entries = pages.flatMap(([, page]) => split(page));
-    [this.notes, this.newest] = [new TextDecoder().decode(notes[0][1]), entries.length];
-    return {
-      keys: pairs.map(([name]) =>
-        Uint8Array.from(name.slice(PAIR.length), (it) => it.charCodeAt(0)),
-      ),
-      values: pairs.map(([, value]) => value),
-      entries,
-      notes: this.notes,
-    };
+    this.notes = new TextDecoder().decode((await this.vault.read(NOTES))!);
+    const saved: Saved = { keys: [], values: [], entries: [], notes: this.notes };
+    for (const [name, page] of [...pairs, ...large]) {
+      for (const [place, value] of decode(page)) {
+        const key = Uint8Array.from(name.slice(name.indexOf("/") + 1), (it) => it.charCodeAt(0));
+        key[key.length - 1] += place;
+        saved.keys.push(key);
+        saved.values.push(value);
+      }
+    }
+    // A page keeps the order in which its places were filled.
+    for (const [, page] of entries) saved.entries.push(...decode(page).values());
+    return saved;
   }
 
   async save([pairs, entries, notes, files]: Batch): Promise<void> {
-    const changes = new Map(
-      pairs.map(([key, value]) => [PAIR + String.fromCharCode(...key), value]),
-    );
-    const pages = new Map<string, Bytes[]>();
-    for (const [position, entry] of entries) {
-      const name = numbered(PAGE, Math.floor((position - 1) / PAGE_ENTRIES));
-      const index = (position - 1) % PAGE_ENTRIES;
-      if (!pages.has(name))
-        pages.set(name, position - index > this.newest ? [] : await this.page(name));
-      pages.get(name)![index] = entry;
+    const edits = [...pairs.flatMap((pair) => this.pairEdits(pair)), ...entries.map(entryEdit)];
+    const real = edits.filter(([name, , value]) => value || this.vault.has(name));
+    const names = [...new Set(real.map(([name]) => name))];
+    const open = async (name: string) =>
+      [name, this.recent.get(name) ?? decode(await this.vault.read(name))] as const;
+    const pages = new Map(await Promise.all(names.map(open)));
+    for (const [name, place, value] of edits) {
+      if (value) pages.get(name)!.set(place, value);
+      else pages.get(name)?.delete(place);
     }
-    pages.forEach((page, name) => changes.set(name, join(page)));
+    const changes = new Map(names.map((name) => [name, encode(pages.get(name)!)]));
     files.forEach(([position, file]) => changes.set(numbered(FILE, position), file));
     if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
     await this.vault.save(changes);
     this.notes = notes;
-    this.newest = entries.reduce((most, [position]) => Math.max(most, position), this.newest);
     if (pages.size > 0) this.recent = pages;
   }
 
   /** The file of the message at a position, if it is here. */
-  async file(position: number): Promise<Bytes | null> {
-    return (await this.vault.read(numbered(FILE, position)))[0]?.[1] ?? null;
+  file(position: number): Promise<Bytes | null> {
+    return this.vault.read(numbered(FILE, position));
   }
 
-  private async page(name: string): Promise<Bytes[]> {
-    return this.recent.get(name) ?? split((await this.vault.read(name))[0][1]);
+  private pairEdits([key, value]: Batch[0][0]): Edit[] {
+    const [start, last] = [String.fromCharCode(...key.subarray(0, -1)), key[key.length - 1]];
+    const place = last % PAGE_PLACES;
+    const shared = PAIRS + start + String.fromCharCode(last - place);
+    const own = LARGE + start + String.fromCharCode(last);
+    const large = value !== null && value.length > SHARED_BYTES;
+    return [
+      [shared, place, large ? null : value],
+      [own, 0, large ? value : null],
+    ];
   }
 }
 
-/** Each entry follows its length. */
-function join(entries: Bytes[]): Bytes {
-  const page = new Uint8Array(entries.reduce((sum, entry) => sum + 4 + entry.length, 0));
+/** Names sort as their numbers do. */
+const numbered = (start: string, number: number) => start + String(number).padStart(12, "0");
+
+function entryEdit([position, entry]: Batch[1][0]): Edit {
+  const place = position % PAGE_PLACES;
+  return [numbered(ENTRIES, position - place), place, entry];
+}
+
+/** Each value follows its place, in one byte, and its length, in four. */
+function encode(page: Page): Bytes | null {
+  const bytes = new Uint8Array([...page.values()].reduce((sum, it) => sum + 5 + it.length, 0));
+  const view = new DataView(bytes.buffer);
   let at = 0;
-  for (const entry of entries) {
-    new DataView(page.buffer).setUint32(at, entry.length);
-    page.set(entry, at + 4);
-    at += 4 + entry.length;
+  for (const [place, value] of page) {
+    view.setUint8(at, place);
+    view.setUint32(at + 1, value.length);
+    bytes.set(value, at + 5);
+    at += 5 + value.length;
+  }
+  return page.size > 0 ? bytes : null;
+}
+
+function decode(bytes: Bytes | null): Page {
+  const page: Page = new Map();
+  if (!bytes) return page;
+  const view = new DataView(bytes.buffer);
+  for (let at = 0, end; at < bytes.length; at = end) {
+    end = at + 5 + view.getUint32(at + 1);
+    page.set(view.getUint8(at), bytes.subarray(at + 5, end));
   }
   return page;
-}
-
-function split(page: Bytes): Bytes[] {
-  const [entries, lengths] = [[] as Bytes[], new DataView(page.buffer)];
-  for (let at = 0, end; at < page.length; at = end) {
-    end = at + 4 + lengths.getUint32(at);
-    entries.push(page.subarray(at + 4, end));
-  }
-  return entries;
 }

@@ -11,7 +11,7 @@ import { type IDBPDatabase, openDB, unwrap } from "idb";
 import type { Bytes } from "../model";
 import { Displaced, Seeds } from "./seeds";
 
-const VERSION = 2;
+const VERSION = 3;
 /** Sealed values, and their seeds' slots, both by name. */
 const STORES = ["sealed", "slots", "meta"];
 const STRICT = { durability: "strict" } as const;
@@ -27,11 +27,14 @@ export class Vault {
 
   /** With `erase`, it is emptied first, whichever version filled it. */
   static async open(erase: boolean): Promise<Vault> {
-    const upgrade = (db: IDBPDatabase) =>
-      STORES.forEach((name) => db.objectStoreNames.contains(name) || db.createObjectStore(name));
-    const db = await openDB("hawser", VERSION, { upgrade });
-    if (!erase && db.objectStoreNames.contains("pairs") && (await db.count("pairs")) > 0) {
-      throw new Error("an earlier version saved this device unsealed, and this one cannot read it");
+    const db = await openDB("hawser", VERSION, {
+      upgrade(db, earlier, _, tx) {
+        STORES.forEach((name) => db.objectStoreNames.contains(name) || db.createObjectStore(name));
+        if (earlier > 0) void tx.objectStore("meta").put(earlier, "outdated");
+      },
+    });
+    if (!erase && (await db.get("meta", "outdated"))) {
+      throw new Error("an earlier version saved this device, in a form that this one cannot read");
     }
     const [tenure, secret] = [crypto.randomUUID(), crypto.getRandomValues(new Uint8Array(32))];
     const fresh = await crypto.subtle.importKey("raw", secret, "HKDF", false, ["deriveKey"]);
@@ -53,19 +56,15 @@ export class Vault {
     return new Vault(db, tenure, master, seeds, listed);
   }
 
+  has = (name: string) => this.slots.has(name);
+
+  async read(name: string): Promise<Bytes | null> {
+    return this.has(name) ? (await this.within(IDBKeyRange.only(name)))[0][1] : null;
+  }
+
   /** The values whose names begin so, in order of name. */
-  async read(start: string): Promise<[name: string, value: Bytes][]> {
-    const range = IDBKeyRange.bound(start, `${start}\uffff`);
-    const tx = await this.begin("readonly");
-    const store = tx.objectStore("sealed");
-    const [names, values] = await Promise.all([store.getAllKeys(range), store.getAll(range)]);
-    const open = async (name: string, sealed: Bytes): Promise<[string, Bytes]> => [
-      name,
-      await this.cipher("decrypt", name, this.slots.get(name)!, sealed).catch(() => {
-        throw new Error("this device’s saved state is damaged");
-      }),
-    ];
-    return Promise.all(names.map((name, index) => open(name as string, values[index])));
+  list(start: string): Promise<[name: string, value: Bytes][]> {
+    return this.within(IDBKeyRange.bound(start, `${start}\uffff`));
   }
 
   /** `null` deletes. One save must end before the next begins. */
@@ -75,7 +74,7 @@ export class Vault {
     const sealed = await Promise.all(
       puts.map(([name, value], index) => this.cipher("encrypt", name, taken[index], value)),
     );
-    const replaced = [...changes.keys()].filter((name) => this.slots.has(name));
+    const replaced = [...changes.keys()].filter(this.has);
     const tx = await this.begin("readwrite");
     try {
       const [values, slots] = STORES.map((name) => unwrap(tx).objectStore(name));
@@ -94,6 +93,19 @@ export class Vault {
     replaced.forEach((name) => this.slots.delete(name));
     puts.forEach(([name], index) => this.slots.set(name, taken[index]));
     await this.seeds.renew(spent);
+  }
+
+  private async within(range: IDBKeyRange): Promise<[name: string, value: Bytes][]> {
+    const tx = await this.begin("readonly");
+    const store = tx.objectStore("sealed");
+    const [names, values] = await Promise.all([store.getAllKeys(range), store.getAll(range)]);
+    const open = async (name: string, sealed: Bytes): Promise<[string, Bytes]> => [
+      name,
+      await this.cipher("decrypt", name, this.slots.get(name)!, sealed).catch(() => {
+        throw new Error("this device’s saved state is damaged");
+      }),
+    ];
+    return Promise.all(names.map((name, index) => open(name as string, values[index])));
   }
 
   private async begin(mode: IDBTransactionMode) {
