@@ -73,6 +73,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A file keeps its place among its sender's messages](a-file-keeps-its-place.md)
 - [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)
 - [A browser's values are sealed under seeds in a file, because IndexedDB forgets nothing](a-browsers-seeds-are-in-a-file.md)
+- [In a browser, neighbouring values share a page, and joining stays on one thread](neighbours-share-a-page.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
 
 ## Attack and overload

@@ -28,7 +28,8 @@ slot that the database does not list, which finishes or undoes a save that was k
 with a tenure of its own, or a displaced tab could overwrite seeds that its successor had taken.
 
 Entries are sealed 32 to a page. With the fewer records, catching up on 50,000 messages fell from 15 or 16 s to 9.3 s,
-and opening the app with them rose from 1.1 s to 1.6 s (one run, on a busier machine).
+and opening the app with them rose from 1.1 s to 1.6 s (one run, on a busier machine). Joining 8,000 rose to 4.7 s,
+until [pairs were paged too](neighbours-share-a-page.md).
 
 `web/tests/vault.spec.ts` searches a real profile: each live seed is found, and no replaced one is, nor any words. Power
 loss is not tested. If the file were lost and the database kept, the device would have to be erased and invited again.

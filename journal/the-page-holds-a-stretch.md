@@ -23,5 +23,5 @@ The target was 3 s, and the first runs took 5.6 and 4.6 s. We had expected catch
 leaves', since certificates are the application's business. Now the application can hand its signatures to the batch, [under
 the same rule](one-rule-for-signatures.md), and the next run took 3.0 s (at a quieter moment, so not all of that is the change).
 Optimising the WebAssembly as one unit took the app from 0.91 to 0.82 MB, and lengthened its build. Joining then took 2.8 and
-3.5 s, so the machine's noise hides any gain, and the target is not reliably met. The next step is to share the batches among
-several workers.
+3.5 s, so the machine's noise hides any gain, and the target was not reliably met. What remained [was not
+the signatures](neighbours-share-a-page.md).
