@@ -49,7 +49,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         let site = Site { data_dir: dir.path().join(&node.name), listen: port.local_addr()?, tls };
         let homes = vec!["here".into(); nodes.len()];
         drop(port);
-        let config = Config { id: node.id, nodes: nodes.clone(), homes, may_found: true, timing };
+        let config = Config {
+            id: node.id,
+            nodes: nodes.clone(),
+            homes,
+            nodes_per_leader: std::num::NonZeroU8::MIN,
+            may_found: true,
+            timing,
+        };
         opened.push(Driver::open(config, site)?);
     }
 

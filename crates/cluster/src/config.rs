@@ -1,6 +1,7 @@
 //! What a node is told before it starts.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use crate::ids::NodeId;
@@ -16,6 +17,9 @@ pub struct Config {
     pub nodes: Vec<Node>,
     /// The home region of each shard. The same on every node, and fixed for the cluster's life.
     pub homes: Vec<String>,
+    /// One in this many of a region's nodes leads its shards. Fewer leaders send fewer frames, and
+    /// each sends more bytes. Nodes that disagree on this pass shards back and forth.
+    pub nodes_per_leader: NonZeroU8,
     /// Whether to found a cluster on finding that every one of `nodes` has an empty disk.
     /// Turn it off once the cluster has grown, or `nodes` may be a minority that founds another.
     pub may_found: bool,

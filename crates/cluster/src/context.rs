@@ -51,7 +51,7 @@ impl Context {
             started: now,
             now,
             awake: Duration::ZERO,
-            placement: Placement::new(&roster, &config.homes),
+            placement: Placement::new(&roster, &config),
             roster,
             config,
             requests: Vec::new(),
@@ -129,7 +129,7 @@ impl Context {
     pub(crate) fn learn(&mut self, roster: &Roster) {
         if roster.version > self.roster.version {
             self.roster = roster.clone();
-            self.placement = Placement::new(roster, &self.config.homes);
+            self.placement = Placement::new(roster, &self.config);
             self.requests.retain(|change| matches!(roster.after(change), Ok(Some(_))));
             self.events.push_back(Event::NodesChanged);
             let founders = self.config.nodes.iter().filter(|node| roster.is_member(node.id));

@@ -5,6 +5,7 @@
 //! stays so while new echoes keep coming, though they come late: its link is then full, not broken.
 //! Time for which this node was itself held up is not a gap between them.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::clock::Reading;
@@ -25,6 +26,8 @@ pub(crate) struct Peer {
     echoed: Option<Instant>,
     /// How long the last new echo took to come.
     echo_time: Duration,
+    /// The latest round trips, less the time for which it held our stamps.
+    round_trips: VecDeque<Duration>,
     path: Path,
     /// When it came, on the context's waking clock.
     echo_came: Duration,
@@ -43,6 +46,8 @@ impl Peer {
     const FORGIVEN_AFTER: u32 = 10;
     /// An echo this many touch timeouts old shows nothing, however steadily such echoes come.
     const MAX_LATENESS: u32 = 4;
+    /// The least of this many round trips is taken to be distance alone.
+    const ROUND_TRIPS: usize = 16;
 
     pub(crate) fn new(session: u64) -> Self {
         Self { outboxes: Lane::ALL.map(|_| Outbox::new(session)), ..Self::default() }
@@ -74,6 +79,9 @@ impl Peer {
         self.beacon = Some((now, beacon));
         self.clock = echoed.and_then(|sent| beacon.clock.reading(sent, now)).or(self.clock.take());
         if let Some(sent) = echoed.filter(|_| echoed > self.echoed) {
+            self.round_trips.truncate(Self::ROUND_TRIPS - 1);
+            let held = Duration::from_millis(beacon.held_ms);
+            self.round_trips.push_front((now - sent).saturating_sub(held));
             self.path.time(beacon.echo, beacon.stamp.saturating_sub(beacon.held_ms));
             (self.echoed, self.echo_time, self.echo_came) = (echoed, now - sent, awake);
         }
@@ -82,6 +90,11 @@ impl Peer {
     /// How long our last beacon that it has answered spent in queues.
     pub(crate) fn queued(&self) -> Duration {
         self.path.queued()
+    }
+
+    /// The round trip to it, without queues.
+    pub(crate) fn distance(&self) -> Option<Duration> {
+        self.round_trips.iter().min().copied()
     }
 
     /// How long ago its latest beacon came.

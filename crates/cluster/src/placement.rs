@@ -3,21 +3,24 @@
 //! The order depends on the list of nodes alone, and not on who seems to be up. Leadership only
 //! ever moves up it, so two nodes with different views cannot pass a shard back and forth.
 
+use crate::config::Config;
 use crate::ids::{NodeId, ShardId};
 use crate::roster::{Roster, Standing};
 
 pub(crate) struct Placement(Vec<Vec<NodeId>>);
 
 impl Placement {
-    /// A region's shards take its active nodes in turn as their first choice. The rest follow in
+    /// A region's shards take its leading nodes in turn as their first choice. The rest follow in
     /// a scrambled order, home region first, so that a failed node's shards scatter.
-    pub(crate) fn new(roster: &Roster, homes: &[String]) -> Self {
+    pub(crate) fn new(roster: &Roster, config: &Config) -> Self {
+        let homes = &config.homes;
         let order = |(shard, home): (usize, &String)| {
             let active =
                 roster.nodes.values().filter(|(_, standing)| *standing == Standing::Active);
             let locals: Vec<_> = active.filter(|(node, _)| node.region == *home).collect();
             let turn = homes[..shard].iter().filter(|other| *other == home).count();
-            let first = locals.iter().cycle().nth(turn).map(|(node, _)| node.id);
+            let leading = &locals[..locals.len().div_ceil(config.nodes_per_leader.get().into())];
+            let first = leading.iter().cycle().nth(turn).map(|(node, _)| node.id);
             let mut nodes: Vec<_> = roster.nodes.values().collect();
             nodes.sort_by_key(|(node, standing)| {
                 let later = (*standing as u8, Some(node.id) != first, node.region != *home);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -96,7 +97,9 @@ table!(Threads, "The `[threads]` table.":
 
 table!(Cluster, "The `[cluster]` table.":
     may_found: bool = true,
-    pulse_ms: u32 = 10,
+    nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
+    pulse_ms: u32 = 5,
+    longest_pulse_ms: u32 = 40,
     tick_us: u32 = 500,
     sync_gap_us: u32 = 500,
     heartbeat_ms: u32 = Timing::default().heartbeat.as_millis() as u32,
@@ -174,6 +177,7 @@ impl Config {
             id: NodeId(self.id),
             nodes: nodes.collect(),
             homes: homes.collect(),
+            nodes_per_leader: table.nodes_per_leader,
             may_found: table.may_found && listed,
             timing: Timing {
                 tick: Duration::from_micros(table.tick_us.into()),
@@ -189,12 +193,15 @@ impl Config {
     /// The node core's settings.
     pub fn node(&self) -> node::Settings {
         let File { cluster, archive, files, .. } = &self.file;
+        // Frames grow with the square of the nodes.
+        let least_ms = if self.federation.nodes.len() > 12 { 10 } else { 0 };
+        let pulse_ms = cluster.pulse_ms.max(least_ms);
         node::Settings {
             layout: self.federation.layout(),
             regions: self.federation.regions.clone(),
             trust: self.federation.trust(),
             gateways: self.gateways().into(),
-            pulse_ms: cluster.pulse_ms,
+            pulse_ms: pulse_ms..=cluster.longest_pulse_ms.max(pulse_ms),
             snapshot_bytes: (cluster.snapshot_kib as usize) << 10,
             uncommitted_bytes: (cluster.uncommitted_kib as usize) << 10,
             backlog_bytes: ((archive.backlog_mib as usize) << 20)
@@ -263,6 +270,7 @@ impl File {
             ("limits.idle_s", limits.idle_s.into(), 1..=any),
             ("limits.page_cache_mib", limits.page_cache_mib as u64, 0..=any),
             ("cluster.pulse_ms", cluster.pulse_ms.into(), 0..=1000),
+            ("cluster.longest_pulse_ms", cluster.longest_pulse_ms.into(), 0..=1000),
             ("cluster.heartbeat_ms", cluster.heartbeat_ms.into(), 1..=60_000),
             ("cluster.election_timeout_ms", cluster.election_timeout_ms.into(), elections),
             ("cluster.snapshot_kib", cluster.snapshot_kib.into(), 1..=any),

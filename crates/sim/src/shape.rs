@@ -3,6 +3,7 @@
 //! Most are far smaller than in production, so that a few hundred messages fill segments, trim
 //! logs, overflow caches and run out of credit.
 
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use hawser_cluster::Timing;
@@ -107,6 +108,11 @@ impl Shape {
             credit_bytes: dice.of([1 << 10, 8 << 10, 1 << 20]),
             key_packages: dice.of([0, 1, 3]),
         }
+    }
+
+    /// Half of the sizes gather their shards on few leaders, and half spread them.
+    pub(crate) fn nodes_per_leader(&self) -> NonZeroU8 {
+        NonZeroU8::MIN.saturating_add(self.nodes as u8 % 2 * 2)
     }
 
     pub(crate) fn region(&self, index: usize) -> usize {

@@ -22,14 +22,20 @@ fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
         client_address: format!("n{id}:2"),
     };
     let (nodes, homes) = ((0..count).map(node).collect(), vec![region.clone()]);
-    let config =
-        Config { id: NodeId(id), nodes, homes, may_found: true, timing: Timing::default() };
+    let config = Config {
+        id: NodeId(id),
+        nodes,
+        homes,
+        nodes_per_leader: std::num::NonZeroU8::MIN,
+        may_found: true,
+        timing: Timing::default(),
+    };
     let settings = Settings {
         layout: Layout { regions: 1, shards_per_region: 1 },
         regions: vec![region],
         trust: Authority::new(SigningKey::from_seed(&[7; 32])).trust(),
         gateways: 1,
-        pulse_ms: 0,
+        pulse_ms: 0..=0,
         snapshot_bytes: 1,
         uncommitted_bytes: 1 << 20,
         backlog_bytes: 1 << 20,

@@ -66,6 +66,23 @@ impl Cluster {
         self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
     }
 
+    /// How much longer this region's commits usually take than the round trip to a majority. It is
+    /// a sync and little more, until processors, disks or links have queues.
+    pub fn commit_delay(&self) -> Duration {
+        let context = &self.context;
+        let live = context.peers.values().filter(|peer| peer.live);
+        let mut distances: Vec<_> = live.filter_map(Peer::distance).collect();
+        distances.push(Duration::ZERO);
+        distances.sort_unstable();
+        let Some(majority) = distances.get(context.roster.members().count() / 2) else {
+            return Duration::ZERO;
+        };
+        let times = self.shards.iter().filter_map(|shard| shard.usual_commit_time(context));
+        let mut times: Vec<_> = times.collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).map_or(Duration::ZERO, |time| time.saturating_sub(*majority))
+    }
+
     /// Links go to members, to nodes that still have a vote, and to any that only the
     /// configuration knows.
     pub(super) fn choose_links(&mut self) {

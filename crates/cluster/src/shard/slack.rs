@@ -1,8 +1,9 @@
 //! How long a replica may put off a sync, or its answer, without putting off any commit.
 //!
 //! When a majority takes in a distant region, the leader and its neighbours have a wide-area round
-//! trip in which to sync. Their entries can then ride on a sync that some other shard needs, and
-//! their acknowledgements on a frame that is going anyway.
+//! trip in which to sync. Replicas that lie beyond the majority answer too late to matter, however
+//! they hurry. The entries of both can then ride on a sync that some other shard needs, and their
+//! acknowledgements on a frame that is going anyway.
 
 use std::time::{Duration, Instant};
 
@@ -11,24 +12,34 @@ use crate::context::Context;
 
 /// The longest that either is put off, however slow commits are.
 const MOST: Duration = Duration::from_millis(20);
+/// More than the error in timing a round trip and a commit.
+const MARGIN: Duration = Duration::from_millis(3);
 
 /// Times one entry after another, from its arrival here to its commit.
 #[derive(Default)]
 pub(super) struct Slack {
     timing: Option<(u64, Instant)>,
-    commit_time: Duration,
+    /// The latest first.
+    commit_times: [Duration; 8],
 }
 
 impl Slack {
     pub(super) fn note(&mut self, last: u64, committed: u64, now: Instant) {
         if let Some((_, since)) = self.timing.take_if(|(index, _)| *index <= committed) {
-            self.commit_time = now - since;
+            self.commit_times.rotate_right(1);
+            self.commit_times[0] = now - since;
         }
         // The log may have been cut below the entry.
         self.timing = self.timing.filter(|(index, _)| *index <= last);
         if committed < last {
             self.timing.get_or_insert((last, now));
         }
+    }
+
+    /// Whether commits have lately been quicker than a replica at this distance could answer. If
+    /// the nearer ones fail or falter, one slow commit ends that.
+    fn is_beyond_the_majority(&self, distance: Duration) -> bool {
+        self.commit_times[..2].iter().all(|time| *time + MARGIN < distance)
     }
 }
 
@@ -38,9 +49,43 @@ impl Shard {
     /// Each spends only a quarter of the commit time. So where these replicas are a majority
     /// themselves, and their own delay is what they time, it dies away.
     pub(super) fn slack_ends(&self, context: &Context) -> Instant {
+        let distance = || context.peers.get(&self.leader?)?.distance();
+        let has_slack = self.is_led_nearby(context)
+            || distance().is_some_and(|it| self.slack.is_beyond_the_majority(it));
+        let spare = MOST.min(self.slack.commit_times[0] / 4);
+        context.now + if has_slack { spare } else { Duration::ZERO }
+    }
+
+    /// What most recent commits took at least, if the shard is led from this region.
+    pub(crate) fn usual_commit_time(&self, context: &Context) -> Option<Duration> {
+        let mut times = self.slack.commit_times;
+        self.is_led_nearby(context).then(|| *times.select_nth_unstable(2).1)
+    }
+
+    fn is_led_nearby(&self, context: &Context) -> bool {
         let region = |node| context.roster.nodes.get(&node).map(|(node, _)| &node.region);
-        let near = self.leader.is_some_and(|leader| region(leader) == region(context.config.id));
-        let spare = if near { MOST.min(self.slack.commit_time / 4) } else { Duration::ZERO };
-        context.now + spare
+        self.leader.is_some_and(|leader| region(leader) == region(context.config.id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_replica_idles_only_while_commits_do_without_it() {
+        let (mut slack, start, ms) = (Slack::default(), Instant::now(), Duration::from_millis);
+        let mut index = 0;
+        let mut commit = |took_ms| {
+            index += 1;
+            slack.note(index, index - 1, start);
+            slack.note(index, index, start + ms(took_ms));
+            [70, 80].map(|distance| slack.is_beyond_the_majority(ms(distance)))
+        };
+        assert_eq!(commit(72), [false, true]);
+        assert_eq!(commit(60), [false, true], "one entry that came late proves nothing");
+        assert_eq!(commit(116), [false, false], "the nearer region has failed");
+        assert_eq!([commit(82), commit(82), commit(72)], [[false, false]; 3]);
+        assert_eq!(commit(72), [false, true], "it is back");
     }
 }

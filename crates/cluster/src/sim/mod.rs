@@ -7,7 +7,8 @@
 //! # use std::time::Duration;
 //! # let node = Node { id: NodeId(0), name: "a".into(), region: "r".into(), address: "".into(), client_address: "".into() };
 //! # let (nodes, homes, timing) = (vec![node], vec!["r".into()], Timing::default());
-//! # let config = Config { id: NodeId(0), nodes, homes, may_found: true, timing };
+//! # let nodes_per_leader = std::num::NonZeroU8::MIN;
+//! # let config = Config { id: NodeId(0), nodes, homes, nodes_per_leader, may_found: true, timing };
 //! let mut hardware = Hardware::new(7, |_from, _to| Duration::from_millis(35));
 //! let mut cluster = hardware.boot(config).unwrap();
 //! let end = hardware.now() + Duration::from_secs(2);

@@ -69,6 +69,7 @@ impl Rack {
             id: NodeId(0),
             nodes: (0..).zip(&ports).map(node).collect(),
             homes: vec!["quay".into(); SHARDS.len()],
+            nodes_per_leader: std::num::NonZeroU8::MIN,
             may_found: true,
             timing: Timing { trim_delay: Duration::ZERO, ..Timing::default() },
         };

@@ -73,6 +73,7 @@ impl World {
             id: NodeId(0),
             nodes: (0..nodes).map(node).collect(),
             homes: (0..shards).map(|shard| (shard % 3).to_string()).collect(),
+            nodes_per_leader: std::num::NonZeroU8::MIN,
             may_found: true,
             timing: Timing::default(),
         };

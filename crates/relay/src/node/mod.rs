@@ -16,6 +16,7 @@ mod snapshots;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -50,8 +51,9 @@ pub struct Settings {
     pub trust: Trust,
     /// How many gateways the node has.
     pub gateways: usize,
-    /// Leaders append at multiples of this on the wall clock. Zero is at once.
-    pub pulse_ms: u32,
+    /// Leaders append at multiples of the least of these on the wall clock, which under load they
+    /// double up to the most. Zero is at once.
+    pub pulse_ms: RangeInclusive<u32>,
     /// A shard's log is snapshotted after this many bytes, or after its last snapshot's size.
     pub snapshot_bytes: usize,
     /// A leader refuses requests while more than this stays uncommitted in a shard.
@@ -93,6 +95,8 @@ impl NodeError {
 pub struct Stats {
     /// Gauge: the sequencer's jobs that have not come back.
     pub sequencing_jobs: u64,
+    /// Gauge: the period of the pulse.
+    pub pulse_ms: u64,
     /// Counter: log entries applied.
     pub entries: u64,
     /// Counter: committed entries that broke their group's rules. Any is a bug.
@@ -160,6 +164,7 @@ pub struct Node {
     /// The latest time in the logs, and when this node first saw it there.
     logged: Now,
     pulse: Pulse,
+    gateway_lag: Duration,
     next_tick: Instant,
     updates: VecDeque<Update>,
     /// `None` until somebody asks for them.
@@ -185,7 +190,8 @@ impl Node {
             started: now.instant,
             now,
             logged: Now { wall_ms: 0, ..now },
-            pulse: Pulse::new(now, settings.pulse_ms),
+            pulse: Pulse::new(now, settings.pulse_ms.clone()),
+            gateway_lag: Duration::ZERO,
             next_tick: now.instant,
             updates: VecDeque::new(),
             unpublished: None,
@@ -225,9 +231,14 @@ impl Node {
         self.unpublished.replace(Vec::new()).unwrap_or_default()
     }
 
+    /// How often this node would now append.
+    pub fn pulse(&self) -> Duration {
+        self.pulse.period()
+    }
+
     /// The node's figures.
     pub fn stats(&self) -> Stats {
-        self.stats
+        Stats { pulse_ms: self.pulse().as_millis() as u64, ..self.stats }
     }
 
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
@@ -244,6 +255,11 @@ impl Node {
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap(now.instant));
         self.pulse.handle_time(now);
         self.archive.tick(now.instant - self.started);
+    }
+
+    /// Gives the time that gateways have lately taken to write a record out, for the pulse to follow.
+    pub fn handle_gateway_lag(&mut self, lag: Duration) {
+        self.gateway_lag = lag;
     }
 
     /// Takes a gateway's next command.
@@ -401,6 +417,7 @@ impl Node {
 
     fn tick(&mut self) {
         self.next_tick = self.now.instant + TICK;
+        self.pulse.adapt(self.cluster.commit_delay() + self.gateway_lag);
         for shard in 0..self.settings.layout.shards() {
             let state = &mut self.shards[usize::from(shard)];
             state.traffic.forget_old(self.now.instant);

@@ -4,7 +4,12 @@
 //! that follows from one pulse then travels together, so it shares frames, syncs, wake-ups and
 //! writes to phones, and no later step has to wait for company. Clocks that disagree cost some of
 //! that sharing, and nothing else.
+//!
+//! A short pulse costs processor time, and a long one waiting. So the period doubles while commits
+//! or deliveries are queueing anyway, and halves again when they are not. Leaders that have chosen
+//! different periods still share the pulses of the longer.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -12,25 +17,48 @@ use hawser_sequencer::Now;
 
 /// When leaders may next append. After a pulse that went unused, they may at once.
 pub(super) struct Pulse {
-    period_ms: u64,
+    periods_ms: RangeInclusive<u32>,
+    period_ms: u32,
+    /// The reading of the wall clock that came soonest after its millisecond began.
+    origin: Now,
     due: Instant,
     /// The first pulse after the last reading of the clock.
     next: Instant,
 }
 
 impl Pulse {
-    pub(super) fn new(now: Now, period_ms: u32) -> Self {
-        Self { period_ms: period_ms.into(), due: now.instant, next: now.instant }
+    pub(super) fn new(now: Now, periods_ms: RangeInclusive<u32>) -> Self {
+        let period_ms = *periods_ms.start();
+        Self { periods_ms, period_ms, origin: now, due: now.instant, next: now.instant }
     }
 
     pub(super) fn due(&self) -> Instant {
         self.due
     }
 
+    pub(super) fn period(&self) -> Duration {
+        Duration::from_millis(self.period_ms.into())
+    }
+
+    /// Takes one step towards the longest period that is within one and a half times `delay`.
+    pub(super) fn adapt(&mut self, delay: Duration) {
+        let affordable = delay * 3 / 2;
+        if 2 * self.period() <= affordable && 2 * self.period_ms <= *self.periods_ms.end() {
+            self.period_ms *= 2;
+        } else if self.period() > affordable && self.period_ms > *self.periods_ms.start() {
+            self.period_ms /= 2;
+        }
+    }
+
     /// The wall clock is read in whole milliseconds, so each reading may place the pulse better.
     pub(super) fn handle_time(&mut self, now: Now) {
-        let past_ms = now.wall_ms.checked_rem(self.period_ms).unwrap_or(0);
-        self.next = now.instant + Duration::from_millis(self.period_ms - past_ms);
+        let passed = now.instant.saturating_duration_since(self.origin.instant);
+        if self.origin.wall_ms + passed.as_millis() as u64 != now.wall_ms {
+            self.origin = now;
+        }
+        let period_ms = u64::from(self.period_ms);
+        let next_ms = now.wall_ms + period_ms - now.wall_ms.checked_rem(period_ms).unwrap_or(0);
+        self.next = self.origin.instant + Duration::from_millis(next_ms - self.origin.wall_ms);
         self.due = self.due.min(self.next);
     }
 
@@ -81,15 +109,24 @@ mod tests {
         let start = Instant::now();
         let at = |us: u64| Now { instant: start + Duration::from_micros(us), wall_ms: us / 1000 };
         for spent_us in [10_000, 13_700, 19_999] {
-            let mut pulse = Pulse::new(at(0), 10);
+            let mut pulse = Pulse::new(at(0), 10..=10);
             pulse.handle_time(at(spent_us));
             pulse.spend();
             pulse.handle_time(at(19_000.max(spent_us)));
-            let late = pulse.due().checked_duration_since(at(20_000).instant);
-            assert!(late.is_some_and(|late| late < Duration::from_millis(1)));
+            assert_eq!(pulse.due(), at(20_000).instant);
             pulse.handle_time(at(55_000));
             assert!(pulse.due() < at(55_000).instant, "an idle leader need not wait");
         }
+    }
+
+    #[test]
+    fn the_period_follows_the_delay_within_its_bounds() {
+        let mut pulse = Pulse::new(Now { instant: Instant::now(), wall_ms: 0 }, 5..=40);
+        let periods = [2, 6, 500, 500, 500, 500, 15, 15, 0, 0, 0].map(|delay_ms| {
+            pulse.adapt(Duration::from_millis(delay_ms));
+            pulse.period().as_millis()
+        });
+        assert_eq!(periods, [5, 5, 10, 20, 40, 40, 20, 20, 10, 5, 5]);
     }
 
     #[test]

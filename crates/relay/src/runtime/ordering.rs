@@ -17,10 +17,13 @@ use crate::node::{Node, PARTING};
 /// A node that is leaving stays this long, for its devices to hear of it, and at most that long.
 const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
 
+/// On a pulse this short, waits matter more than wake-ups.
+const BRISK: Duration = Duration::from_millis(5);
+
 /// Runs the node until it has left the cluster, or fails.
 ///
-/// Being woken costs more than most rounds do. So rounds begin at least `rest` apart, unless the node
-/// itself has something due, and the frames of one pulse tend to share one.
+/// Being woken costs more than most rounds do. So on a longer pulse rounds begin up to `rest`
+/// apart, unless the node itself has something due, and the frames of one pulse tend to share one.
 pub(super) fn run(
     mut node: Node,
     mut driver: Driver,
@@ -35,7 +38,7 @@ pub(super) fn run(
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
         driver.flush(node.cluster_mut());
-        let rested = node.deadline().min(began + rest);
+        let rested = node.deadline().min(began + rest.min(node.pulse().saturating_sub(BRISK) / 5));
         std::thread::sleep(rested.saturating_duration_since(Instant::now()));
         let idle = backlog.is_empty() && shared.node.may_sleep();
         let deadline = if idle { node.deadline() } else { Instant::now() };
@@ -44,6 +47,7 @@ pub(super) fn run(
         let now = now();
         began = now.instant;
         node.handle_time(now);
+        node.handle_gateway_lag(shared.gateway_lag());
         shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {
@@ -61,7 +65,7 @@ pub(super) fn run(
         backlog.serve(began, &mut node, shared);
         node.advance()?;
 
-        sort_updates(&mut node, &mut batches);
+        sort_updates(began, &mut node, &mut batches);
         for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
             if !batch.is_empty() {
                 gateway.mailbox.post(batch.drain(..));
@@ -81,7 +85,7 @@ pub(super) fn run(
 
 /// Adds the node's updates to each gateway's batch. Gateways share one copy of a run of records,
 /// since at scale each has followers for few of them.
-fn sort_updates(node: &mut Node, batches: &mut [Vec<GatewayMail>]) {
+fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>]) {
     let mut run = Vec::new();
     loop {
         let update = node.poll_update();
@@ -91,7 +95,7 @@ fn sort_updates(node: &mut Node, batches: &mut [Vec<GatewayMail>]) {
         }
         if !run.is_empty() {
             let run = Arc::new(std::mem::take(&mut run));
-            batches.iter_mut().for_each(|it| it.push(GatewayMail::Records(run.clone())));
+            batches.iter_mut().for_each(|it| it.push(GatewayMail::Records(now, run.clone())));
         }
         let Some(update) = update else { return };
         match update.gateway() {

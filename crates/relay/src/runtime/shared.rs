@@ -45,8 +45,8 @@ pub(super) enum NodeMail {
 
 pub(super) enum GatewayMail {
     Update(Update),
-    /// A run of [`Update::Publish`].
-    Records(Arc<Vec<Publication>>),
+    /// A run of [`Update::Publish`], and when it was applied.
+    Records(Instant, Arc<Vec<Publication>>),
     Connection(TcpStream, Place),
 }
 
@@ -57,6 +57,8 @@ pub(super) struct GatewayPost {
     pub(super) connections: AtomicUsize,
     /// All that it has spent on writes, as the governor counts them.
     pub(super) spent: AtomicU64,
+    /// How long its rounds have lately ended after the oldest record that they wrote was applied.
+    lag_us: AtomicU64,
     figures: Mutex<Figures>,
 }
 
@@ -74,6 +76,7 @@ impl Shared {
             mailbox,
             connections: 0.into(),
             spent: 0.into(),
+            lag_us: 0.into(),
             figures: Mutex::default(),
         };
         Self {
@@ -94,6 +97,12 @@ impl Shared {
             self.node.post(commands.drain(..).map(NodeMail::Command));
         }
         self.commanded.load(Ordering::Relaxed) > CONGESTION || self.late.load(Ordering::Relaxed)
+    }
+
+    /// That of the slowest gateway.
+    pub(super) fn gateway_lag(&self) -> Duration {
+        let lags_us = self.gateways.iter().map(|it| it.lag_us.load(Ordering::Relaxed));
+        Duration::from_micros(lags_us.max().unwrap_or(0))
     }
 
     pub(super) fn set_late(&self, late: bool) {
@@ -133,6 +142,13 @@ impl Shared {
 }
 
 impl GatewayPost {
+    /// Only the gateway's own thread may call this. One stall barely shows.
+    pub(super) fn note_lag(&self, lag: Duration) {
+        let usual_us = self.lag_us.load(Ordering::Relaxed);
+        let lag_us = (lag.as_micros() as u64).min(2 * usual_us + 1000);
+        self.lag_us.store((15 * usual_us + lag_us) / 16, Ordering::Relaxed);
+    }
+
     pub(super) fn figures(&self) -> Figures {
         *self.figures.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -131,6 +131,7 @@ impl World {
         let home = |shard| format!("region{}", shape.layout.home(shard));
         let config = Config {
             id: NodeId(server as u16),
+            nodes_per_leader: shape.nodes_per_leader(),
             may_found: nodes.iter().copied().eq(0..shape.nodes),
             nodes: nodes.into_iter().map(|server| peer(shape, server)).collect(),
             homes: (0..shape.layout.shards()).map(home).collect(),
@@ -138,7 +139,7 @@ impl World {
         };
         let settings = Settings {
             files: Default::default(),
-            pulse_ms: shape.pulse_ms,
+            pulse_ms: shape.pulse_ms..=40,
             layout: shape.layout,
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
             trust: self.authority.trust(),

@@ -29,6 +29,7 @@ const NODE: &[Metric<Report>] = &[
         |it| it.status.spare_nodes.max(0) as u64),
     ("shut_out_total", "Connections closed at once, as the node or their address had too many.",
         |it| it.shut_out),
+    ("pulse_ms", "How often it appends, which is less often under load.", |it| it.node.pulse_ms),
     ("sequencing_jobs", "The sequencer's unfinished jobs.", |it| it.node.sequencing_jobs),
     ("entries_total", "Log entries applied.", |it| it.node.entries),
     ("skipped_entries_total", "Committed entries that broke a rule.", |it| it.node.skipped_entries),

@@ -136,16 +136,19 @@ impl Server {
             self.send_commands(now, shared);
 
             post.mailbox.collect(&mut mail);
+            let mut applied = None;
             for mail in mail.drain(..) {
                 match mail {
                     GatewayMail::Update(update) => self.gateway.handle_update(now, update),
-                    GatewayMail::Records(run) => {
+                    GatewayMail::Records(at, run) => {
+                        applied.get_or_insert(at);
                         run.iter().for_each(|it| self.gateway.publish(now, it))
                     }
                     GatewayMail::Connection(socket, place) => self.open(now, socket, place),
                 }
             }
             self.write_lane(now, Lane::Live, Duration::MAX);
+            applied.inspect(|at| post.note_lag(at.elapsed()));
 
             // The shares grow with the round, so that heavy live traffic starves nothing.
             let share = SHARE.max(began.elapsed() / 4);
