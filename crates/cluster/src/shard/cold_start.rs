@@ -56,6 +56,9 @@ impl Shard {
         if self.leader.is_some() || !self.is_at_rest() {
             return;
         }
+        if self.is_stranded(context) {
+            self.election.lack_quorum(context);
+        }
         if self.ballot.as_ref().is_some_and(|ballot| context.awake < ballot.until) {
             return self.pursue_ballot(context);
         }
@@ -80,7 +83,7 @@ impl Shard {
 
     fn is_beyond_election(&self, context: &Context) -> bool {
         let patience = PATIENCE * context.config.timing.election_timeout;
-        self.is_stranded(context) || self.election.leaderless_for(context) >= patience
+        self.is_stranded(context) || self.election.failing_for(context) >= patience
     }
 
     /// Whether the ids still running make no quorum of any membership that could be in force.

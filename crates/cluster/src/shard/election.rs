@@ -26,6 +26,8 @@ const HOPELESS_TIMEOUTS: u32 = 4;
 pub(super) struct Election {
     heard_leader: Duration,
     leaderless_since: Duration,
+    /// When too few replicas were last heard to elect anyone.
+    lacked_quorum: Duration,
     /// When the first replica's turn comes.
     turns_from: Duration,
     /// Tries since there was last a leader. Each makes the next wait longer, for slow disks.
@@ -49,6 +51,15 @@ impl Election {
 
     pub(super) fn leaderless_for(&self, context: &Context) -> Duration {
         context.awake - self.leaderless_since
+    }
+
+    pub(super) fn lack_quorum(&mut self, context: &Context) {
+        self.lacked_quorum = context.awake;
+    }
+
+    /// For how long there have been enough replicas to elect a leader, and yet none has been.
+    pub(super) fn failing_for(&self, context: &Context) -> Duration {
+        context.awake - self.leaderless_since.max(self.lacked_quorum)
     }
 
     /// Gives an election that is under way, or has just failed, time to settle.
