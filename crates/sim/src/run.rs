@@ -8,7 +8,7 @@ use hawser_relay::link::Content;
 
 use crate::check::{self, Diary};
 use crate::coverage::Coverage;
-use crate::dice::{Dice, ms};
+use crate::dice::{DAY_MS, Dice, ms};
 use crate::faults::Faults;
 use crate::files;
 use crate::operator::Operator;
@@ -67,6 +67,13 @@ fn play(world: &mut World) -> Verdict {
     for group in world.ledger.groups() {
         let server = world.dice.pick(operator.survivors()).expect("a majority survives");
         read_back(world, server, group)?;
+    }
+    // Storms seldom outlive a file.
+    if world.skipped_ms == 0 && world.dice.one_in(8) {
+        world.skipped_ms = 32 * DAY_MS;
+        world.run_until(world.now() + ms(10_000))?;
+        files::fetch_all(world);
+        drain(world, &mut operator)?;
     }
 
     let size = [1, 2, 3, 4, 5, 8, 12, 39, 40].into_iter().find(|most| world.shape.nodes <= *most);
@@ -207,7 +214,6 @@ mod tests {
     use hawser_relay::Layout;
 
     use super::*;
-    use crate::dice::DAY_MS;
     use crate::world::End;
 
     #[test]
