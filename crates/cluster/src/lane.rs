@@ -78,6 +78,8 @@ pub(crate) struct Outbox {
     cut: bool,
     /// Whether there is a reason to send, apart from the batches.
     wanted: bool,
+    /// The same, for a reason that can wait until then for some other.
+    wanted_by: Option<Instant>,
     /// Whether the last frame was full and left more behind, which need not wait for the tick.
     overflowed: bool,
     sent: Option<Instant>,
@@ -152,16 +154,22 @@ impl Outbox {
         self.wanted = true;
     }
 
+    /// The same, for one that need not leave until `due`.
+    pub(crate) fn want_by(&mut self, due: Instant) {
+        self.wanted_by = Some(self.wanted_by.map_or(due, |earlier| earlier.min(due)));
+    }
+
     /// When the next frame should go, if there is one and the link can take it.
     pub(crate) fn due(&self, now: Instant, tick: Duration) -> Option<Instant> {
-        let pending = self.state == LinkState::Ready && (self.wanted || self.queued_bytes > 0);
         let ticked = self.sent.filter(|_| !self.overflowed).map_or(now, |sent| sent + tick);
-        pending.then(|| self.patience.filter(|_| !self.wanted).map_or(ticked, |it| it.max(ticked)))
+        let queued = (self.queued_bytes > 0).then(|| self.patience.unwrap_or(ticked));
+        let due = [self.wanted.then_some(ticked), self.wanted_by, queued].into_iter().flatten();
+        due.min().filter(|_| self.state == LinkState::Ready).map(|due| due.max(ticked))
     }
 
     /// Whether the frame now due begins a tick, and has room for entries to be gathered into it.
     pub(crate) fn take_want(&mut self) -> bool {
-        !self.overflowed && std::mem::take(&mut self.wanted)
+        !self.overflowed && std::mem::take(&mut self.wanted) | self.wanted_by.take().is_some()
     }
 
     pub(crate) fn frame(&mut self, now: Instant) -> Option<Bytes> {

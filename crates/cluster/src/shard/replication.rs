@@ -154,10 +154,13 @@ impl Shard {
         let commit = self.node.raft.raft_log.committed;
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         for (node, follower) in followers {
-            if (follower.told_commit < commit || self.lacks_entries(follower.id))
-                && let Some(outbox) = context.outbox(*node, Lane::Log)
-            {
-                outbox.want();
+            let due = match follower.told_commit < commit {
+                true => context.now,
+                false if self.lacks_entries(follower.id) => self.append_due(*node, context),
+                false => continue,
+            };
+            if let Some(outbox) = context.outbox(*node, Lane::Log) {
+                outbox.want_by(due);
             }
         }
     }

@@ -1,16 +1,17 @@
-//! How long a replica may put off a sync, or its answer, without putting off any commit.
+//! How long a replica may put off an append, a sync or an answer, without putting off any commit.
 //!
 //! When a majority takes in a distant region, the leader and its neighbours have a wide-area round
 //! trip in which to sync. Replicas that lie beyond the majority answer too late to matter, however
-//! they hurry. The entries of both can then ride on a sync that some other shard needs, and their
-//! acknowledgements on a frame that is going anyway.
+//! they hurry. Entries for both can then ride on the notice of an earlier commit, and on a sync
+//! that some other shard needs, and their acknowledgements on a frame that is going anyway.
 
 use std::time::{Duration, Instant};
 
 use super::Shard;
 use crate::context::Context;
+use crate::ids::NodeId;
 
-/// The longest that either is put off, however slow commits are.
+/// The longest that a sync or an answer is put off, however slow commits are.
 const MOST: Duration = Duration::from_millis(20);
 /// More than the error in timing a round trip and a commit.
 const MARGIN: Duration = Duration::from_millis(3);
@@ -36,6 +37,10 @@ impl Slack {
         }
     }
 
+    fn spare(&self) -> Duration {
+        MOST.min(self.commit_times[0] / 4)
+    }
+
     /// Whether commits have lately been quicker than a replica at this distance could answer. If
     /// the nearer ones fail or falter, one slow commit ends that.
     fn is_beyond_the_majority(&self, distance: Duration) -> bool {
@@ -49,23 +54,33 @@ impl Shard {
     /// Each spends only a quarter of the commit time. So where these replicas are a majority
     /// themselves, and their own delay is what they time, it dies away.
     pub(super) fn slack_ends(&self, context: &Context) -> Instant {
-        let distance = || context.peers.get(&self.leader?)?.distance();
-        let has_slack = self.is_led_nearby(context)
-            || distance().is_some_and(|it| self.slack.is_beyond_the_majority(it));
-        let spare = MOST.min(self.slack.commit_times[0] / 4);
-        context.now + if has_slack { spare } else { Duration::ZERO }
+        let has_slack = self.leader.is_some_and(|leader| self.has_slack_with(leader, context));
+        context.now + if has_slack { self.slack.spare() } else { Duration::ZERO }
+    }
+
+    /// When a leader should send a follower the entries that are new now. It spends half as much.
+    pub(super) fn append_due(&self, follower: NodeId, context: &Context) -> Instant {
+        let has_slack = self.has_slack_with(follower, context);
+        context.now + if has_slack { self.slack.spare() / 2 } else { Duration::ZERO }
     }
 
     /// What most recent commits took at least, if the shard is led from this region.
     pub(crate) fn usual_commit_time(&self, context: &Context) -> Option<Duration> {
         let mut times = self.slack.commit_times;
-        self.is_led_nearby(context).then(|| *times.select_nth_unstable(2).1)
+        is_near(self.leader?, context).then(|| *times.select_nth_unstable(2).1)
     }
 
-    fn is_led_nearby(&self, context: &Context) -> bool {
-        let region = |node| context.roster.nodes.get(&node).map(|(node, _)| &node.region);
-        self.leader.is_some_and(|leader| region(leader) == region(context.config.id))
+    /// Of this node and `other`, one leads.
+    fn has_slack_with(&self, other: NodeId, context: &Context) -> bool {
+        let distance = || context.peers.get(&other)?.distance();
+        is_near(other, context)
+            || distance().is_some_and(|it| self.slack.is_beyond_the_majority(it))
     }
+}
+
+fn is_near(node: NodeId, context: &Context) -> bool {
+    let region = |node| context.roster.nodes.get(&node).map(|(node, _)| &node.region);
+    region(node) == region(context.config.id)
 }
 
 #[cfg(test)]
