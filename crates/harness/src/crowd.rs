@@ -261,9 +261,12 @@ impl Crowd {
         self.around.clock.catch_up();
         for device in self.seating.devices.clone().map(DeviceId) {
             let online = self.around.plan.devices()[device.index()].online;
-            // In shifts, a phone hangs up by itself when its share of set-up is done.
-            let stays = online || self.around.shift.is_some();
-            self.seating.give(device, if stays { Input::Timeout } else { Input::Offline });
+            let input = match (online, self.deadline) {
+                (true, _) => Input::Timeout,
+                (false, Some(_)) => Input::WindDown,
+                (false, None) => Input::Offline,
+            };
+            self.seating.give(device, input);
         }
         Answer::Done
     }

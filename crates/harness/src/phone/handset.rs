@@ -81,6 +81,7 @@ impl Phone {
                     self.enrolling = true;
                     self.take_up(false);
                 }
+                Input::WindDown => self.visiting = self.online,
                 Input::Online | Input::Offline => {
                     self.visiting = false;
                     self.set_online(matches!(input, Input::Online));

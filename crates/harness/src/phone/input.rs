@@ -34,6 +34,8 @@ pub(crate) enum Input {
     Enrol,
     /// Set-up: register the remaining ones.
     Found,
+    /// Set-up is out of time: finish what it asked for, and then go offline.
+    WindDown,
     Online,
     Offline,
     /// To be done in this group, once the phone is a member at this epoch or later.
