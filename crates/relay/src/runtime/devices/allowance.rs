@@ -1,7 +1,7 @@
 //! One gateway's share of what the [governor](crate::runtime::governor) allows.
 //!
 //! Each lane has a share, live traffic the largest. What one leaves goes to the most urgent that
-//! can use it.
+//! can use it. Only a lane's own writes are charged to it, so nothing else can starve it.
 
 use std::time::{Duration, Instant};
 
@@ -13,8 +13,6 @@ const SAVED: Duration = Duration::from_millis(8);
 const OWED: Duration = Duration::from_millis(50);
 /// This many bytes load a link about as much as a packet and its acknowledgement do.
 const BYTES: usize = 8 << 10;
-/// What a new connection costs, before its first frame.
-const HANDSHAKE: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Allowance {
@@ -46,22 +44,14 @@ impl Allowance {
     }
 
     pub(super) fn spend_on_write(&mut self, lane: Lane, bytes: usize) {
-        self.spend(lane, 1 + (bytes / BYTES) as u64);
-    }
-
-    /// A handshake that waited would only be repeated, so catching up makes way for it.
-    pub(super) fn spend_on_handshake(&mut self) {
-        self.spend(Lane::Backlog, HANDSHAKE);
+        let cost = 1 + (bytes / BYTES) as u64;
+        self.left[lane as usize] -= cost as f64;
+        self.spent += cost;
     }
 
     /// All that has ever been spent.
     pub(super) fn spent(&self) -> u64 {
         self.spent
-    }
-
-    fn spend(&mut self, lane: Lane, cost: u64) {
-        self.left[lane as usize] -= cost as f64;
-        self.spent += cost;
     }
 }
 

@@ -212,7 +212,6 @@ impl Server {
         if self.slots.len() <= id.slot() {
             self.slots.resize_with(id.slot() + 1, || None);
         }
-        self.allowance.spend_on_handshake();
         let connection = Connection::new(id, socket, tls);
         self.slots[id.slot()] =
             Some(Box::new(Slot { connection, counted: (false, 0), place: Some(place) }));
