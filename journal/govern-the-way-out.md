@@ -16,8 +16,8 @@ least of the last 3 s was spent in queues. Only the node's own queue is on the w
 Retransmissions on devices' sockets would not do, since phones lose packets of their own.
 
 **The response.** From 4 ms of delay, gateways get a limit on writes a second, cut by 8% every 200 ms and raised slowly. A write that waits
-gathers more records, so fewer packets carry the same deliveries. Live traffic has 70% of the limit, large frames 15%, and catch-up and
-handshakes 15%. Snapshots and the archive's transfers are paced to 32 MB/s meanwhile. A peer's socket now holds at most 512 KB unsent, where a
+gathers more records, so fewer packets carry the same deliveries. Live traffic has 70% of the limit, large frames 15%, and catch-up 15%.
+Snapshots and the archive's transfers are paced to 32 MB/s meanwhile. A peer's socket now holds at most 512 KB unsent, where a
 heartbeat could wait behind 4 MB.
 
 The rate rose every 6 s to 130,000 deliveries a second a relay, nearly twice the knee:
@@ -42,4 +42,6 @@ limits settled anywhere from 30,000 to 130,000.
 - **That a full queue is 30 ms long.** It drains faster when it is full, and packets were dropped at readings of 10 ms.
 - **That the least delay ever seen is the floor.** When the load harness switched its distances on, all nine relays took the longer route for a
   queue, and held themselves to the lowest limit: excess p99 99 ms. Hence the 3 s. A real change of route costs a few seconds of needless pacing.
+- **That catching up should make way for handshakes.** On 21 relays, a drain's shifts dialled one slow relay 5,000 times a second. That used up the share,
+  it sent no history for 45 s, and the run failed. Handshakes are no longer charged.
 - **That the relay should refuse sends when its link is full.** Its writes come from everybody's sends, so refusing its own devices' changes little.
