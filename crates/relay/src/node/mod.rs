@@ -2,6 +2,7 @@
 
 mod capture;
 pub(crate) mod datagram;
+mod error;
 mod files;
 mod job;
 mod log;
@@ -12,21 +13,21 @@ mod pulse;
 mod reads;
 mod routing;
 mod service;
+mod settings;
 mod snapshots;
+mod stats;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fmt::Display;
-use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_archive::Archive;
 use hawser_cluster::{Cluster, Event, NodeId, ShardId};
-use hawser_protocol::Trust;
 use hawser_protocol::wire::Relay;
-use hawser_sequencer::{CANVASS_SAMPLE, Layout, Now, Sequencer, Stream};
+use hawser_sequencer::{CANVASS_SAMPLE, Now, Sequencer, Stream};
 
 use self::datagram::Datagram;
+pub use self::error::NodeError;
 pub use self::files::FileLimits;
 use self::files::Files;
 use self::job::Outcome;
@@ -36,88 +37,11 @@ use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
 pub use self::service::PARTING;
 use self::service::Service;
+pub use self::settings::Settings;
+pub use self::stats::Stats;
 use crate::link::{Command, Publication, Update};
 
 const TICK: Duration = Duration::from_millis(250);
-
-/// What a node is, besides its place in the cluster.
-#[derive(Debug, Clone)]
-pub struct Settings {
-    /// The federation's shards.
-    pub layout: Layout,
-    /// The federation's regions, in its order.
-    pub regions: Vec<String>,
-    /// The federation's authority.
-    pub trust: Trust,
-    /// How many gateways the node has.
-    pub gateways: usize,
-    /// Leaders append at multiples of the least of these on the wall clock, which under load they
-    /// double up to the most. Zero is at once.
-    pub pulse_ms: RangeInclusive<u32>,
-    /// A shard's log is snapshotted after this many bytes, or after its last snapshot's size.
-    pub snapshot_bytes: usize,
-    /// A leader refuses requests while more than this stays uncommitted in a shard.
-    pub uncommitted_bytes: usize,
-    /// A leader refuses requests while more than this of a shard waits to be archived.
-    pub backlog_bytes: usize,
-    /// What one person may add to history in a day.
-    pub daily_bytes: u64,
-    /// The archive's sizes and rates.
-    pub archive: hawser_archive::Config,
-    /// The operator's limits on files.
-    pub files: FileLimits,
-}
-
-/// Why a node must stop. The others carry on without it.
-#[derive(Debug, thiserror::Error)]
-pub enum NodeError {
-    /// Passing over what other nodes may understand would fork the shard.
-    #[error("cannot read shard {shard}, so this node may need upgrading: {detail}")]
-    Unreadable {
-        /// The shard concerned.
-        shard: u16,
-        /// What could not be read.
-        detail: String,
-    },
-    /// This node's history differs from the cluster's.
-    #[error("{0}: empty this node's data directory, and start it again")]
-    Diverged(hawser_archive::Fault),
-}
-
-impl NodeError {
-    fn unreadable(shard: u16, detail: impl Display) -> Self {
-        Self::Unreadable { shard, detail: detail.to_string() }
-    }
-}
-
-/// A node's own figures. Counters run from its start.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Stats {
-    /// Gauge: the sequencer's jobs that have not come back.
-    pub sequencing_jobs: u64,
-    /// Gauge: the period of the pulse.
-    pub pulse_ms: u64,
-    /// Counter: log entries applied.
-    pub entries: u64,
-    /// Counter: committed entries that broke their group's rules. Any is a bug.
-    pub skipped_entries: u64,
-    /// Counter: groups' records applied.
-    pub records: u64,
-    /// Counter: requests sent on to a leader.
-    pub forwarded: u64,
-    /// Counter: requests turned away for overload.
-    pub overloads: u64,
-    /// Counter: those of them that were turned away because archiving had stalled.
-    pub backlog_refusals: u64,
-    /// Counter: datagrams that a link did not take.
-    pub unsent_datagrams: u64,
-    /// Counter: times that the node has fallen out of touch, and kept its devices.
-    pub stalls: u64,
-    /// Counter: snapshots saved.
-    pub snapshots: u64,
-    /// Counter: failures of the archive's disk.
-    pub disk_faults: u64,
-}
 
 #[derive(Default)]
 struct Shard {

@@ -1,0 +1,36 @@
+//! What a node is told before it starts.
+
+use std::ops::RangeInclusive;
+
+use hawser_protocol::Trust;
+use hawser_sequencer::Layout;
+
+use super::files::FileLimits;
+
+/// What a node is, besides its place in the cluster.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// The federation's shards.
+    pub layout: Layout,
+    /// The federation's regions, in its order.
+    pub regions: Vec<String>,
+    /// The federation's authority.
+    pub trust: Trust,
+    /// How many gateways the node has.
+    pub gateways: usize,
+    /// Leaders append at multiples of the least of these on the wall clock, which under load they
+    /// double up to the most. Zero is at once.
+    pub pulse_ms: RangeInclusive<u32>,
+    /// A shard's log is snapshotted after this many bytes, or after its last snapshot's size.
+    pub snapshot_bytes: usize,
+    /// A leader refuses requests while more than this stays uncommitted in a shard.
+    pub uncommitted_bytes: usize,
+    /// A leader refuses requests while more than this of a shard waits to be archived.
+    pub backlog_bytes: usize,
+    /// What one person may add to history in a day.
+    pub daily_bytes: u64,
+    /// The archive's sizes and rates.
+    pub archive: hawser_archive::Config,
+    /// The operator's limits on files.
+    pub files: FileLimits,
+}

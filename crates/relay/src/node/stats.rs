@@ -1,0 +1,30 @@
+//! What a node counts.
+
+/// A node's own figures. Counters run from its start.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Stats {
+    /// Gauge: the sequencer's jobs that have not come back.
+    pub sequencing_jobs: u64,
+    /// Gauge: the period of the pulse.
+    pub pulse_ms: u64,
+    /// Counter: log entries applied.
+    pub entries: u64,
+    /// Counter: committed entries that broke their group's rules. Any is a bug.
+    pub skipped_entries: u64,
+    /// Counter: groups' records applied.
+    pub records: u64,
+    /// Counter: requests sent on to a leader.
+    pub forwarded: u64,
+    /// Counter: requests turned away for overload.
+    pub overloads: u64,
+    /// Counter: those of them that were turned away because archiving had stalled.
+    pub backlog_refusals: u64,
+    /// Counter: datagrams that a link did not take.
+    pub unsent_datagrams: u64,
+    /// Counter: times that the node has fallen out of touch, and kept its devices.
+    pub stalls: u64,
+    /// Counter: snapshots saved.
+    pub snapshots: u64,
+    /// Counter: failures of the archive's disk.
+    pub disk_faults: u64,
+}
