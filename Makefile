@@ -1,7 +1,7 @@
 .PHONY: demo web test-web bench-web pictures setup wasm-check test lint soak bench fuzz deny audit
 
-# Where `make setup` puts Rust, if it has to.
-export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+# Where scripts/setup puts Node.js and Rust, if it has to.
+export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
 HAWSER := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/hawser
 BROWSER_TESTS := scripts/setup browser && cd web && npm run -s lint && HAWSER=$(HAWSER) npm -s test

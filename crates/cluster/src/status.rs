@@ -53,25 +53,40 @@ pub struct ShardStatus {
 }
 
 /// What a cold start is waiting for.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ColdStart {
     /// These nodes have not been heard from, and may hold the only good copy of some entry.
-    #[error("waiting for nodes {}, which may hold the best log: start them, or declare them dead", list(.0))]
     Missing(Vec<NodeId>),
     /// These nodes lost their disks, and with the dead they make a majority.
-    #[error("nodes {} lost their disks, so acknowledged entries may be gone: put the disks back, or declare the nodes dead to go on without", list(.0))]
     Emptied(Vec<NodeId>),
     /// These nodes' disks come from a cluster that was founded separately.
-    #[error("nodes {} hold the logs of another cluster: empty the wrong disks", list(.0))]
     Foreign(Vec<NodeId>),
     /// No node has a log, and this one may not found a cluster.
-    #[error("no node has a log, and this one may not found a new cluster")]
     Unfounded,
     /// Nothing: every node is here, and the one with the best log is taking over.
-    #[error("every node is here, and the shard is resuming from the best log")]
     Resuming,
 }
 
-fn list(nodes: &[NodeId]) -> String {
-    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
+impl ColdStart {
+    /// Says so to an operator, who knows each node by its `name`.
+    pub fn explain(&self, name: impl Fn(NodeId) -> String) -> String {
+        let list = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().map(|id| name(*id))).join(", ");
+        match self {
+            Self::Missing(nodes) => {
+                format!("waiting for {}, which may hold the best log", list(nodes))
+            }
+            Self::Emptied(nodes) => format!(
+                "nodes {} lost their disks, so acknowledged entries may be gone: \
+                 put the disks back, or declare the nodes dead to go on without",
+                list(nodes)
+            ),
+            Self::Foreign(nodes) => {
+                format!("the logs on {} are another cluster's: empty the wrong disks", list(nodes))
+            }
+            Self::Unfounded => "no node has a log, and this one may not found a new cluster".into(),
+            Self::Resuming => {
+                "every node is here, and the shard is resuming from the best log".into()
+            }
+        }
+    }
 }

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hawser_cluster::{NodeId, Timing};
-use serde::Deserialize;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
 
 use crate::federation::{Federation, split_address};
 use crate::file::{self, FileError};
@@ -35,7 +36,7 @@ pub struct File {
     pub key: PathBuf,
     pub data_dir: PathBuf,
     pub listen: Listen,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "addresses")]
     pub dial: BTreeMap<String, String>,
     #[serde(default)]
     pub log: Log,
@@ -292,6 +293,17 @@ impl File {
             || format!("`name` \"{}\" is not in {}", self.name, self.federation.display());
         id(&self.name).ok_or_else(problem)
     }
+}
+
+/// Reads `[dial]`, where a setting also lands if it is uncommented without its heading.
+fn addresses<'de, D: Deserializer<'de>>(table: D) -> Result<BTreeMap<String, String>, D::Error> {
+    let address = |(key, value)| match value {
+        toml::Value::String(address) => Ok((key, address)),
+        _ => Err(Error::custom(format!(
+            "`{key}` needs its table's heading above it, uncommented: `[dial]` takes only addresses"
+        ))),
+    };
+    toml::Table::deserialize(table)?.into_iter().map(address).collect()
 }
 
 /// `chosen`, or if that is zero, one for every `share` cores.

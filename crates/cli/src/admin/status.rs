@@ -150,7 +150,7 @@ fn verdict(view: &Status) -> String {
         let names = view.awaited.join(" ");
         _ = write!(
             text,
-            "\n\nA cold start is held up by {names}: {why}.\nIf they are gone for good:\n  hawser admin declare-dead {names}"
+            "\n\nA cold start is held up: {why}.\nStart any that are down. Only if they are gone for good:\n  hawser admin declare-dead {names}"
         );
     }
     text

@@ -98,7 +98,7 @@ fn status_says_what_may_be_lost_and_how_to_release_a_cold_start() {
     fleet.admin_refuses(&["status"], "no relay answered");
     fleet.launch(0);
     eventually("n0", || fleet.get(0, "/healthz"));
-    says(&fleet, &["held up by n1 n2"]);
+    says(&fleet, &["held up: waiting for n1, n2"]);
     fleet.admin_refuses(&["declare-dead", "n2"], "--accept-loss");
     fleet.launch(1);
     println!("{}", says(&fleet, &["STOPPED", "best log", "hawser admin declare-dead n2"]));

@@ -20,9 +20,11 @@ fn a_relay_that_cannot_start_says_why_and_fails() {
     let relay = ["relay", "--config", "nodes/n0/relay.toml"];
     assert!(failure(&relay).contains("`listen.devices`"));
     let config = fleet.path(0, "relay.toml");
-    fs::write(&config, fs::read_to_string(&config).unwrap().replace("workers = 1", "wrokers = 1"))
-        .unwrap();
+    let sound = fs::read_to_string(&config).unwrap();
+    fs::write(&config, sound.replace("workers = 1", "wrokers = 1")).unwrap();
     assert!(failure(&relay).contains("wrokers"));
+    fs::write(&config, sound.replace("# may_found", "may_found")).unwrap();
+    assert!(failure(&relay).contains("`may_found` needs its table's heading"));
     assert!(failure(&["init", ".", "--name=again"]).contains("already holds a federation"));
     assert!(failure(&["init", "new", "--node=a,b"]).contains("NAME,REGION,HOST"));
     assert!(failure(&["invite", "ana", "--federation=nodes/n0"]).contains("authority.key"));
@@ -33,7 +35,7 @@ fn a_relay_says_what_it_is_waiting_for() {
     let mut fleet = Fleet::init(3, "");
     fleet.launch(0);
     let waiting =
-        |(status, why): &(u16, String)| *status == 503 && why.contains("waiting for nodes 1, 2");
+        |(status, why): &(u16, String)| *status == 503 && why.contains("waiting for n1, n2");
     eventually("an explanation", || fleet.get(0, "/readyz").filter(waiting));
     assert_eq!((fleet.status(0)["ready"].as_bool(), fleet.metric(0, "ready")), (Some(false), 0));
     assert_eq!(fleet.get(0, "/elsewhere").unwrap().0, 404);

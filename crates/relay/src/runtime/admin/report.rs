@@ -99,7 +99,7 @@ impl Inside {
         let me = self.cluster.nodes.iter().find(|it| it.node.name == config.file.name);
         match (&self.cluster.cold_start, me.map(|me| me.standing)) {
             (_, Some(Removed | Dead)) => "no longer in the cluster".into(),
-            (Some(cold_start), _) => cold_start.to_string(),
+            (Some(cold_start), _) => cold_start.explain(|id| self.name(id, config)),
             (_, Some(Joining)) => "joining: history is being spread to it".into(),
             (_, Some(Leaving)) => "leaving: history is being moved off it".into(),
             (_, Some(Draining)) => "drained by an operator".into(),
