@@ -43,7 +43,7 @@ fast as it can, which is the overload.
 |---|---|---|---|---|
 | Before, `1641833` | 349 times | 246 | 191 | The phones ran out of descriptors. The relays wrote 33 GB, and filled the disk. |
 | Stalls, patient leaders and late echoes | 17 times | 318 | 229 | Relays ran out of memory in set-up. It shared the machine, and the full disk, with the run above. |
-| All of the above, `70c2411` | never | 155 | | Every promise held. Sends stalled for 4.6 s. 3.3 GB, and 330 MB in the largest relay. |
+| All of the above, `70c2411` | never | 155 | 62 | Every promise held. Sends stalled for 4.6 s. 3.3 GB, and 330 MB in the largest relay. |
 
 ## What we got wrong
 
