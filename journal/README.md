@@ -84,7 +84,6 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [After a break in the log, a member that the device knew must vouch for the tree](a-known-member-vouches.md)
 - [Costly work is rationed by the person, and refused rather than queued](work-is-rationed-by-the-person.md)
 - [What is scarce is shared by giving each taker half of what is left](half-of-what-is-left.md)
-- [A node judges overload by how long its rounds take](overload-is-judged-by-time.md)
 - [A relay times its own way out, and writes no faster than that carries](govern-the-way-out.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md), replaced by the next
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](the-backlog-waits-on-the-phones.md)
