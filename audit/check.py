@@ -11,7 +11,7 @@ send's `file` (its hash), and these events.
     saved      sender, n, file          A message's file was fetched, and had this hash.
     change     epoch, added, removed    What a commit did.
     confirmed  epoch                    A command returned this epoch.
-    wish       verb, people, asked, epoch    A change was reported done, or with no epoch, never answered.
+    wish       verb, people, asked, epoch    A change was reported done, or with no epoch, unjustly not.
     absent     days                     The device was away for so long.
     restored                            Its store was put back from a backup.
     gap        record                   It was told that it has missed this record, and those after.
@@ -330,7 +330,7 @@ class Checker:
         for wish in group.wishes:
             epoch = wish["epoch"]
             if epoch is None:
-                self.fail("P14", f"no answer to {wish}")
+                self.fail("P14", f"starved, or refused without cause: {wish}")
             elif wish["verb"] == "rotate" and group.known_at[epoch] < wish["asked"]:
                 self.fail("P14", f"an epoch older than the request is the answer to {wish}")
             else:

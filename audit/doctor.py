@@ -24,7 +24,10 @@ class Patient:
         self.history = history
 
     def find(self, kind, test=lambda event: True):
-        return next(event for event in self.history if event["event"] == kind and test(event))
+        for event in self.history:
+            if event["event"] == kind and test(event):
+                return event
+        raise LookupError(f"the scene did less than it should: it has no {kind} to doctor")
 
     def without(self, test):
         return [event for event in self.history if not test(event)]
@@ -138,6 +141,9 @@ DOCTORINGS = {it.__name__: it for it in (blackbox, expiry, files, backups, revoc
 def examine(scene, history):
     """Returns a summary, and the doctorings that went unnoticed."""
     doctorings = DOCTORINGS[scene](Patient(history), history)
-    caught = {what: check(doctored).broken[promise] for what, promise, doctored in doctorings}
+    try:
+        caught = {what: check(doctored).broken[promise] for what, promise, doctored in doctorings}
+    except LookupError as error:
+        return "", [str(error)]
     missed = [f"unnoticed: {what}" for what, count in caught.items() if not count]
     return f"{len(caught) - len(missed)} of {len(caught)} doctored histories caught", missed

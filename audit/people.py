@@ -122,16 +122,16 @@ class Person:
                     sender = self.names[entry["sender"]["device"]]
                     self.note(group, "saved", sender=sender, n=number(entry), file=digest(content))
 
-    def change(self, group, verb, *people, patient=False):
-        """A patient person is not killed, and waits a minute for an answer."""
-        asked, manner = time.monotonic(), dict(timeout="60s") if patient else dict(kill_after=self.risk())
+    def change(self, group, verb, *people, answers_due=None):
+        """With `answers_due`, it is not killed, and must exit with one of those codes within a minute."""
+        asked, manner = time.monotonic(), dict(timeout="60s") if answers_due else dict(kill_after=self.risk())
         code, answers = self.run(verb, group, *people, **manner)
         wish = dict(verb=verb, people=people or [self.name], asked=asked)
         if code == DONE and answers[0]["epoch"] is not None:
             self.note(group, "confirmed", epoch=answers[0]["epoch"])
             self.note(group, "wish", epoch=answers[0]["epoch"], **wish)
-        elif patient and code in (QUEUED, NO_ANSWER):
-            self.note(group, "wish", epoch=None, **wish)
+        elif answers_due and code not in answers_due:
+            self.note(group, "wish", epoch=None, error=self.error, **wish)
 
     def confirm(self, group):
         """Accepts a group that nobody known has vouched for."""

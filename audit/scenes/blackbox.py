@@ -24,6 +24,14 @@ def play(port, relays, draw):
         port.create(admin, [sleeper, *crew])
     with port.working([admin, *crew], port.routine(admin, crew)):
         relays.torment(draw, [["kill"] * 5, *draw.sample(ROUNDS, len(ROUNDS))])
+        # A second disk is damaged while the first is being repaired, which is still a minority.
+        for fault in "wipe", "roll back":
+            first, second = draw.sample(relays.all, 2)
+            relays.heal()
+            first.strike("wipe", draw)
+            relays.mend()
+            second.strike(fault, draw)
+            relays.mend()
         relays.heal()
         for relay in draw.sample(relays.all, 2):
             relay.strike("wipe", draw)

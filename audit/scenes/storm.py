@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from people import DONE, REFUSED
 from port import together
 from relays import REGIONS
 
@@ -14,6 +15,7 @@ def play(port, relays, draw):
     relays.mend()
     everyone = port.enrol(40, REGIONS)
     hall = port.create(everyone[0], everyone[1:32])
+    everyone[0].must("policy", hall, "--remove", "anyone")
     inside, outside = everyone[:32], everyone[32:]
     port.settle(inside)
 
@@ -26,7 +28,7 @@ def play(port, relays, draw):
         deeds |= {person: ["add", target.name] for person, target in zip(adders, outside)}
 
         def ask(person):
-            person.change(hall, *deeds[person], patient=True)
+            person.change(hall, *deeds[person], answers_due=[DONE, REFUSED] if person in removed else [DONE])
             person.send(hall)
 
         with ThreadPoolExecutor() as beside:
