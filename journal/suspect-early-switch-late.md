@@ -73,6 +73,7 @@ machine raises, added 3.5 s. That is our reading of the 8.0 s; we did not reprod
 | Racing that fast made 17 dials in the test of a busy cluster, which allows 16. | Only a device with no earlier alarm and no refusal does it. |
 | Dials piled up for 15 s each, and used up the load machines' descriptors. | Five at most, or two if nobody is waiting. The oldest is spared, so that a slow handshake can finish. |
 | An idle device chose among equally tried relays at random, 24 s apart, so it could miss the only living one for 90 s. | It goes round in a fixed order, and gives a silent dial at most 8 s. |
+| Days for which a device slept counted as days of searching, so it woke to the longest gaps (simulator seed 840003757). | After a minute with no dial, the back-off begins again. |
 
 ## What remains
 

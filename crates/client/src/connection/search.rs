@@ -21,6 +21,8 @@ const IDLE_DIALS: usize = 2;
 /// searching, so that a short outage is not followed by a long wait.
 const URGENT_FRACTION: u64 = 8;
 const IDLE_FRACTION: u64 = 3;
+/// A device that has not dialled for this long has been asleep, and the outage may be long over.
+const ASLEEP_MS: u64 = 60_000;
 /// Only this many dials are remembered in choosing the next.
 const REMEMBERED: usize = 64;
 
@@ -110,6 +112,7 @@ impl Search {
         }
         self.tried.extend(relay);
         self.dialled_ms = Some(now_ms);
+        self.began_ms.take_if(|began_ms| *began_ms + self.searched_ms + ASLEEP_MS < now_ms);
         self.searched_ms = now_ms - *self.began_ms.get_or_insert(now_ms);
         self.unanswered = self.unanswered.map(|dials| dials + 1);
         self.stretch = stretch;
@@ -151,5 +154,18 @@ mod tests {
             search.dialled(Some(relay), 100, search.next_dial_ms(conditions));
         }
         assert!(search.next_dial_ms(conditions) < 3500);
+    }
+
+    #[test]
+    fn time_asleep_is_not_time_spent_searching() {
+        let (urgent, pending, calm, long_shot) = (false, false, true, false);
+        let conditions =
+            Conditions { urgent, relays: 5, round_trip_ms: 40, pending, calm, long_shot };
+        let mut search = Search::default();
+        for dial in 0..20 {
+            search.dialled(Some(dial % 5), 100, search.next_dial_ms(conditions));
+        }
+        search.dialled(Some(0), 100, 86_400_000);
+        assert_eq!(search.next_dial_ms(conditions), 86_400_000 + IDLE_GAP_MS);
     }
 }
