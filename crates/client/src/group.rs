@@ -49,6 +49,9 @@ use turns::Turns;
 pub use view::{GroupView, Status};
 use wishes::Wishes;
 
+/// No seat begins with this epoch.
+const NO_EPOCH: u64 = u64::MAX;
+
 #[derive(Default)]
 pub(crate) struct Group {
     name: String,
@@ -228,6 +231,8 @@ impl Group {
             (Standing::Member(_) | Standing::Watching { .. }, _) => return self.feed.advance(cx),
             (Standing::Lost { .. }, _) => Enter { group, epoch: self.wanted_epoch(), rejoin: true },
             (_, Some((_, &epoch))) => Enter { group, epoch, rejoin: false },
+            // A restart has forgotten the offer. If none comes again, a refusal ends the errands.
+            (_, None) if self.has_errands() => Enter { group, epoch: NO_EPOCH, rejoin: false },
             (_, None) => return self.feed.repeat.reset(),
         };
         if !std::mem::replace(&mut self.knocked, true) {

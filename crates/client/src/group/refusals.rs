@@ -10,7 +10,7 @@ use hawser_protocol::{Denial, DeviceId};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
-use super::{Group, Standing};
+use super::{Group, NO_EPOCH, Standing};
 use crate::context::Scope;
 use crate::directory;
 use crate::event::{Failure, GapCause, GroupEvent, Lie};
@@ -123,8 +123,10 @@ impl Group {
             (Subject::Enter, &Standing::Lost { epoch }) if denied => {
                 self.unseat(epoch + 1, None, cx)
             }
+            (Subject::Enter, _) if refusal.number == NO_EPOCH && !self.seats.is_empty() => {}
             (Subject::Enter, Standing::Invited | Standing::Removed) if denied => {
-                let offered = self.seats.pop_first();
+                let forgotten = self.has_errands().then_some((self.feed.cursor, 0));
+                let offered = self.seats.pop_first().or(forgotten);
                 self.knocked = false;
                 // The seat has ended and been forgotten since it was offered.
                 if let Some((from, epoch)) = offered.filter(|_| self.seats.is_empty()) {

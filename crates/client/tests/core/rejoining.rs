@@ -343,3 +343,25 @@ fn a_backup_from_beyond_retention_repeats_nothing_and_swallows_nothing() {
         assert_eq!(world.phones[1].events(group).any(|it| *it == unknown), days_until_sent == 0);
     }
 }
+
+#[test]
+fn a_message_for_a_seat_that_a_restart_forgot_and_that_has_expired_still_ends() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.intercept =
+        Box::new(|request| (request.about().subject == Subject::Enter).then(Vec::new));
+    world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.run(1000);
+    let id = world.send(newcomer, group, "too late");
+    world.go_offline(newcomer);
+    world.crash(newcomer);
+    world.intercept = Box::new(|_| None);
+    world.grant(0, group, Wish::Remove(vec![world.id(newcomer)]));
+    world.skip_days(70);
+    world.go_online(newcomer);
+    world.settle();
+    assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
+    let failed = GroupEvent::Failed { id, failure: Failure::Moot };
+    assert!(world.phones[newcomer].events(group).any(|event| *event == failed));
+}
