@@ -32,6 +32,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// What another region's round trip is worth in encryptions, and how many make no difference.
 const DISTANCE: usize = 1000;
 const NOTICEABLE: usize = 100;
+/// The most sessions of one volunteer that are invited.
+const SESSIONS: usize = 4;
 /// In a group this small no fold is slow or dear, so a crowd is collected at once.
 const SMALL_GROUP: usize = 100;
 
@@ -100,8 +102,15 @@ impl Turns {
     }
 
     pub(crate) fn volunteer(&mut self, origin: Origin) {
-        self.volunteers.retain(|volunteer| volunteer.device != origin.device);
+        let oldest = self.other_sessions(origin).rev().nth(SESSIONS - 1);
+        self.volunteers.retain(|volunteer| *volunteer != origin && Some(*volunteer) != oldest);
         self.volunteers.push(origin);
+    }
+
+    /// Where else a volunteer seems to be online. Only one of its links may really be alive.
+    pub(crate) fn other_sessions(&self, origin: Origin) -> impl DoubleEndedIterator<Item = Origin> {
+        let is_other = move |other: &Origin| other.device == origin.device && *other != origin;
+        self.volunteers.iter().copied().filter(is_other)
     }
 
     /// The device gives back its turn, if it has one.

@@ -182,7 +182,9 @@ impl Sequencer {
             }
             Move::Invite(holder, task) => {
                 let (desk, state) = self.desk_and_state(group)?;
+                let others = Vec::from_iter(desk.turns.other_sessions(holder));
                 let turn = desk.invite(group, holder.device, task, tree, state, now);
+                others.into_iter().for_each(|other| self.notify(other, turn.clone()));
                 self.notify(holder, turn);
                 self.schedule(group);
             }

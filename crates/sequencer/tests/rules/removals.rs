@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use hawser_protocol::wire::{Need, Reason, Turn, Warrants, Who, notice::Kind, record::Body};
+use hawser_sequencer::Origin;
 
 use crate::dock::Dock;
+use crate::phone::GROUP;
 
 const MOMENT: Duration = Duration::from_millis(350);
 
@@ -154,4 +156,16 @@ fn a_revocation_is_confirmed_only_once_the_halt_is_committed() {
         steps.push((halted, notices.iter().any(|it| matches!(it, Kind::Revoked(_)))));
     }
     assert_eq!(steps, [(false, false), (true, true)]);
+}
+
+#[test]
+fn a_member_with_a_dead_link_beside_its_live_one_is_invited_on_both() {
+    let mut dock = Dock::open(2);
+    dock.ask_to_remove(1, 1);
+    let device = dock.id(0);
+    let present = [1, 2].map(|session| Origin { node: 0, session, device, near: true });
+    dock.node.host.sequencer.handle_present(dock.node.host.now, GROUP, &present);
+    dock.node.wait(Duration::from_millis(1));
+    let is_turn = |kind: &&Kind| matches!(kind, Kind::Turn(_));
+    assert_eq!(dock.node.notices(device).iter().filter(is_turn).count(), 2);
 }
