@@ -51,6 +51,8 @@ Each has a regression test of its own, since any change to a core changes what a
 | sequencer | A leader that had not yet applied a sender's enrolment, in another shard, refused its message for good. | It says to wait. |
 | sequencer | A Stock that arrived 47 days after it was made was handed out for 30 more, though its packages last 60. | A shelf ends when its first package does. |
 | sequencer | **A record expired a second after it was first served (P11).** It was in flight through two stops, of 9 and 31 days, and only the second was allowed for. It showed as a false alarm of an early gap. | Stops in a row count as one. |
+| client | An offer of a seat is not saved. If a restart forgot it and the seat then expired, messages queued for it never ended. | The device knocks anyway, and takes a refusal as a gap and its removal. |
+| sequencer | A leader kept one session for each volunteer. When that was a dead link beside a live one, the group stayed halted until the dead one timed out. | The turn goes to each of its sessions, up to four. |
 | sequencer | Snapshots followed the order of a hash map, so a seed did not replay byte for byte. | They are written in order of key. |
 
 No seed forked a log. The first 15,000 destroyed no record on the relay either, and we concluded too soon that none would: it took
@@ -59,7 +61,7 @@ No seed forked a log. The first 15,000 destroyed no record on the relay either, 
 ## Still open
 An idle phone that no living relay has answered still waits up to 24 s at each closed port, after two minutes of outage.
 
-One seed in 15,000 did not drain in 90 s. With 1 KiB segments and 4 KiB fetched at a time, each seat that a returning device
+One seed in 15,000, and later one in 120,000, did not drain in 90 s. With 1 KiB segments and 4 KiB fetched at a time, each seat that a returning device
 entered took 12 s or more. It was still making progress, and the cause has not been confirmed.
 
 ## Where the simulator was wrong
