@@ -56,6 +56,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A gateway works in rounds: all live traffic, then a share for whatever can wait](gateway-rounds.md)
 - [One frame a peer a tick, on two connections](one-frame-a-tick.md)
 - [A message waits once, for a pulse that all nodes share](one-wait-on-a-pulse.md)
+- [Few leaders and idle followers pay for a pulse half as long](few-leaders-and-a-short-pulse.md)
 - [The leader sends to every node itself, and every node votes](leaders-send-to-everyone.md)
 - [Huge pages stay on: a relay's memory is mostly data](what-a-relays-memory-holds.md)
 - [Play two million devices from a few large machines, in shifts](forty-machines.md)

@@ -59,9 +59,9 @@ We took 10 ms as about the longest pulse that leaves p99 below the baseline's. T
 - Two tests caught what we had missed. Waiting entries did not count towards overload. And `hawser devices revoke`
   committed the removal only if the relay's invitation beat its exit, so now it stays.
 
-## Not built
+## Not built then
 
 - **A pulse that lengthens under load.** On four cores, 30 ms carried 7,500 sends/s at a p99 of 81 ms, where 10 ms
-  gave 164 ms. This is the next gain in capacity.
+  gave 164 ms. It has [since been built](few-leaders-and-a-short-pulse.md), and the pulse halved.
 - **Followers that count acknowledgements themselves.** That would save the commit notices, a third of the frames, but
   is a second rule for commitment to get right across changes of voters.
