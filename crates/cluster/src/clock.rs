@@ -47,6 +47,8 @@ pub(crate) struct Clock {
     agreed: Option<Time>,
     /// Whether the last review found a majority.
     pub(crate) confirmed: bool,
+    /// Whether a majority were near that time, so that it is not far behind either.
+    pub(crate) close: bool,
     /// Whether it found a clock that is far ahead.
     disputed: bool,
     /// When this node's clock was last set.
@@ -135,6 +137,9 @@ impl Clock {
         let latest = moments.into_iter().filter_map(shown_at).max();
         self.confirmed = latest.is_some();
         self.agreed = latest.map(|time| Time(now, time)).or(self.agreed);
+        let is_near = |it: &Reading| it.time.at(now).abs_diff(self.time(now)) <= FAR;
+        let near = readings.iter().filter(|(_, it)| is_near(it)).map(|(node, _)| *node);
+        self.close = is_quorum(&Vec::from_iter(near));
         let is_ahead = |(_, it): &(NodeId, Reading)| it.time.at(now) > self.time(now) + FAR;
         self.disputed = readings.first().is_some_and(is_ahead);
     }

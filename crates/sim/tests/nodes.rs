@@ -100,3 +100,27 @@ fn a_leader_elected_before_the_time_is_known_begins_its_reign_under_constant_loo
     // A reign begins with a sweep.
     assert!(nodes.iter().all(|node| node.stats().entries > 0));
 }
+
+/// Of three nodes one never tells the time, and one is years slow at first.
+#[test]
+fn a_new_log_is_not_dated_by_a_slow_clock_that_nothing_outvotes() {
+    let mut hardware = Hardware::new(1, |_, _| Duration::from_millis(5));
+    let start = Now { instant: hardware.now(), wall_ms: 0 };
+    let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
+
+    for (until_s, slow_ms) in [(5, 1 << 38), (10, 0)] {
+        while let Some((id, input)) = hardware.next(start.instant + Duration::from_secs(until_s)) {
+            let (node, instant) = (&mut nodes[usize::from(id.0)], hardware.now());
+            input.give_to(node.cluster_mut(), instant);
+            let true_ms = (1 << 40) + (instant - start.instant).as_millis() as u64;
+            let wall_ms = [true_ms, true_ms - slow_ms, 0][usize::from(id.0)];
+            if wall_ms > 0 {
+                node.handle_time(Now { instant, wall_ms });
+            }
+            node.advance().unwrap();
+            hardware.collect(node.cluster_mut());
+        }
+        assert!(nodes[0].cluster().knows_time());
+        assert_eq!(nodes[0].stats().entries > 0, slow_ms == 0);
+    }
+}

@@ -195,6 +195,12 @@ impl Cluster {
         self.clock.confirmed
     }
 
+    /// Whether a majority's clocks are near [`wall_time`](Self::wall_time). If not, it may be far
+    /// behind: with a bare majority alive, the slowest clock wins.
+    pub fn clocks_agree(&self) -> bool {
+        self.clock.close
+    }
+
     /// Whether [`wall_time`](Self::wall_time) may be about to leap, as agreeing takes a moment.
     pub fn time_may_leap(&self, now: Instant) -> bool {
         self.clock.may_leap(now)

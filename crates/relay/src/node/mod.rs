@@ -181,6 +181,11 @@ impl Node {
         self.archive.tick(now.instant - self.started);
     }
 
+    /// Once any log has a time, that is a floor under a slow clock. The first has none.
+    fn knows_time(&self) -> bool {
+        self.cluster.knows_time() && (self.sequencer.logged_ms() > 0 || self.cluster.clocks_agree())
+    }
+
     /// Gives the time that gateways have lately taken to write a record out, for the pulse to follow.
     pub fn handle_gateway_lag(&mut self, lag: Duration) {
         self.gateway_lag = lag;
@@ -266,7 +271,7 @@ impl Node {
         match event {
             Event::Applied { shard, index, data } => self.apply(shard.0, index, data)?,
             Event::Restore { shard, snapshot, .. } => self.restore(shard.0, snapshot)?,
-            Event::Leading(ShardId(shard)) if self.cluster.knows_time() => self.lead(shard),
+            Event::Leading(ShardId(shard)) if self.knows_time() => self.lead(shard),
             Event::Leading(ShardId(shard)) => self.shards[usize::from(shard)].interrupted = true,
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
@@ -346,7 +351,7 @@ impl Node {
             let state = &mut self.shards[usize::from(shard)];
             state.traffic.forget_old(self.now.instant);
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
-            if state.interrupted && applied && self.cluster.knows_time() {
+            if state.interrupted && applied && self.knows_time() {
                 self.lead(shard);
             }
             self.hasten_snapshot(shard);
