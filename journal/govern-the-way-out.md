@@ -20,7 +20,7 @@ gathers more records, so fewer packets carry the same deliveries. Live traffic h
 Snapshots and the archive's transfers are paced to 32 MB/s meanwhile. A peer's socket now holds at most 512 KB unsent, where a
 heartbeat could wait behind 4 MB.
 
-The rate rose every 6 s to 130,000 deliveries a second a relay, nearly twice the knee:
+In [`saturate.toml`](../workloads/machines/saturate.toml) the rate rises every 6 s to 130,000 deliveries a second a relay, nearly twice the knee:
 
 | | Excess p50 | **p99** | Late at 75,000 a relay | Late at 130,000 | Drops a second there, median relay |
 |---|---|---|---|---|---|
@@ -34,6 +34,9 @@ have waits but no verdict. The fixed limit was one line of an experiment, and wa
 
 A fixed limit has the better tail, as it never probes. But it must suit the slowest machine, and nobody knows the number beforehand. These VMs'
 limits settled anywhere from 30,000 to 130,000.
+
+**What it costs.** A limit that was set at a low rate takes some seconds to follow a rise. On three relays, set-up left one in force, and 1.3% of deliveries were late when the
+rate then doubled. It cannot tell a starved processor from a full link, and paces for either. The rule was tuned on six relays, and its quantile and memory were changed afterwards.
 
 ## Wrong guesses
 

@@ -54,7 +54,7 @@ We took 10 ms as about the longest pulse that leaves p99 below the baseline's. T
 
 - Output comes in bursts. On VMs whose network drops what overflows a 2,000-packet queue, 21 relays had 3% of
   deliveries over 100 ms late with the pulse, against 0.1% before it. That was one run each, on machines of
-  different sizes, so it is a suspicion. If it is right, pacing the gateways' writes is the cure.
+  different sizes, so it is a suspicion. A later comparison on the same machines [did not bear it out](govern-the-way-out.md#wrong-guesses).
 - Entries that wait for the pulse are dropped when a leader hands over, and their devices are told to retry.
 - Two tests caught what we had missed. Waiting entries did not count towards overload. And `hawser devices revoke`
   committed the removal only if the relay's invitation beat its exit, so now it stays.

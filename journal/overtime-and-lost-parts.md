@@ -32,3 +32,6 @@ hold up most large groups, whose founders would upload them again and again. So 
 
 By arithmetic, the old shifts could not have finished the first run either. A phone whose region is gone spends over 3 s dialling dead relays, and
 held its place meanwhile: 25,600 phones, 400 at a time, need over 190 s, and had 130.
+
+Two more faults showed on forty relays. A founder that the plan has offline was sent offline at the start even if its group was not registered yet, so the group began only in
+the drain; it now finishes first. And overtime gives no answer if devices are still behind when it ends, as happened once.
