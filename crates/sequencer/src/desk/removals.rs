@@ -97,7 +97,10 @@ impl Removals {
 
 /// Whether members will accept this removal as a warrant in the current epoch, signature apart.
 pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> Result<(), Denial> {
-    group.seat(removal.asker)?;
+    // Its asker was told that it was moot, when that seat ended.
+    if removal.epoch < group.seat(removal.asker)?.epoch {
+        return Err(Reason::WrongEpoch.because("the removal was asked for from an earlier seat"));
+    }
     if removal.epoch > group.epoch() {
         group.check_epoch(removal.epoch)?;
     }

@@ -102,6 +102,21 @@ fn an_old_warrant_does_not_end_a_new_seat() {
 }
 
 #[test]
+fn a_request_from_a_seat_that_has_ended_removes_nobody() {
+    let mut dock = Dock::new(3, Who::Anyone);
+    let old = dock.removal(2, 1);
+    let removal = dock.phones[0].remove(dock.id(2));
+    dock.commit(0, vec![removal]);
+    let add = dock.add(2);
+    dock.commit(0, vec![add]);
+
+    dock.node.online = vec![dock.id(0)];
+    dock.node.request(dock.id(2), old);
+    dock.node.wait(MOMENT);
+    assert_eq!(dock.turns(), []);
+}
+
+#[test]
 fn removals_are_spaced_so_that_senders_get_a_word_in() {
     let mut dock = Dock::open(4);
     dock.ask_to_remove(0, 3);
