@@ -93,3 +93,12 @@ before the device entered a later seat, and one that the device was offered is e
 - I expected random faults to expose a vote under an old id. In 200 seeds, 31 tripped an assertion in Raft, when a
   living leader reached the impostor first, and none forked. It took a fault made for the purpose: a node helps one
   side of a cut to commit, and comes back on the other side from a backup.
+
+## The last three, from 200,000 more seeds
+
+- **A removal that was called moot could still happen.** Its asker was removed and added again while the request was on a slow link. The
+  leader checked the targets' seats against the request's epoch, but not the asker's. Now it checks both.
+- **An honest commit raised the alarm for an old Removal.** It removed one device by its committer's own wish, and carried a request about
+  another that also named the first one's earlier seat. The committer now signs a fresh request in that case.
+- **An addition was refused for a key package's lifetime, just after the clocks leapt.** We think that the claimer's idea of the time was set back
+  between the claim and the commit, which a test reproduces; the seed itself plays differently now. The package is claimed once more.

@@ -117,7 +117,15 @@ impl Member {
         let additions = agenda.add.values().map(|package| Proposal::Add((*package).clone()));
         let removals = going.iter().filter_map(|device| self.roster.member(*device));
         let policy = agenda.policy.map(|new| Proposal::GroupContextExtensions(new.to_extensions()));
-        let warrants = turn.warrants.encode_to_vec();
+        // A device that only an old request names would look as if removed on the relay's word.
+        let mut warrants = turn.warrants.clone();
+        let named = warrants.removals.iter().flat_map(|removal| &removal.targets);
+        let own = |device: &&DeviceId| going.contains(*device) && !turn.remove.contains(device);
+        let own: Vec<DeviceId> = named.filter(own).copied().collect();
+        if !own.is_empty() {
+            warrants.removals.push(cx.device.identity.removal(cx.group, self.roster.epoch(), own));
+        }
+        let warrants = warrants.encode_to_vec();
         let request = CommitRequest {
             proposals: additions
                 .chain(removals.map(|m| Proposal::Remove(m.leaf())))

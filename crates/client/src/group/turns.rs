@@ -139,7 +139,7 @@ impl Group {
 
     /// Gives up adding these devices, and answers the same invitation again.
     fn answer_without(&mut self, devices: Vec<(DeviceId, Error)>, cx: &mut Scope) {
-        use Violation::{CredentialRefused, KeyPackageSignature, LeafSignature};
+        use Violation::{CredentialRefused, KeyPackageSignature, LeafSignature, Lifetime};
         for (device, error) in devices {
             if matches!(
                 error,
@@ -147,7 +147,10 @@ impl Group {
             ) {
                 cx.alarm(self.feed.cursor, Lie::WrongKeyPackage { device });
             }
-            self.wishes.give_up(device, &error.into(), cx);
+            // The time may have been set since the claim. Claiming once more puts that right.
+            if !(matches!(error, Error::Invalid(Lifetime)) && self.claims.excuse(device)) {
+                self.wishes.give_up(device, &error.into(), cx);
+            }
             self.claims.spend(&[device]);
         }
         self.advance(cx);

@@ -330,6 +330,49 @@ fn a_key_package_that_arrives_expired_is_claimed_once_more() {
 }
 
 #[test]
+fn a_claimer_whose_clock_falls_behind_after_the_claim_still_adds() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.intercept = Box::new(|request| matches!(request.kind, Some(Kind::Ask(_))).then(Vec::new));
+    let wish = world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.run(500);
+    world.go_offline(0);
+    world.intercept = Box::new(|_| None);
+    world.tamper = Box::new(|phone, mut notice| {
+        if let (0, Some(notice::Kind::Ready(ready))) = (phone, &mut notice.kind) {
+            ready.time_ms -= 31 * DAY_MS;
+        }
+        vec![notice]
+    });
+    world.go_online(0);
+    world.settle();
+    assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Done { .. })));
+}
+
+#[test]
+fn a_removal_by_the_committers_own_wish_is_no_lie_though_an_old_request_rides_with_it() {
+    let (mut world, group) = World::with_group(3);
+    let target = vec![world.id(2)];
+    world.grant(0, group, Wish::Remove(target.clone()));
+    let old = world.requests.iter().find_map(|(_, request)| match &request.kind {
+        Some(Kind::Ask(ask)) => ask.removals.first().cloned(),
+        _ => None,
+    });
+    world.grant(0, group, Wish::Add(target.clone()));
+    world.settle();
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+            (turn.remove, turn.warrants.removals) = (vec![], vec![old.clone().unwrap()]);
+        }
+        vec![notice]
+    });
+    assert!(matches!(world.grant(0, group, Wish::Remove(target)), Outcome::Done { .. }));
+    world.settle();
+    assert!(!world.phones[1].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
+}
+
+#[test]
 fn a_policy_that_overtakes_an_addition_refuses_only_what_it_forbids() {
     let mut world = World::new(1);
     let group = world.form_group(2, Policy { admins: vec!["p0".into()], ..Policy::default() });
