@@ -87,14 +87,7 @@ A second reader found four of these changes wider than their reasons, and narrow
 A seat that ended over thirty days before the run did was excused, even if its device was online meanwhile. Now it must have expired
 before the device entered a later seat, and one that the device was offered is excused only by a gap or a later seat.
 
-## Wrong guesses
-- I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.
-- Capping an idle device's wait between dials at 6 s doubled its dials in a long outage, 58 against a limit of 30.
-- I expected random faults to expose a vote under an old id. In 200 seeds, 31 tripped an assertion in Raft, when a
-  living leader reached the impostor first, and none forked. It took a fault made for the purpose: a node helps one
-  side of a cut to commit, and comes back on the other side from a backup.
-
-## The last three, from 200,000 more seeds
+## The last four, from 200,000 more seeds
 
 - **A removal that was called moot could still happen.** Its asker was removed and added again while the request was on a slow link. The
   leader checked the targets' seats against the request's epoch, but not the asker's. Now it checks both.
@@ -102,3 +95,13 @@ before the device entered a later seat, and one that the device was offered is e
   another that also named the first one's earlier seat. The committer now signs a fresh request in that case.
 - **An addition was refused for a key package's lifetime, just after the clocks leapt.** We think that the claimer's idea of the time was set back
   between the claim and the commit, which a test reproduces; the seed itself plays differently now. The package is claimed once more.
+- **A cold start waited for ever.** A node had been removed and switched off. The replica that was to summon the others held that last
+  entry, but a rollback had made it forget that it was committed, so it waited for the removed node while the rest waited for it. Reports
+  now carry the commit, and a replica with the same entry takes its peer's word.
+
+## Wrong guesses
+- I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.
+- Capping an idle device's wait between dials at 6 s doubled its dials in a long outage, 58 against a limit of 30.
+- I expected random faults to expose a vote under an old id. In 200 seeds, 31 tripped an assertion in Raft, when a
+  living leader reached the impostor first, and none forked. It took a fault made for the purpose: a node helps one
+  side of a cut to commit, and comes back on the other side from a backup.

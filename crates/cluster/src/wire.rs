@@ -17,7 +17,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 3;
+pub(crate) const VERSION: u8 = 4;
 
 pub(crate) enum Item {
     Beacon(Beacon),
@@ -83,6 +83,8 @@ pub(crate) struct Report {
     /// Already durable.
     pub(crate) term: u64,
     pub(crate) end: Position,
+    /// The last entry that it knows to be committed.
+    pub(crate) commit: Position,
     /// Zero if no membership has been applied.
     pub(crate) lineage: u64,
     pub(crate) whole: bool,
@@ -261,6 +263,7 @@ impl Report {
         out.nonce(self.id);
         out.varint(self.term);
         self.end.encode(out);
+        self.commit.encode(out);
         out.varint(self.lineage);
         out.byte(self.whole.into());
         out.byte(self.used.into());
@@ -275,6 +278,7 @@ impl Report {
             id: input.nonce(route.from)?,
             term: input.varint()?,
             end: Position::decode(input)?,
+            commit: Position::decode(input)?,
             lineage: input.varint()?,
             whole: input.flag()?,
             used: input.flag()?,

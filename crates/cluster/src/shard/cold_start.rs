@@ -97,6 +97,18 @@ impl Shard {
         !self.dirty && self.writes.is_idle()
     }
 
+    /// How much of this log anyone knows to be committed. A node that was removed by its last
+    /// entries may have been switched off on another's word.
+    fn known_commit(&self, context: &Context) -> u64 {
+        let (log, own) = (self.log(), self.state.commit);
+        let shares = |Report { commit, lineage, .. }: &&Report| {
+            (own..=self.end().index).contains(&commit.index)
+                && log.term_at(commit.index) == commit.term
+                && log.membership_at(commit.index).lineage == *lineage
+        };
+        self.election.reports(context).filter(shares).map(|it| it.commit.index).fold(own, u64::max)
+    }
+
     /// The reports of every node that a cold start must wait for, this one included.
     fn muster(&self, context: &Context) -> Result<BTreeMap<NodeId, Report>, ColdStart> {
         let (own, roster) = (self.own_report(context), &context.roster);
@@ -106,7 +118,7 @@ impl Shard {
 
         // The configured nodes count too, in case all that this log knows of were rolled back.
         let configured = context.config.nodes.iter().filter(|it| roster.standing(it.id).is_none());
-        let memberships = self.log().memberships_from(self.state.commit);
+        let memberships = self.log().memberships_from(self.known_commit(context));
         let voters = memberships.clone().flat_map(|it| it.replicas().map(ReplicaId::node));
         let listed = roster.members().chain(configured).map(|node| node.id);
         let awaited: BTreeSet<_> = voters.chain(listed).chain([context.config.id]).collect();

@@ -136,11 +136,13 @@ impl Shard {
         // A leader that has gone deaf has the best log, and nobody should wait for it.
         let hears_quorum =
             self.membership.has_quorum(|id| id == self.id() || context.was_heard_lately(id.node()));
+        let commit = self.state.commit;
         Report {
             id: self.id(),
             term: self.node.raft.term,
             end: self.end(),
-            lineage: self.log().membership_at(self.state.commit).lineage,
+            commit: Position { term: self.log().term_at(commit), index: commit },
+            lineage: self.log().membership_at(commit).lineage,
             whole: self.state.whole,
             used: self.log().is_used(),
             eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),

@@ -82,3 +82,22 @@ fn changes_that_make_no_sense_are_refused() {
         ChangeError::Taken(NodeId(0))
     );
 }
+
+/// The node that is to summon the others may have that last entry, and not know it as committed.
+#[test]
+fn a_removed_node_is_not_waited_for_once_any_other_knows_that_it_has_gone() {
+    for latency_ms in [1, 10, 30, 100, 200] {
+        for slow in ids(0..3) {
+            let mut world = World::serving(24, 4, 3);
+            world.hardware.disk(slow).latency = ms(latency_ms);
+            world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(3))).unwrap();
+            let end = world.hardware.now() + secs(20);
+            while ids(0..3).iter().all(|id| world.cluster(*id).status().nodes[3].votes > 0) {
+                assert!(world.step(end));
+            }
+            ids(0..4).into_iter().for_each(|id| world.cut_power(id));
+            ids(0..3).into_iter().for_each(|id| world.start(id));
+            world.drain(&ids(0..3), secs(15));
+        }
+    }
+}
