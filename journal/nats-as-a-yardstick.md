@@ -50,4 +50,5 @@ range. NATS's CPU for each delivery was lowest when it was starved, presumably b
   machine had the first client.
 - **That Hawser would be plainly ahead on waits.** NATS writes to a device at once, and its median excess is 4 to 7 ms
   against our 11 to 14. Hawser gathers what it writes, [to devices](gateway-rounds.md) and [to nodes](one-frame-a-tick.md), which we take to be the cause both of
-  that and of much of its lead in CPU. At p99 the ranges overlap, and a quiet machine is needed to settle it.
+  that and of much of its lead in CPU. At p99 the ranges overlap, and a quiet machine was needed to settle it. There, with
+  [a shorter pulse](few-leaders-and-a-short-pulse.md), the medians were level, and p99 was 15 ms against 36.
