@@ -165,7 +165,8 @@ impl Shelf {
         for (number, _) in self.packages.extract_if(.., &mut is_over) {
             cx.outlet.touch(Key::Package(number));
         }
-        self.ledger.batch = self.stocked.batch.saturating_add(1);
+        // A node that is behind shows an old batch, and the relay ignores a number that it has had.
+        self.ledger.batch = self.stocked.batch.max(self.ledger.batch).saturating_add(1);
         if renew {
             // Until the relay confirms, its last resort is not to be relied on.
             self.ledger.renewed_ms = 0;

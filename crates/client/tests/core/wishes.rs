@@ -373,6 +373,30 @@ fn a_removal_by_the_committers_own_wish_is_no_lie_though_an_old_request_rides_wi
 }
 
 #[test]
+fn a_device_that_was_shown_a_stale_shelf_can_still_open_a_welcome_to_its_last_resort() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.go_offline(newcomer);
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (true, Some(notice::Kind::Ready(ready))) = (phone == newcomer, &mut notice.kind) {
+            ready.shelf = Default::default();
+        }
+        vec![notice]
+    });
+    world.go_online(newcomer);
+    world.settle();
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.go_offline(newcomer);
+    world.skip_days(95);
+    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.go_online(newcomer);
+    world.settle();
+    assert_eq!(world.view(newcomer, group).status(), Status::Member);
+    assert!(!world.phones[newcomer].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
+}
+
+#[test]
 fn a_policy_that_overtakes_an_addition_refuses_only_what_it_forbids() {
     let mut world = World::new(1);
     let group = world.form_group(2, Policy { admins: vec!["p0".into()], ..Policy::default() });
