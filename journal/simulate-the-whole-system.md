@@ -87,7 +87,7 @@ A second reader found four of these changes wider than their reasons, and narrow
 A seat that ended over thirty days before the run did was excused, even if its device was online meanwhile. Now it must have expired
 before the device entered a later seat, and one that the device was offered is excused only by a gap or a later seat.
 
-## The last four, from 200,000 more seeds
+## The last six, from fresh seeds
 
 - **A removal that was called moot could still happen.** Its asker was removed and added again while the request was on a slow link. The
   leader checked the targets' seats against the request's epoch, but not the asker's. Now it checks both.
@@ -98,6 +98,10 @@ before the device entered a later seat, and one that the device was offered is e
 - **A cold start waited for ever.** A node had been removed and switched off. The replica that was to summon the others held that last
   entry, but a rollback had made it forget that it was committed, so it waited for the removed node while the rest waited for it. Reports
   now carry the commit, and a replica with the same entry takes its peer's word.
+- **A Welcome would not open, after 95 days away.** A node that was behind showed an old Shelf, so the device stocked again under a number that
+  the relay already had. The relay kept the first last resort, and the device in time threw its secret away. A number is now never used twice.
+- **A leave was never committed, with three members online.** The leader took the first three sessions that a node named, and those were dead
+  links, every time. Members that have not lately wasted a turn now come first.
 
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.

@@ -154,14 +154,17 @@ impl Desk {
     }
 
     /// Takes one node's sample of online members.
-    pub(crate) fn note_present(&mut self, present: &[Origin]) {
+    pub(crate) fn note_present(&mut self, present: &[Origin], now: Instant) {
         self.repair.note_present(present);
         let going = self.removals.targets(&self.tip);
         if !going.is_empty() {
             let staying = present.iter().filter(|origin| {
                 self.tip.seat(origin.device).is_ok() && going.binary_search(&origin.device).is_err()
             });
-            staying.take(VOLUNTEERS).for_each(|origin| self.turns.volunteer(*origin));
+            // Links that are dead, and always named first, must not keep out the living.
+            let mut staying: Vec<Origin> = staying.copied().collect();
+            staying.sort_by_key(|origin| self.turns.is_benched(origin.device, now));
+            staying.into_iter().take(VOLUNTEERS).for_each(|origin| self.turns.volunteer(origin));
         }
     }
 

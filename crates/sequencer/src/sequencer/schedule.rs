@@ -21,7 +21,7 @@ impl Sequencer {
     pub fn handle_present(&mut self, now: Now, group: GroupId, present: &[Origin]) {
         self.now = now;
         if let Ok(desk) = self.desk(group) {
-            desk.note_present(present);
+            desk.note_present(present, now.instant);
             self.schedule(group);
         }
     }

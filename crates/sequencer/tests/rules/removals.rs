@@ -184,3 +184,16 @@ fn a_member_with_a_dead_link_beside_its_live_one_is_invited_on_both() {
     let is_turn = |kind: &&Kind| matches!(kind, Kind::Turn(_));
     assert_eq!(dock.node.notices(device).iter().filter(is_turn).count(), 2);
 }
+
+#[test]
+fn dead_links_that_are_always_named_first_do_not_keep_a_living_member_from_its_turn() {
+    let mut dock = Dock::open(5);
+    dock.ask_to_remove(4, 4);
+    let present =
+        [0, 1, 2, 3].map(|at| Origin { node: 0, session: 1, device: dock.id(at), near: true });
+    for _ in 0..40 {
+        dock.node.host.sequencer.handle_present(dock.node.host.now, GROUP, &present);
+        dock.node.wait(Duration::from_millis(250));
+    }
+    assert!(dock.turns().iter().any(|(holder, _)| *holder == 3));
+}
