@@ -70,3 +70,9 @@ the baseline's CPU here, and 5 ms two thirds. These short runs flatter both: [in
 After a partition that left no majority for over seven seconds, a shard could start cold although an election was already under way. Its patience
 had counted the time in which no election was possible. The two spoilt each other, and the cluster took 6.7 s to serve again. Patience now runs only while there is a quorum, and 24
 seeds of `writes_resume_promptly_however_long_there_was_no_majority` take 0.8 to 1.1 s.
+
+## Later: on forty machines
+
+We expected a third of the frames to matter most where packets are the limit. It did not: with a 20 ms pulse, capacity was 40,000 sends a second
+either way. At 168,000, 91% of deliveries were late with one leader in three, and 80% with every node leading, in one run each. We suppose that a
+leader's link then carries three shards' bytes to 39 peers. The default stays, as it is what pays for the short pulse on nine.
