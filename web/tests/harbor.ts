@@ -3,7 +3,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { appendFileSync, mkdtempSync, openSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
+import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { promisify } from "node:util";
@@ -16,11 +16,14 @@ export class Harbor {
   readonly dir = mkdtempSync(`${tmpdir()}/hawser-web-`);
   private relays = new Map<string, ChildProcess>();
 
-  private constructor(readonly port: number) {}
+  private constructor(
+    readonly port: number,
+    private claim: Server,
+  ) {}
 
   /** `web` is more for each relay's `[web]` table. */
   static async start({ host = "127.0.0.1", web = "plain = true" } = {}) {
-    const harbor = new Harbor(await freePorts(9));
+    const harbor = new Harbor(...(await claimPorts()));
     const nodes = RELAYS.map((name, n) => `--node=${name},${name},${host}:${harbor.port + 3 * n}`);
     await harbor.run(["init", `${harbor.dir}/harbor`, "--name=Harborline", ...nodes]);
     for (const name of RELAYS) {
@@ -49,6 +52,7 @@ export class Harbor {
 
   async stop() {
     await Promise.all(RELAYS.map((name) => this.kill(name)));
+    this.claim.close();
     rmSync(this.dir, { recursive: true });
   }
 
@@ -86,16 +90,23 @@ export class Harbor {
   }
 }
 
-/** The first of a run of free ports, above any that browsers bar, and below those handed out. */
-async function freePorts(count: number): Promise<number> {
-  const isFree = (port: number) =>
-    new Promise((answer) => {
-      const server = createServer().on("error", () => answer(false));
-      server.listen(port, () => server.close(() => answer(true)));
+/**
+ * The first of nine free ports, above any that browsers bar, and below those handed out. The tenth
+ * is held open, so that no other test takes them while their relays are down.
+ */
+async function claimPorts(): Promise<[number, Server]> {
+  const listen = (port: number) =>
+    new Promise<Server | null>((answer) => {
+      const server = createServer().on("error", () => answer(null));
+      server.listen(port, () => answer(server));
     });
   for (;;) {
     const first = 10_100 + 10 * Math.floor(Math.random() * 890);
-    const free = await Promise.all(Array.from({ length: count }, (_, n) => isFree(first + n)));
-    if (free.every(Boolean)) return first;
+    const claim = await listen(first + 9);
+    if (!claim) continue;
+    const tried = await Promise.all(Array.from({ length: 9 }, (_, n) => listen(first + n)));
+    await Promise.all(tried.map((server) => server && once(server.close(), "close")));
+    if (tried.every(Boolean)) return [first, claim];
+    claim.close();
   }
 }

@@ -123,7 +123,7 @@ test("added again by a stranger, a browser sends nothing until its user has chec
   await ada.sees("Sending");
   expect(await barriers(ada)).toEqual([]);
 
-  await ada.page.getByRole("link", { name: "Check it" }).click();
+  await ada.follow(ada.page.getByRole("link", { name: "Check it" }));
   await expect(ada.page.locator(".card bdi")).toHaveText(["mallory"]);
   expect(await barriers(ada)).toEqual([]);
   expect(await mallory(["search", GROUP, "7291"])).toEqual([]);

@@ -5,6 +5,7 @@ import {
   type BrowserContext,
   type BrowserContextOptions,
   expect,
+  type Locator,
   type Page,
 } from "@playwright/test";
 import { Harbor } from "./harbor";
@@ -22,16 +23,33 @@ export class Phone {
 
   /** Goes to the list of groups, and then follows these links. */
   async visit(...links: (string | RegExp)[]) {
-    await this.page.evaluate(() => (location.hash = "#/"));
-    for (const name of links) await this.page.getByRole("link", { name }).first().click();
+    if (!this.page.url().endsWith("#/")) {
+      await this.move(() => this.page.evaluate(() => (location.hash = "#/")));
+    }
+    for (const name of links) await this.follow(this.page.getByRole("link", { name }).first());
   }
 
   /** Goes to a group's details, and then follows these links. */
-  manage(group: string, ...links: (string | RegExp)[]) {
-    return this.visit(group).then(async () => {
-      await this.page.getByTitle("Group details").click();
-      for (const name of links) await this.page.getByRole("link", { name }).click();
-    });
+  async manage(group: string, ...links: (string | RegExp)[]) {
+    await this.visit(group);
+    await this.follow(this.page.getByTitle("Group details"));
+    for (const name of links) await this.follow(this.page.getByRole("link", { name }));
+  }
+
+  follow(link: Locator) {
+    return this.move(() => link.click());
+  }
+
+  /**
+   * The app hears of a new address a moment after the click, and until then the old screen is up,
+   * with controls that may have the same names. This returns once it has gone.
+   */
+  private async move(go: () => Promise<unknown>) {
+    const move = await this.page.evaluateHandle(() => ({
+      heard: new Promise((done) => addEventListener("hashchange", () => setTimeout(done))),
+    }));
+    await go();
+    await move.evaluate(({ heard }) => heard);
   }
 
   tap(name: string | RegExp) {
