@@ -6,7 +6,7 @@ export interface Overview {
   person: string;
   device: string;
   federation: string;
-  /** The relay that it is connected to. */
+  /** The relay that serves it. One that is stalled does not. */
   relay: string | null;
   enrolled: boolean;
   /** Why the relays will not have this device. */

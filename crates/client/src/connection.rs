@@ -113,6 +113,10 @@ impl Connection {
         self.current.filter(|_| self.ready).map(|link| link.relay)
     }
 
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.stall.is_some()
+    }
+
     pub(crate) fn is_current(&self, link: LinkId) -> bool {
         self.current.is_some_and(|current| current.id == link)
     }

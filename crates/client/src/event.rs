@@ -36,6 +36,10 @@ pub enum Event {
     },
     /// The connection is gone. Unless it was told to go offline, the device is making another.
     Disconnected,
+    /// Its relay has lost touch with the others, or is in touch again. See [`Device::serving_relay`].
+    ///
+    /// [`Device::serving_relay`]: crate::Device::serving_relay
+    Stalled(bool),
     /// A relay will not have this device, which has therefore gone offline.
     Rejected(Denial),
     /// The relay holds this device's key packages, so others can add it.

@@ -174,7 +174,7 @@ impl Phone {
                 self.backlogs.retain(|_, (done, total)| done < total);
             }
             Event::Group(group, GroupEvent::Removed { .. }) => drop(self.backlogs.remove(&group)),
-            Event::Group(..) | Event::Transfer(_) => {}
+            Event::Group(..) | Event::Stalled(_) | Event::Transfer(_) => {}
             Event::Fetched { id, result } => self.handle_fetched(id, result),
             Event::Found { id, result } => {
                 if let Some(linking) = &mut self.notes.linking {

@@ -28,7 +28,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "person": device.person(),
         "device": device.id().to_string(),
         "federation": device.federation().name,
-        "relay": device.relay().map(|index| &device.federation().relays[index].name),
+        "relay": device.serving_relay().map(|relay| &relay.name),
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
         "rejection": phone.rejection,
         "linking": phone.notes.linking.as_ref().map(|it| it.device.to_string()),

@@ -214,7 +214,7 @@ pub(super) async fn status(session: &Session) -> Result<()> {
         session.flush().await?;
     }
     let look = move |it: &Device| {
-        let relay = it.relay().map(|index| it.federation().relays[index].name.clone());
+        let relay = it.serving_relay().map(|relay| relay.name.clone());
         (identify(it), it.federation().name.clone(), relay, queued(it).len())
     };
     let (me, federation, relay, queued) = client.inspect(look).await?;

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::rules::judge_group;
-use hawser_protocol::wire::{Federation, Invitation, Policy, Reason};
+use hawser_protocol::wire::{Federation, Invitation, Policy, Reason, Relay};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Device;
@@ -152,6 +152,13 @@ impl Device {
     /// The relay that it is connected to, as an index into the federation's.
     pub fn relay(&self) -> Option<usize> {
         self.connection.relay()
+    }
+
+    /// The relay to show the user: the one that it is connected to, unless that is out of touch
+    /// with the others, and so can save nothing.
+    pub fn serving_relay(&self) -> Option<&Relay> {
+        let relay = self.relay().filter(|_| !self.connection.is_stalled());
+        relay.map(|index| &self.federation.relays[index])
     }
 
     /// Whether it is connected and up to date, waits for nothing, and has nothing unsaved.

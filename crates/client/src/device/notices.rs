@@ -99,10 +99,12 @@ impl Device {
             Kind::Slice(slice) => self.handle_slice(&slice),
             Kind::Retry(_) => self.retry(),
             Kind::Stalled(stall) => {
-                self.connection.stalled(stall.dial_every_ms, &mut self.cx.chance, self.cx.now_ms)
+                self.connection.stalled(stall.dial_every_ms, &mut self.cx.chance, self.cx.now_ms);
+                self.cx.outlet.event(Event::Stalled(true));
             }
             Kind::Resumed(_) => {
                 self.connection.resumed();
+                self.cx.outlet.event(Event::Stalled(false));
                 self.retry();
             }
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),

@@ -15,7 +15,7 @@ pub struct State {
     pub newest: Position,
     /// Whether this process runs the device at present. If not, another does.
     pub running: bool,
-    /// The name of the relay that this process is connected to.
+    /// The name of the relay that serves this process. One that is stalled does not.
     pub relay: Option<String>,
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,

@@ -161,8 +161,8 @@ impl Tenure {
     fn notice(&mut self, event: Event, state: &mut State) {
         let refused = |denial: Denial| Error::Refused(denial.detail);
         match event {
-            Event::Connected { relay } => {
-                state.relay = Some(self.device.federation().relays[relay].name.clone());
+            Event::Connected { .. } | Event::Stalled(_) => {
+                state.relay = self.device.serving_relay().map(|relay| relay.name.clone());
             }
             Event::Disconnected => (state.relay, state.backlogs) = Default::default(),
             Event::Rejected(denial) => {

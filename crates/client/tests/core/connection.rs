@@ -261,6 +261,19 @@ fn a_stall_of_every_node_costs_few_dials_and_no_connection() {
 }
 
 #[test]
+fn the_user_is_not_shown_a_stalled_relay_as_serving() {
+    let (mut world, _) = pair(1, 0);
+    for (health, stalled) in [(Health::Stalled(60_000), true), (Health::Up, false)] {
+        (0..9).for_each(|node| world.set_health(node, health));
+        world.run(1000);
+        let phone = &world.phones[0];
+        assert!(phone.device.relay().is_some());
+        assert_eq!(phone.device.serving_relay().is_none(), stalled);
+        assert!(phone.shown.iter().any(|(_, event)| *event == Event::Stalled(stalled)));
+    }
+}
+
+#[test]
 fn dials_that_nobody_answers_do_not_pile_up() {
     let (mut world, group) = pair(1, 0);
     (0..9).for_each(|node| world.set_health(node, Health::Silent));
