@@ -87,7 +87,7 @@ A second reader found four of these changes wider than their reasons, and narrow
 A seat that ended over thirty days before the run did was excused, even if its device was online meanwhile. Now it must have expired
 before the device entered a later seat, and one that the device was offered is excused only by a gap or a later seat.
 
-## The last six, from fresh seeds
+## The latest, from fresh seeds
 
 - **A removal that was called moot could still happen.** Its asker was removed and added again while the request was on a slow link. The
   leader checked the targets' seats against the request's epoch, but not the asker's. Now it checks both.
@@ -102,6 +102,9 @@ before the device entered a later seat, and one that the device was offered is e
   the relay already had. The relay kept the first last resort, and the device in time threw its secret away. A number is now never used twice.
 - **A leave was never committed, with three members online.** The leader took the first three sessions that a node named, and those were dead
   links, every time. Members that have not lately wasted a turn now come first.
+- **Another cold start waited for ever** (55610871101609 on `6dcc5b5`). A node that was being removed held a shard's best log, so all waited for
+  it to summon them. An emptied node knew that it was removed, had no log to show that it still voted, and so kept no link to it. Reports
+  now name such nodes, and whoever hears one links to them until it is up to date.
 
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.

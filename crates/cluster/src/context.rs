@@ -1,6 +1,6 @@
 //! What all of a node's shards share: clocks, peers, the list of nodes, and the queues of output.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use crate::config::Config;
@@ -30,6 +30,8 @@ pub(crate) struct Context {
     /// Changes that the operator asked this node for, and that `roster` does not yet show.
     pub(crate) requests: Vec<Change>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
+    /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
+    pub(crate) leavers: BTreeSet<NodeId>,
 
     pub(crate) serving: bool,
     pub(crate) leaving: bool,
@@ -56,6 +58,7 @@ impl Context {
             config,
             requests: Vec::new(),
             peers: BTreeMap::new(),
+            leavers: BTreeSet::new(),
             serving: false,
             leaving: false,
             disk_is_slow: false,

@@ -118,6 +118,10 @@ impl Roster {
         self.nodes.values().filter(|(_, standing)| standing.is_member()).map(|(node, _)| node)
     }
 
+    pub(crate) fn removed(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.keys().copied().filter(|node| self.standing(*node) == Some(Standing::Removed))
+    }
+
     /// The next version, or `None` if this one already shows the change.
     pub(crate) fn after(&self, change: &Change) -> Result<Option<Self>, ChangeError> {
         let known = |id| self.nodes.get(id).cloned().ok_or(ChangeError::Unknown(*id));

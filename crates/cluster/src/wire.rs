@@ -17,7 +17,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 4;
+pub(crate) const VERSION: u8 = 5;
 
 pub(crate) enum Item {
     Beacon(Beacon),
@@ -96,6 +96,8 @@ pub(crate) struct Report {
     pub(crate) pledge: Option<ReplicaId>,
     /// Nodes that an operator has declared dead to the sender.
     pub(crate) dead: Vec<NodeId>,
+    /// Removed nodes that still have a vote in its log, so that a cold start may need them.
+    pub(crate) leavers: Vec<NodeId>,
 }
 
 /// The two ends of the link that an item came by.
@@ -269,8 +271,10 @@ impl Report {
         out.byte(self.used.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
-        out.varint(self.dead.len() as u64);
-        self.dead.iter().for_each(|node| out.node(*node));
+        for nodes in [&self.dead, &self.leavers] {
+            out.varint(nodes.len() as u64);
+            nodes.iter().for_each(|node| out.node(*node));
+        }
     }
 
     fn decode(input: &mut Reader, route: Route) -> Result<Self, Malformed> {
@@ -285,6 +289,7 @@ impl Report {
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),
             dead: input.list(Reader::node)?,
+            leavers: input.list(Reader::node)?,
         })
     }
 }

@@ -84,13 +84,16 @@ impl Cluster {
     }
 
     /// Links go to members, to nodes that still have a vote, and to any that only the
-    /// configuration knows.
+    /// configuration knows. A log that is old or empty may not show the vote, so a peer's word will do.
     pub(super) fn choose_links(&mut self) {
         let context = &mut self.context;
         let (roster, config) = (&context.roster, &context.config);
         let listed = roster.nodes.values().filter(|(node, standing)| match standing {
             Standing::Active | Standing::Draining | Standing::Leaving | Standing::Joining => true,
-            Standing::Removed => self.shards.iter().any(|shard| shard.has_voter_on(node.id)),
+            Standing::Removed => {
+                context.leavers.contains(&node.id)
+                    || self.shards.iter().any(|shard| shard.has_voter_on(node.id))
+            }
             Standing::Dead => false,
         });
         let unlisted = config.nodes.iter().filter(|node| roster.standing(node.id).is_none());
@@ -139,6 +142,9 @@ impl Cluster {
                 .all(|shard| shard.is_current(since) && !shard.is_left_out(context));
         if std::mem::replace(&mut self.current, current) != current {
             self.stalled_since = (!current).then_some(context.now);
+        }
+        if current {
+            context.leavers.clear();
         }
 
         let active = context.roster.standing(context.config.id) == Some(Standing::Active);

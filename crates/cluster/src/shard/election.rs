@@ -125,6 +125,7 @@ impl Shard {
         if self.leader == Some(node) && (restarted || report.term >= raft.term) {
             self.give_up_leader(context);
         }
+        context.leavers.extend(&report.leavers);
         let is_news = self.election.report(node, context).is_none();
         self.election.reports.insert(node, (context.awake, report));
         if is_news && self.leader.is_none() {
@@ -148,6 +149,7 @@ impl Shard {
             eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge(),
             dead: context.declared_dead(),
+            leavers: context.roster.removed().filter(|node| self.has_voter_on(*node)).collect(),
         }
     }
 

@@ -101,3 +101,22 @@ fn a_removed_node_is_not_waited_for_once_any_other_knows_that_it_has_gone() {
         }
     }
 }
+
+/// The leaver shares a region with the last shard's leader, whose disk is slow, so it may hold that
+/// shard's best log. An emptied node hears that it is removed, and has no log that gives it a vote.
+#[test]
+fn a_removed_node_with_the_best_log_can_summon_an_emptied_one() {
+    for later_ms in [0, 50, 100, 200] {
+        let mut world = World::serving(25, 5, 2);
+        world.hardware.disk(NodeId(1)).latency = ms(200);
+        world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(4))).unwrap();
+        world.run_until("it is removed", secs(10), |world| {
+            world.processes[&NodeId(0)].cluster.standing(NodeId(4)) == Some(Standing::Removed)
+        });
+        world.run(ms(later_ms));
+        ids(0..5).into_iter().for_each(|id| world.cut_power(id));
+        world.hardware.disk(NodeId(2)).restore(Backup::default());
+        ids(0..5).into_iter().for_each(|id| world.start(id));
+        world.drain(&ids(0..4), secs(15));
+    }
+}
