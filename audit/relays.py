@@ -170,17 +170,12 @@ class Relays:
             relay.mend()
         wait_until(lambda: all(relay.ready() for relay in self.all), "all relays are ready")
 
-    def heal(self):
-        """The same, and waits as the guide says to before the next disk is emptied."""
-        self.mend()
-        wait_until(lambda: "outlasts any minority" in (self.admin("status") or ""), "history is safe")
-
     def torment(self, draw, rounds):
         """Each round is a list of faults, which strike different relays at once."""
         for faults in rounds:
             time.sleep(draw.uniform(3, 5))
             if {"wipe", "roll back"} & set(faults):
-                self.heal()
+                self.mend()
             for relay, fault in zip(draw.sample(self.all, len(faults)), faults):
                 relay.strike(fault, draw)
             time.sleep(draw.uniform(1, 4))

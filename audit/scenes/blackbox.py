@@ -27,12 +27,12 @@ def play(port, relays, draw):
         # A second disk is damaged while the first is being repaired, which is still a minority.
         for fault in "wipe", "roll back":
             first, second = draw.sample(relays.all, 2)
-            relays.heal()
+            relays.mend()
             first.strike("wipe", draw)
             relays.mend()
             second.strike(fault, draw)
             relays.mend()
-        relays.heal()
+        relays.mend()
         for relay in draw.sample(relays.all, 2):
             relay.strike("wipe", draw)
         time.sleep(8)

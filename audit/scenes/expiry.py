@@ -73,7 +73,7 @@ def play(port, relays, draw):
     wait_until(lambda: stored(relays) < full / 2, f"P11: disk use falls from {full} bytes")
     freed = stored(relays)
     relays.torment(draw, [["kill"] * 5])
-    relays.heal()
+    relays.mend()
     for relay in draw.sample(relays.all, 2):
         relay.strike("wipe", draw)
 

@@ -23,10 +23,10 @@ def play(port, relays, draw):
     with port.working([admin, *crew], deed):
         relays.torment(draw, [["kill"] * 5, ["pause", "roll back"]])
         for pair in first[:2], first[2:4], first[4:]:
-            relays.heal()
+            relays.mend()
             for relay in pair:
                 relay.strike("wipe", draw)
-        relays.heal()
+        relays.mend()
         relays.torment(draw, [["pause", "pause", "kill"]])
 
     # The largest file there can be, and two relays lost the moment that it is confirmed.

@@ -36,26 +36,26 @@ def play(port, relays, draw):
 
     with port.working([admin, *crew], port.routine(admin, crew)):
         time.sleep(5)
-        relays.heal()
+        relays.mend()
         new = relays.certify(["east", "east", "west", "south"])
         change(["add", *names(new)], [kept, dead, old], ["kill", "wipe"])
         relays.forget([])
         relays.torment(draw, [["wipe", "wipe", "pause"]])
 
-        relays.heal()
+        relays.mend()
         dead.strike("wipe", draw)
         relays.forget([dead])
         spare = relays.certify(["west"])
         change(["replace", dead.name, *names(spare)], [kept, old, *new], ["pause", "kill"])
         relays.forget([])
-        relays.heal()
+        relays.mend()
 
         staying = [kept, *spare, draw.choice(new)]
         leaving = [relay for relay in relays.all if relay not in staying]
         change(["remove", *names(leaving)], staying, ["wipe", "kill"])
         relays.forget(leaving)
         relays.torment(draw, [["kill"] * 3])
-        relays.heal()
+        relays.mend()
         draw.choice(staying[1:]).strike("wipe", draw)
         time.sleep(4)
     port.settle(port.people)

@@ -57,7 +57,7 @@ def play(port, relays, draw):
                     relay.strike(fault, draw)
             time.sleep(draw.uniform(3, 8))
             relays.cable.send_signal(signal.SIGCONT)
-            relays.heal()
+            relays.mend()
         time.sleep(3)
     port.settle([admin, *crew, *owners])
     for phone in phones:

@@ -37,7 +37,7 @@ def play(port, relays, draw):
             for relay, fault in zip(draw.sample(relays.all, len(faults)), faults):
                 relay.strike(fault, draw)
             time.sleep(draw.uniform(1, 4))
-            relays.heal()
+            relays.mend()
             storm.result()
         inside, outside = inside[8:] + outside, inside[:8]
         port.settle(everyone)

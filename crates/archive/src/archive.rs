@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 
 use crate::{
+    arrival::Arrivals,
     audit::Audit,
     blob::BlobName,
     cache::Cache,
@@ -26,6 +27,7 @@ use crate::{
     reads::Reads,
     roster::Node,
     scrub::Scrub,
+    share::{Debts, Share},
     snapshot::Snapshot,
     stats::{Health, Stats},
     steward::Steward,
@@ -62,6 +64,8 @@ pub struct Archive {
     fetches: Fetches,
     holder: Holder,
     audit: Audit,
+    arrivals: Arrivals,
+    debts: Debts,
     scrub: Scrub,
     keeper: Keeper,
     survey: Survey,
@@ -76,10 +80,11 @@ impl Archive {
     pub const MAX_DATAGRAM: usize = PIECE_BYTES as usize + 128;
 
     /// An archive of `shards` empty shards on node `me`. Call [`tick`](Self::tick) and
-    /// [`set_nodes`](Self::set_nodes) next.
+    /// [`set_nodes`](Self::set_nodes) next. `seed` must differ on every start.
     pub fn new(config: Config, me: NodeId, shards: u16, seed: u64) -> Self {
         // Each has an annex.
         let shards = 2 * shards;
+        let context = Context::new(config.clone(), me, shards, seed);
         Self {
             deposits: Deposits::default(),
             blob_reads: BTreeMap::new(),
@@ -89,11 +94,13 @@ impl Archive {
             fetches: Fetches::default(),
             holder: Holder::default(),
             audit: Audit::new(shards),
+            arrivals: Arrivals::new(&context),
+            debts: Debts::new(shards),
             scrub: Scrub::new(&config, seed),
             keeper: Keeper::default(),
             survey: Survey::new(shards),
             steward: Steward::new(&config, shards),
-            context: Context::new(config, me, shards, seed),
+            context,
         }
     }
 
@@ -111,6 +118,7 @@ impl Archive {
     pub fn set_leader(&mut self, shard: ShardId, leader: Option<NodeId>) {
         self.context.leaders[shard.index()] = leader;
         self.context.leaders[shard.annex().index()] = leader;
+        self.arrivals.leader_changed(shard, &mut self.context);
     }
 
     /// Adds a record to a stream. Its number must be above every earlier one of that stream.
@@ -146,6 +154,11 @@ impl Archive {
             Control::Reserve { blob, since_ms } => {
                 shards[shard.annex().index()].reserve(blob, since_ms);
                 self.deposits.advance(&mut self.steward, &mut self.context);
+            }
+            Control::Arrival { node, process } => {
+                if self.arrivals.applied(shard, node, process, &mut self.context) {
+                    self.debts.arrived(shard, &mut self.audit, &mut self.context);
+                }
             }
             Control::AnnexManifest { segment, manifest } => {
                 let (annex, first) = (&mut shards[shard.annex().index()], manifest.generation == 1);
@@ -246,6 +259,10 @@ impl Archive {
                 context.outbox.send(from, &Message::Report(report));
             }
             Message::Report(report) => self.survey.report(from, report, context),
+            Message::Arrive { shard, process } => {
+                self.arrivals.requested(shard, from, process, context);
+            }
+            Message::Lost(fragment) => self.audit.give_up(fragment, context),
         }
         Ok(())
     }
@@ -286,6 +303,7 @@ impl Archive {
                 for fragment in self.audit.listed(shard, bucket, result, context) {
                     self.holder.rebuild(fragment, context);
                 }
+                self.debts.review(&self.audit, context);
             }
             Outcome::Assembled { extent, bytes } => self.fetches.assembled(extent, bytes, context),
             Outcome::Encoded { template, fragments } => {
@@ -312,6 +330,8 @@ impl Archive {
         context.transfers.tick(now, &mut context.outbox);
         self.fetches.tick(context);
         self.audit.tick(context);
+        self.arrivals.tick(context);
+        self.debts.review(&self.audit, context);
         self.scrub.tick(context);
         self.survey.tick(|shard, context| self.steward.horizon(shard, context), context);
         self.steward.tick(&self.survey, &mut self.fetches, context);
@@ -322,6 +342,12 @@ impl Archive {
     pub fn poll(&mut self) -> Option<Output> {
         while self.context.outbox.outputs.is_empty() && self.step() {}
         self.context.outbox.outputs.pop_front()
+    }
+
+    /// Whether this node holds its fragment of all that was stored before this process started.
+    /// Until it does, it must be counted as one of the minority that may be lost.
+    pub fn share(&self) -> Share {
+        self.debts.share()
     }
 
     /// How safe the shard's history and blobs are under the present node list, if its leader has
@@ -358,6 +384,7 @@ impl Archive {
             + self.blob_cache.bytes()) as u64;
         stats.keeper_bytes = self.keeper.bytes();
         stats.lacking_fragments = self.audit.lacking_count();
+        stats.lost_fragments = self.audit.lost_count();
         stats.pending_reads = self.reads.pending_count();
         stats
     }
@@ -370,12 +397,13 @@ impl Archive {
             self.handle_datagram(me, datagram).expect("our own datagrams are well formed");
         } else if let Some((transfer, pieces)) = context.transfers.poll() {
             if self.holder.awaits(transfer) {
-                self.holder.pulled(transfer, pieces, context);
+                self.holder.pulled(transfer, pieces.ok(), context);
             } else {
                 self.fetches.transferred(transfer, pieces, context);
             }
         } else if let Some((extent, bytes)) = self.fetches.poll(context) {
-            self.steward.fetched(&extent, bytes.as_ref(), context);
+            self.steward.fetched(&extent, &bytes, context);
+            let bytes = bytes.ok();
             self.reads.fetched(extent, bytes.clone(), &mut self.fetches, context);
             self.blob_fetched(&extent, bytes.as_ref());
         } else {

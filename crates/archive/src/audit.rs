@@ -21,13 +21,18 @@ use crate::{
 pub(crate) struct Audit {
     shards: Vec<ShardAudit>,
     damaged: BTreeSet<Fragment>,
+    /// Lacking, and beyond repair in this generation when their leader last tried.
+    lost: BTreeMap<SegmentId, u32>,
 }
 
 #[derive(Default)]
 struct ShardAudit {
     /// Buckets to list.
     stale: BTreeSet<u64>,
-    listing: bool,
+    /// The bucket being listed.
+    listing: Option<u64>,
+    /// The buckets that were stale when the last pass began, and have not been listed since.
+    pass: BTreeSet<u64>,
     /// The buckets below this one have been removed.
     swept: u64,
     /// The segments lacking in each bucket that lacks any.
@@ -39,7 +44,7 @@ struct ShardAudit {
 impl Audit {
     pub(crate) fn new(shards: u16) -> Self {
         let shards = (0..shards).map(|_| ShardAudit::default()).collect();
-        Self { shards, damaged: BTreeSet::new() }
+        Self { shards, damaged: BTreeSet::new(), lost: BTreeMap::new() }
     }
 
     /// How many of the shard's manifests the audit covers, if it has found nothing lacking.
@@ -49,6 +54,49 @@ impl Audit {
 
     pub(crate) fn lacking(&self, shard: ShardId) -> impl Iterator<Item = u64> {
         self.shards[shard.index()].lacking.values().flatten().copied()
+    }
+
+    /// The lacking segments from `first` on, less those that are beyond repair.
+    pub(crate) fn repairable(
+        &self,
+        shard: ShardId,
+        first: u64,
+        context: &Context,
+    ) -> impl Iterator<Item = u64> {
+        let buckets = self.shards[shard.index()].lacking.range(first / BUCKET..);
+        buckets.flat_map(|(_, numbers)| numbers).copied().filter(move |&number| {
+            let fragment = || context.own_fragment(SegmentId { shard, number });
+            number >= first
+                && fragment().is_some_and(|it| self.lost.get(&it.segment) != Some(&it.generation))
+        })
+    }
+
+    /// Takes a leader's word that a fragment cannot be rebuilt, if this node does lack it.
+    pub(crate) fn give_up(&mut self, fragment: Fragment, context: &Context) {
+        let SegmentId { shard, number } = fragment.segment;
+        let lacking = self.shards[shard.index()].lacking.get(&(number / BUCKET));
+        if lacking.is_some_and(|it| it.contains(&number))
+            && context.own_fragment(fragment.segment) == Some(fragment)
+            && self.lost.insert(fragment.segment, fragment.generation).is_none()
+        {
+            tracing::error!(path = fragment.path(), "a fragment is lost, and cannot be rebuilt");
+        }
+    }
+
+    pub(crate) fn lost_count(&self) -> u64 {
+        self.lost.len() as u64
+    }
+
+    /// Begins to list all that is stale now. Unlike listing until nothing is, this ends under any load.
+    pub(crate) fn begin_pass(&mut self, shard: ShardId, context: &mut Context) {
+        let audit = &mut self.shards[shard.index()];
+        audit.pass = audit.stale.iter().copied().chain(audit.listing).collect();
+        audit.list_from(0, shard, context);
+    }
+
+    /// Whether all that was lacking when the last pass began is known to be.
+    pub(crate) fn has_passed(&self, shard: ShardId) -> bool {
+        self.shards[shard.index()].pass.is_empty()
     }
 
     pub(crate) fn lacking_count(&self) -> u64 {
@@ -64,8 +112,13 @@ impl Audit {
     pub(crate) fn restart(&mut self, shard: ShardId, context: &Context) {
         let retained = context.catalog(shard).retained();
         let audit = &mut self.shards[shard.index()];
-        let stale = (retained.start / BUCKET..=retained.end / BUCKET).collect();
-        *audit = ShardAudit { stale, listing: audit.listing, ..ShardAudit::default() };
+        let stale: BTreeSet<_> = (retained.start / BUCKET..=retained.end / BUCKET).collect();
+        *audit = ShardAudit {
+            pass: stale.clone(),
+            stale,
+            listing: audit.listing,
+            ..ShardAudit::default()
+        };
     }
 
     pub(crate) fn floor_rose(&mut self, shard: ShardId, context: &Context) {
@@ -73,10 +126,12 @@ impl Audit {
         self.touch(SegmentId { shard, number: floor });
         self.shards[shard.index()].lacking.retain(|&bucket, _| bucket >= floor / BUCKET);
         self.damaged.retain(|fragment| !context.is_expired(fragment.segment));
+        self.lost.retain(|segment, _| !context.is_expired(*segment));
     }
 
     pub(crate) fn written(&mut self, fragment: &Fragment, context: &Context) {
         self.damaged.remove(fragment);
+        self.lost.remove(&fragment.segment);
         self.touch(fragment.segment);
         let audit = &mut self.shards[fragment.segment.shard.index()];
         let bucket = fragment.segment.number / BUCKET;
@@ -120,7 +175,7 @@ impl Audit {
         context: &mut Context,
     ) -> Vec<Fragment> {
         let audit = &mut self.shards[shard.index()];
-        audit.listing = false;
+        audit.listing = None;
         let found = match result {
             Ok(found) => found,
             Err(error) => {
@@ -136,6 +191,7 @@ impl Audit {
             .filter_map(|number| context.own_fragment(SegmentId { shard, number }))
             .filter(|fragment| !is_sound(fragment))
             .collect();
+        audit.pass.remove(&bucket);
         audit.lacking.remove(&bucket);
         if !lacking.is_empty() {
             audit.lacking.insert(bucket, lacking.iter().map(|it| it.segment.number).collect());
@@ -154,12 +210,12 @@ impl Audit {
 impl ShardAudit {
     /// Lists the next stale bucket. A pass only goes upward, so a busy bucket waits for a tick.
     fn list_from(&mut self, first: u64, shard: ShardId, context: &mut Context) {
-        if self.listing {
+        if self.listing.is_some() {
             return;
         }
         if let Some(&bucket) = self.stale.range(first..).next() {
             self.stale.remove(&bucket);
-            self.listing = true;
+            self.listing = Some(bucket);
             context.outbox.run(Work::List { shard, bucket });
         } else if self.stale.is_empty() {
             self.audited = Some(context.catalog(shard).manifests());

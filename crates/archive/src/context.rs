@@ -28,6 +28,8 @@ pub(crate) struct Context {
     pub roster: Roster,
     /// When each node last went down or came back. It may have had its disk changed just before.
     lapses: BTreeMap<NodeId, Duration>,
+    /// The process of each other node that was last heard to have started.
+    processes: BTreeMap<NodeId, u64>,
     pub leaders: Vec<Option<NodeId>>,
     pub shards: Vec<Shard>,
     /// The segments that were built here and stored last.
@@ -46,6 +48,7 @@ impl Context {
             process: seed,
             roster: Roster::default(),
             lapses: BTreeMap::new(),
+            processes: BTreeMap::new(),
             leaders: vec![None; shards.into()],
             shards: (0..shards.into()).map(|index| Shard::new(ShardId::at(index))).collect(),
             recent: Cache::new(config.recent_bytes),
@@ -60,6 +63,13 @@ impl Context {
         let lapsed = nodes.iter().filter(|node| node.live != self.roster.is_live(node.id));
         self.lapses.extend(lapsed.map(|node| (node.id, self.now)));
         self.roster = Roster::new(nodes);
+    }
+
+    /// A new process is a lapse, though the node was never seen to be down.
+    pub(crate) fn note_process(&mut self, node: NodeId, process: u64) {
+        if node != self.me && self.processes.insert(node, process) != Some(process) {
+            self.lapses.insert(node, self.now);
+        }
     }
 
     /// Whether a node has gone down or come back since this time.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     blob::Blob,
     format::{self, FormatError},
-    ids::SegmentId,
+    ids::{NodeId, SegmentId},
     layout::Manifest,
 };
 
@@ -22,6 +22,8 @@ pub(crate) enum Control {
     Reserve { blob: Blob, since_ms: u64 },
     /// Like `Manifest`, for a segment of the annex.
     AnnexManifest { segment: u64, manifest: Manifest },
+    /// No later manifest rests on the word of any process of this node before this one.
+    Arrival { node: NodeId, process: u64 },
 }
 
 impl Control {
@@ -43,7 +45,7 @@ impl Control {
         format::take_version("log entry", &mut entry)?;
         format::take(&mut entry)
             .filter(|control| match control {
-                Self::Seal { .. } | Self::Reserve { .. } => true,
+                Self::Seal { .. } | Self::Reserve { .. } | Self::Arrival { .. } => true,
                 Self::Manifest { manifest, .. } | Self::AnnexManifest { manifest, .. } => {
                     manifest.is_valid()
                 }

@@ -18,7 +18,7 @@ use crate::{
     ids::{Extent, NodeId},
     job::Work,
     keeper,
-    transfer::Request,
+    transfer::{Miss, Request},
 };
 
 /// Tries at the fragments before a fetch fails.
@@ -33,6 +33,15 @@ const LEAST_COST: usize = 16 << 10;
 /// Copying and checking this much takes less time than handing it to a worker.
 const INLINE_BYTES: u32 = 64 << 10;
 
+/// Why a fetch, or one try at it, failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// It would have failed even if every holder that was silent had a good fragment.
+    Lost,
+    /// It may yet succeed, or it has expired.
+    Unavailable,
+}
+
 #[derive(Default)]
 pub(crate) struct Fetches {
     fetches: BTreeMap<Extent, Fetch>,
@@ -41,13 +50,15 @@ pub(crate) struct Fetches {
     /// For each transfer: its fetch, band and position.
     transfers: BTreeMap<u64, (Extent, usize, u16)>,
     resting: BTreeMap<Extent, Duration>,
-    ended: VecDeque<(Extent, Option<Bytes>)>,
+    ended: VecDeque<(Extent, Result<Bytes, Failure>)>,
 }
 
 #[derive(Default)]
 struct Fetch {
     asked_keeper: bool,
     failures: u32,
+    /// How many of those were [`Failure::Lost`].
+    losses: u32,
     attempt: Option<Attempt>,
 }
 
@@ -66,6 +77,8 @@ struct Search {
     transfers: Vec<u64>,
     /// How many rows to have or await: the band's own at first, then enough to decode.
     target: usize,
+    /// How many holders never answered.
+    silent: usize,
 }
 
 fn cost(extent: &Extent) -> usize {
@@ -82,7 +95,10 @@ impl Fetches {
     }
 
     /// A fetch that has ended, with its bytes if it succeeded. Also starts those that may.
-    pub(crate) fn poll(&mut self, context: &mut Context) -> Option<(Extent, Option<Bytes>)> {
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<(Extent, Result<Bytes, Failure>)> {
         while self.admitted_bytes < context.config.fetch_bytes.max(1)
             && let Some(extent) = self.queued.pop_front()
         {
@@ -104,7 +120,7 @@ impl Fetches {
     pub(crate) fn transferred(
         &mut self,
         id: u64,
-        pieces: Option<Vec<Bytes>>,
+        pieces: Result<Vec<Bytes>, Miss>,
         context: &mut Context,
     ) {
         let Some((extent, band, position)) = self.transfers.remove(&id) else { return };
@@ -112,8 +128,11 @@ impl Fetches {
         let search = &mut attempt.searches[band];
         search.transfers.retain(|&other| other != id);
         match pieces {
-            Some(pieces) => drop(attempt.gathered.bands[band].rows.insert(position, pieces)),
-            None => search.target = attempt.gathered.template.shape.needed.into(),
+            Ok(pieces) => drop(attempt.gathered.bands[band].rows.insert(position, pieces)),
+            Err(miss) => {
+                search.target = attempt.gathered.template.shape.needed.into();
+                search.silent += usize::from(miss == Miss::Silent);
+            }
         }
         self.advance(extent, context);
     }
@@ -124,11 +143,11 @@ impl Fetches {
         bytes: Option<Bytes>,
         context: &mut Context,
     ) {
-        if bytes.is_some() {
-            self.ended.push_back((extent, bytes));
+        if let Some(bytes) = bytes {
+            self.ended.push_back((extent, Ok(bytes)));
         } else {
             tracing::error!(?extent, "fetched bytes do not match their checksum");
-            self.fail(extent, context);
+            self.fail(extent, Failure::Lost, context);
         }
     }
 
@@ -139,13 +158,13 @@ impl Fetches {
     fn begin(&mut self, extent: Extent, context: &mut Context) {
         let segment = extent.segment;
         if context.is_expired(segment) {
-            return self.ended.push_back((extent, None));
+            return self.ended.push_back((extent, Err(Failure::Unavailable)));
         }
         // After a restore, the last segments have no manifest until the log has been replayed.
         let covers = |length: u32| extent.range().end <= length as usize;
         let Some(manifest) = context.manifest(segment).filter(|it| covers(it.content.length))
         else {
-            return self.fail(extent, context);
+            return self.fail(extent, Failure::Unavailable, context);
         };
         let fetch = self.fetch(&extent);
         let keeper = keeper::keeper_of(segment, context).filter(|&id| context.roster.is_live(id));
@@ -166,7 +185,7 @@ impl Fetches {
     fn advance(&mut self, extent: Extent, context: &mut Context) {
         let fetch = self.fetches.get_mut(&extent).expect("it has an attempt");
         let Some(Attempt { gathered, holders, searches }) = &mut fetch.attempt else { return };
-        let (mut complete, mut hopeless) = (true, false);
+        let (mut complete, mut hopeless, mut failure) = (true, false, Failure::Unavailable);
         for (index, (band, search)) in gathered.bands.iter().zip(searches).enumerate() {
             if band.is_complete(gathered.template.shape) {
                 continue;
@@ -186,6 +205,11 @@ impl Fetches {
             }
             complete = false;
             hopeless |= search.transfers.is_empty();
+            if search.transfers.is_empty()
+                && band.rows.len() + search.silent < gathered.template.shape.needed.into()
+            {
+                failure = Failure::Lost;
+            }
         }
         if let Some(attempt) = fetch.attempt.take_if(|_| complete || hopeless) {
             for id in attempt.searches.iter().flat_map(|search| &search.transfers) {
@@ -195,7 +219,7 @@ impl Fetches {
             match (complete, attempt.gathered.template.is_kept()) {
                 (true, _) => self.assemble(attempt.gathered, context),
                 (false, true) => self.begin(extent, context),
-                (false, false) => self.fail(extent, context),
+                (false, false) => self.fail(extent, failure, context),
             }
         }
     }
@@ -214,11 +238,13 @@ impl Fetches {
         }
     }
 
-    fn fail(&mut self, extent: Extent, context: &Context) {
+    fn fail(&mut self, extent: Extent, failure: Failure, context: &Context) {
         let fetch = self.fetch(&extent);
         fetch.failures += 1;
+        fetch.losses += u32::from(failure == Failure::Lost);
         match fetch.failures {
-            TRIES.. => self.ended.push_back((extent, None)),
+            TRIES.. if fetch.losses == TRIES => self.ended.push_back((extent, Err(Failure::Lost))),
+            TRIES.. => self.ended.push_back((extent, Err(Failure::Unavailable))),
             failures => {
                 self.resting.insert(extent, context.now + BACKOFF * (1 << (failures - 1)));
             }
@@ -244,6 +270,7 @@ impl Search {
             untried: ranked.into_iter().map(|(.., position)| position).collect(),
             transfers: Vec::new(),
             target: if direct { band.positions.len() } else { needed },
+            silent: 0,
         }
     }
 }

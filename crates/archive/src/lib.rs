@@ -14,7 +14,8 @@
 //!
 //! Reads come from memory, else from the segment's *keeper* in the reader's region, else from the
 //! fragments. Each node audits and scrubs what it should hold. The leader rebuilds what is lacking,
-//! and codes a segment afresh when the node list has moved away from its layout.
+//! and codes a segment afresh when the node list has moved away from its layout. A node that has just
+//! started can tell when it holds its [`Share`] again.
 //!
 //! A [`Blob`] is bytes too large for a log. The leader hands out its fragments, the log takes only
 //! its name and manifest, and from then on it is a segment like any other.
@@ -23,6 +24,7 @@
 //! [`Job`], to be run against a [`Disk`] on any thread. Its documentation has the calling contract.
 
 mod archive;
+mod arrival;
 mod audit;
 mod blob;
 mod cache;
@@ -57,6 +59,7 @@ mod run;
 mod scrub;
 mod segment;
 mod shard;
+mod share;
 mod snapshot;
 mod stamp;
 mod stats;
@@ -78,5 +81,6 @@ pub use job::{Done, Job};
 pub use output::{Fault, Output};
 pub use page::{Page, Read, Record, Ticket, Unavailable};
 pub use roster::{Node, Role};
+pub use share::Share;
 pub use snapshot::Snapshot;
 pub use stats::{Health, Stats};

@@ -13,7 +13,7 @@ use crate::{
     stats::Health,
 };
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -32,6 +32,10 @@ pub(crate) enum Message {
     Call { shard: ShardId, called: Stamp, verdict: Option<Verdict> },
     /// Answers `Call`.
     Report(Report),
+    /// A process that has just started asks a leader to log its arrival.
+    Arrive { shard: ShardId, process: u64 },
+    /// A leader tells a node that too few fragments are left to rebuild this one from.
+    Lost(Fragment),
 }
 
 /// An answer repeats all of this, so one meant for an earlier process cannot be mistaken.
@@ -98,10 +102,11 @@ impl Message {
             Self::Get(piece) | Self::Got(piece) | Self::Absent(piece) => {
                 sound(&piece.fragment) && piece.range().end <= piece.fragment.width()
             }
-            Self::Hold { fragment, .. } | Self::Held { fragment, .. } => {
+            Self::Hold { fragment, .. } | Self::Held { fragment, .. } | Self::Lost(fragment) => {
                 sound(fragment) && !fragment.is_kept()
             }
             Self::Report(Report { shard, .. }) | Self::Call { shard, .. } => shard.index() < shards,
+            Self::Arrive { shard, .. } => shard.index() < shards && !shard.is_annex(),
         }
     }
 }

@@ -17,7 +17,8 @@ use crate::{
 #[derive(Debug)]
 pub enum Output {
     /// Propose an entry in a shard's log, and give it to every node's
-    /// [`apply`](crate::Archive::apply) once committed. It may be dropped, delayed or repeated.
+    /// [`apply`](crate::Archive::apply) once committed. It may be dropped, delayed or repeated,
+    /// but [`Share::Held`](crate::Share::Held) counts on its not being overtaken by a later one.
     Propose {
         /// Whose log.
         shard: ShardId,

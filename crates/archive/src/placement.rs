@@ -91,6 +91,10 @@ impl Placement {
         &self.purpose
     }
 
+    pub(crate) fn segment_bytes(&self) -> usize {
+        self.manifest.content.length as usize
+    }
+
     pub(crate) fn is_fetching(&self) -> bool {
         matches!(self.stage, Stage::Fetching)
     }

@@ -36,6 +36,8 @@ pub struct Stats {
     pub keeper_bytes: u64,
     /// Gauge: fragments that this node should hold and does not.
     pub lacking_fragments: u64,
+    /// Gauge: those of them that too few other fragments are left to rebuild.
+    pub lost_fragments: u64,
     /// Gauge: reads that wait for a fetch.
     pub pending_reads: u64,
     /// Counter: reads answered at once from memory.

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -15,19 +16,20 @@ use crate::{
     config::Config,
     context::Context,
     control::Control,
-    fetch::Fetches,
+    fetch::{Failure, Fetches},
     format,
     fragment::{Content, Fragment},
     ids::{Extent, NodeId, SegmentId, ShardId},
     layout::{Layout, Manifest},
-    message::Piece,
+    message::{Message, Piece},
     pace::Pace,
     placement::{Placement, Progress, Prospect, Purpose, RETRY},
     survey::Survey,
 };
 
-/// Repairs and recodings at once. Each holds a segment and its fragments in memory.
-const MAX_REBUILDS: usize = 4;
+/// Repairs and recodings at once. Each holds a segment and its fragments in memory, so there are
+/// more than the fewest only while they take under half of what may be fetched.
+const REBUILDS: RangeInclusive<usize> = 4..=32;
 
 /// Sealed segments of one shard being placed at once.
 const MAX_SEALS: usize = 16;
@@ -35,7 +37,8 @@ const MAX_SEALS: usize = 16;
 /// Segments looked at in one search for a layout to replace.
 const MAX_SCANNED: u64 = 4096;
 
-/// A node that let a placement stall is planned around for this long, or until it syncs again.
+/// A node that let a placement stall is planned around for this long, or until it syncs again
+/// or comes back from being down.
 const SUSPICION: Duration = Duration::from_secs(60);
 
 /// A leader that cannot commit a proposal in this long has long since stepped down.
@@ -49,6 +52,7 @@ pub(crate) struct Steward {
     placements: BTreeMap<SegmentId, Placement>,
     /// Manifests that were proposed by placements since given up.
     orphans: Vec<Prospect>,
+    /// With the time at which each became one.
     suspects: BTreeMap<NodeId, Duration>,
     /// The live nodes that are not suspects, and since when they have been these.
     usable: BTreeSet<NodeId>,
@@ -69,6 +73,8 @@ struct Duty {
     /// Where the searches for a lacked segment and for a bad layout go on from.
     repair_from: u64,
     recode_from: u64,
+    /// Whether the last rebuild was a repair.
+    repaired: bool,
 }
 
 impl Steward {
@@ -168,7 +174,7 @@ impl Steward {
     pub(crate) fn fetched(
         &mut self,
         extent: &Extent,
-        bytes: Option<&Bytes>,
+        bytes: &Result<Bytes, Failure>,
         context: &mut Context,
     ) {
         // Only a whole segment starts at zero, where the version byte is.
@@ -177,10 +183,13 @@ impl Steward {
             return;
         };
         match bytes {
-            Some(bytes) => placement.fetched(bytes.clone(), context),
-            None => {
+            Ok(bytes) => placement.fetched(bytes.clone(), context),
+            Err(failure) => {
                 tracing::warn!(segment = ?extent.segment, "too few fragments to rebuild from");
                 self.placements.remove(&extent.segment);
+                if *failure == Failure::Lost {
+                    announce_loss(extent.segment, context);
+                }
             }
         }
     }
@@ -236,8 +245,7 @@ impl Steward {
                     context.stats.replans += 1;
                 }
                 self.orphans.extend(placement.prospect().filter(|_| placement.has_proposed()));
-                self.suspects
-                    .extend(silent.into_iter().map(|node| (node, context.now + SUSPICION)));
+                self.suspects.extend(silent.into_iter().map(|node| (node, context.now)));
             }
         }
         context.outbox.discard(self.placements.remove(&segment));
@@ -245,7 +253,9 @@ impl Steward {
 
     fn review_nodes(&mut self, context: &Context) {
         let roster = &context.roster;
-        self.suspects.retain(|_, until| context.now < *until);
+        self.suspects.retain(|node, since| {
+            context.now < *since + SUSPICION && !context.has_lapsed(*node, *since)
+        });
         // With most nodes under suspicion, the fault is more likely this node's own.
         if roster.survivors(|id| roster.is_live(id) && !self.suspects.contains_key(&id)) == 0 {
             self.suspects.clear();
@@ -266,9 +276,14 @@ impl Steward {
         let is_rebuild = |placement: &&Placement| {
             !matches!(placement.purpose(), Purpose::Seal | Purpose::Deposit)
         };
-        let mut rebuilds = self.placements.values().filter(is_rebuild).count();
+        let under_way = self.placements.values().filter(is_rebuild).map(Placement::segment_bytes);
+        let (mut rebuilds, mut bytes) = (under_way.clone().count(), under_way.sum::<usize>());
         let mut idle = 0;
-        while rebuilds < MAX_REBUILDS && idle < self.duties.len() && self.pace.allows(context.now) {
+        while idle < self.duties.len() && self.pace.allows(context.now) {
+            let small = bytes < context.config.fetch_bytes / 2;
+            if rebuilds >= *if small { REBUILDS.end() } else { REBUILDS.start() } {
+                return;
+            }
             self.turn = (self.turn + 1) % self.duties.len();
             let shard = ShardId::at(self.turn);
             let Some((segment, purpose, manifest)) = self.next_rebuild(shard, survey, context)
@@ -282,6 +297,7 @@ impl Steward {
                 _ => context.stats.repairs += 1,
             }
             let content = manifest.content;
+            bytes += content.length as usize;
             self.pace.spend(content.length.into(), context.now);
             let mut placement = Placement::new(segment, purpose, manifest);
             match context.segment(segment).map(|(_, bytes)| bytes.clone()) {
@@ -292,7 +308,8 @@ impl Steward {
         }
     }
 
-    /// Layouts that no longer fit come first, then lacking fragments, then wasted space.
+    /// Layouts that no longer fit take turns with lacking fragments, for which a node's vote may be
+    /// waiting. Wasted space comes last.
     fn next_rebuild(
         &mut self,
         shard: ShardId,
@@ -307,12 +324,16 @@ impl Steward {
         // Five sixths of the best: 14 of 40, at 2.9 bytes a byte, is left alone, and 13 is not.
         let wasteful =
             |layout: &Layout| calm && 6 * u32::from(layout.needed) < 5 * u32::from(best.needed);
-        let mut segment = self.find_layout(shard, |it| !context.roster.fits(it), context);
+        let unfit = |layout: &Layout| !context.roster.fits(layout);
+        let repaired = std::mem::take(&mut self.duties[shard.index()].repaired);
+        let mut segment = repaired.then(|| self.find_layout(shard, unfit, context)).flatten();
         if segment.is_none()
             && let Some(repair) = self.next_repair(shard, survey, context)
         {
+            self.duties[shard.index()].repaired = true;
             return Some(repair);
         }
+        segment = segment.or_else(|| self.find_layout(shard, unfit, context));
         segment = segment.or_else(|| self.find_layout(shard, wasteful, context));
         let old = context.manifest(segment?)?;
         let (generation, content) = (old.generation + 1, old.content);
@@ -362,5 +383,15 @@ impl Steward {
             let found = layouts.iter().any(|bad| Arc::ptr_eq(bad, layout));
             (found && !self.placements.contains_key(&segment)).then_some(segment)
         })
+    }
+}
+
+/// Lets the nodes that lack a segment stop waiting for it.
+fn announce_loss(segment: SegmentId, context: &mut Context) {
+    let Some(manifest) = context.manifest(segment).cloned() else { return };
+    for (position, node) in (0..).zip(manifest.layout.holders(segment)) {
+        if context.roster.is_live(node) {
+            context.outbox.send(node, &Message::Lost(manifest.template(segment).at(position)));
+        }
     }
 }

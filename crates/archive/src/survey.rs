@@ -172,13 +172,13 @@ impl ShardSurvey {
             number < unbuilt && fragment.is_some_and(|it| !holder.is_busy_with(&it))
         };
         let mut lacking: Vec<_> =
-            audit.lacking(shard).filter(unattended).take(MAX_LACKING).collect();
-        // A few more take turns, in case the oldest cannot be rebuilt.
-        if lacking.len() == MAX_LACKING {
-            let first = self.lacking_from.max(lacking[MAX_LACKING - 1] + 1);
-            lacking.extend(audit.lacking(shard).skip_while(|&n| n < first).take(MAX_LACKING / 8));
-            self.lacking_from = lacking[MAX_LACKING..].last().map_or(0, |last| last + 1);
-        }
+            audit.repairable(shard, 0, context).filter(unattended).take(MAX_LACKING).collect();
+        // A few more take turns: the oldest may be stuck, and the lost may turn up.
+        let (first, oldest) = (self.lacking_from, lacking.len());
+        let others = audit.lacking(shard).skip_while(|&n| n < first).filter(unattended);
+        let others = others.filter(|number| lacking.binary_search(number).is_err());
+        lacking.extend(Vec::from_iter(others.take(MAX_LACKING / 8)));
+        self.lacking_from = lacking[oldest..].last().map_or(0, |last| last + 1);
         lacking
     }
 

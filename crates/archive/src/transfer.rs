@@ -32,6 +32,14 @@ pub(crate) struct Request {
     pub patience: u32,
 }
 
+/// Why a transfer failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Miss {
+    /// The node said that it cannot give those bytes.
+    Absent,
+    Silent,
+}
+
 struct Transfer {
     request: Request,
     /// One for each piece asked for so far.
@@ -45,7 +53,7 @@ pub(crate) struct Transfers {
     timeout: Duration,
     next_id: u64,
     active: BTreeMap<u64, Transfer>,
-    ended: VecDeque<(u64, Option<Vec<Bytes>>)>,
+    ended: VecDeque<(u64, Result<Vec<Bytes>, Miss>)>,
 }
 
 impl Transfer {
@@ -102,7 +110,7 @@ impl Transfers {
         (transfer.timeouts, transfer.deadline) = (0, None);
         transfer.ask_next(id, outbox);
         if transfer.pieces.iter().all(Option::is_some) {
-            self.ended.push_back((id, Some(transfer.pieces.drain(..).flatten().collect())));
+            self.ended.push_back((id, Ok(transfer.pieces.drain(..).flatten().collect())));
             self.cancel(id);
         }
     }
@@ -110,7 +118,7 @@ impl Transfers {
     pub(crate) fn absent(&mut self, piece: &Piece) {
         if self.active.get(&piece.transfer).is_some_and(|it| it.awaited(piece).is_some()) {
             self.cancel(piece.transfer);
-            self.ended.push_back((piece.transfer, None));
+            self.ended.push_back((piece.transfer, Err(Miss::Absent)));
         }
     }
 
@@ -121,7 +129,7 @@ impl Transfers {
             }
             transfer.timeouts += 1;
             if transfer.timeouts >= transfer.request.patience {
-                self.ended.push_back((id, None));
+                self.ended.push_back((id, Err(Miss::Silent)));
                 return false;
             }
             transfer.deadline = Some(now + self.timeout * (1 << transfer.timeouts));
@@ -133,7 +141,7 @@ impl Transfers {
     }
 
     /// A transfer that has ended, with its pieces in order if it succeeded.
-    pub(crate) fn poll(&mut self) -> Option<(u64, Option<Vec<Bytes>>)> {
+    pub(crate) fn poll(&mut self) -> Option<(u64, Result<Vec<Bytes>, Miss>)> {
         self.ended.pop_front()
     }
 }

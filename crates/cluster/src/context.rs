@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use crate::completeness::Completeness;
 use crate::config::Config;
 use crate::event::Event;
 use crate::ids::NodeId;
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
 
+    pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
@@ -59,6 +61,7 @@ impl Context {
             requests: Vec::new(),
             peers: BTreeMap::new(),
             leavers: BTreeSet::new(),
+            completeness: Completeness::Complete,
             serving: false,
             leaving: false,
             disk_is_slow: false,
@@ -109,6 +112,10 @@ impl Context {
         if let Some(peer) = self.peers.get_mut(&from) {
             peer.hear(beacon, echoed, self.now, self.awake);
         }
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.completeness == Completeness::Complete
     }
 
     pub(crate) fn is_serving(&self, node: NodeId) -> bool {

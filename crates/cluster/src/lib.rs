@@ -6,7 +6,8 @@
 //!
 //! - **Every restart is suspect.** A disk put back from a backup looks like a good one, so a
 //!   replica's id lives only in memory. A restarted node catches up under a new id, and joint
-//!   consensus then swaps that id for the old.
+//!   consensus then swaps that id for the old. The application can make that wait for its own
+//!   [catching up](Completeness).
 //! - **A cold start waits for everyone.** If too few ids survive to elect a leader, the node with
 //!   the best log takes over, once every node not declared dead has pledged to it. Founding a
 //!   cluster is the same thing with empty logs.
@@ -41,6 +42,7 @@ compile_error!("the `planted-bugs` feature loses data on purpose, and is for deb
 mod clock;
 mod cluster;
 mod codec;
+mod completeness;
 mod config;
 mod context;
 mod driver;
@@ -65,6 +67,7 @@ mod wire;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;
+pub use completeness::Completeness;
 pub use config::{Config, ConfigError, Timing};
 pub use driver::{Driver, DriverError, Site, Tls, Waker};
 pub use egress::CROWDED;

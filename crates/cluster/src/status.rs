@@ -29,6 +29,8 @@ pub struct NodeStatus {
     pub live: bool,
     /// Whether it is live and says that it is serving.
     pub serving: bool,
+    /// Whether it is live and says that it has caught up, though it may be drained.
+    pub current: bool,
     /// In how many shards it has a vote. A removed node may be switched off once this is zero.
     pub votes: usize,
 }

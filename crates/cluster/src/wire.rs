@@ -17,7 +17,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 5;
+pub(crate) const VERSION: u8 = 6;
 
 pub(crate) enum Item {
     Beacon(Beacon),
@@ -30,7 +30,9 @@ pub(crate) enum Item {
 }
 
 pub(crate) enum ShardItem {
-    /// In a heartbeat, `index` is the leader's commit index, by which followers judge their lag.
+    /// In a heartbeat, `index` is the leader's commit index, by which followers judge their lag, and
+    /// `log_term` is 1 if the follower has caught up. In its answer, `index` is 1 if the follower
+    /// is [complete](crate::Completeness).
     Raft(Message),
     /// The entry at this position is committed. Needs no answer.
     Commit(Position),
@@ -88,6 +90,8 @@ pub(crate) struct Report {
     /// Zero if no membership has been applied.
     pub(crate) lineage: u64,
     pub(crate) whole: bool,
+    /// Whether its application knows that it lacks something.
+    pub(crate) lacking: bool,
     /// Whether its log has held anything of the application's.
     pub(crate) used: bool,
     /// Whether it means to stand in its turn.
@@ -268,6 +272,7 @@ impl Report {
         self.commit.encode(out);
         out.varint(self.lineage);
         out.byte(self.whole.into());
+        out.byte(self.lacking.into());
         out.byte(self.used.into());
         out.byte(self.eager.into());
         out.varint(self.pledge.map_or(0, |id| id.0));
@@ -285,6 +290,7 @@ impl Report {
             commit: Position::decode(input)?,
             lineage: input.varint()?,
             whole: input.flag()?,
+            lacking: input.flag()?,
             used: input.flag()?,
             eager: input.flag()?,
             pledge: Some(input.varint()?).filter(|id| *id != 0).map(ReplicaId),

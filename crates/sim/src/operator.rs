@@ -2,8 +2,8 @@
 //!
 //! Any number of nodes may crash, freeze or be cut off. The one limit is the promise's own: at
 //! most a minority are *damaged* at once. While the list of nodes is changing, that means a
-//! minority of both lists. A damaged node stops counting when the cluster's own status says that
-//! it is safe again, so a status that says so too early ends in lost data.
+//! minority of both lists. A damaged node stops counting the moment that it says that it is ready,
+//! so one that says so too early ends in lost data.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use crate::world::{End, World, peer};
 pub(crate) struct Operator {
     /// The nodes of the list, with any that is joining or leaving, and the lost until buried.
     members: BTreeSet<usize>,
-    /// Emptied or put back from a backup, and not yet whole.
+    /// Emptied or put back from a backup, and not yet ready.
     recovering: BTreeSet<usize>,
     /// With a flipped bit that may never be noticed.
     rotten: BTreeSet<usize>,
@@ -56,6 +56,15 @@ impl Operator {
 
     pub(crate) fn note_recovering(&mut self, server: usize) {
         self.recovering.insert(server);
+    }
+
+    pub(crate) fn awaits_recovery(&self) -> bool {
+        !self.recovering.is_empty()
+    }
+
+    /// Stops counting the recovering nodes that are ready, and returns them.
+    pub(crate) fn take_ready(&mut self, world: &World) -> Vec<usize> {
+        self.recovering.extract_if(.., |server| is_serving(world, *server)).collect()
     }
 
     pub(crate) fn note_rotten(&mut self, server: usize) {
@@ -119,9 +128,6 @@ impl Operator {
 
         if !self.staying().all(|server| is_settled(world, server)) {
             return;
-        }
-        for server in self.recovering.extract_if(.., |server| is_serving(world, *server)) {
-            world.narrate(format_args!("node {server} is whole again"));
         }
         for server in self.burying.clone() {
             if self.all_show(world, server, Standing::Dead) {

@@ -19,6 +19,8 @@ use crate::world::World;
 
 /// How often the operator looks at the cluster.
 const ROUND: Duration = ms(250);
+/// How often, while waiting for a damaged node to be ready.
+const GLANCE: Duration = ms(10);
 /// How long each part of the drain may take.
 const DRAIN: Duration = ms(90_000);
 
@@ -86,9 +88,11 @@ fn play(world: &mut World) -> Verdict {
 fn storm(world: &mut World, operator: &mut Operator, users: &mut Users) -> Verdict {
     let (mut faults, mut round) = (Faults::new(world), world.now());
     while world.elapsed() < world.shape.storm {
-        if let Some(server) = world.run_until(round.min(users.next_at).min(faults.next_at()))? {
+        let look = if operator.awaits_recovery() { round.min(world.now() + GLANCE) } else { round };
+        if let Some(server) = world.run_until(look.min(users.next_at).min(faults.next_at()))? {
             faults.spring(world, operator, server);
         }
+        faults.pounce(world, operator);
         faults.act(world, operator);
         if users.next_at <= world.now() {
             users.act(world);
@@ -96,6 +100,7 @@ fn storm(world: &mut World, operator: &mut Operator, users: &mut Users) -> Verdi
         if round <= world.now() {
             round += ROUND;
             operator.attend(world);
+            nothing_is_lost(world)?;
         }
         faults.limit_wrong_clocks(world, operator);
     }
@@ -111,6 +116,7 @@ fn drain(world: &mut World, operator: &mut Operator) -> Verdict {
         operator.survivors().into_iter().for_each(|server| world.start(server));
         world.run_until(world.now() + ROUND)?;
         operator.attend(world);
+        nothing_is_lost(world)?;
         if world.now() + DRAIN > end + PONDERING {
             confirm_groups(world);
         }
@@ -123,6 +129,15 @@ fn drain(world: &mut World, operator: &mut Operator) -> Verdict {
             return check::so_far(&diaries, &world.ledger).and(verdict);
         }
     }
+}
+
+/// A node stops waiting for what is beyond repair, and nothing may ever be.
+fn nothing_is_lost(world: &World) -> Verdict {
+    for (server, machine) in world.servers.iter().enumerate() {
+        let lost = machine.node().map_or(0, |node| node.archive().stats().lost_fragments);
+        ensure!(lost == 0, Kept, "node {server} has given up {lost} fragments for lost");
+    }
+    Ok(())
 }
 
 /// Users accept the groups in which nobody that they knew has spoken up.

@@ -18,6 +18,8 @@ pub enum Plant {
     VoteUnderOldId,
     /// The log's disk answers writes at once, and syncs them only every second.
     AckBeforeSync,
+    /// A restarted node votes and serves as soon as its logs have caught up.
+    ReadyBeforeRepair,
 }
 
 /// What a run is, besides its seed.

@@ -10,14 +10,14 @@ fn run_all(seeds: Range<u64>, variant: Variant) -> Totals {
     sweep(seeds, variant, threads, |_, _| {})
 }
 
-/// Any change to a core changes what each seed does, so this searches for one that forks.
-fn assert_caught(plant: Plant) {
-    let forked = (0..1000).step_by(25).any(|from| {
+/// Any change to a core changes what each seed does, so this searches for one that breaks the promise.
+fn assert_caught(plant: Plant, promise: Promise) {
+    let broken = (0..1000).step_by(25).any(|from| {
         let Totals { failures, .. } =
             run_all(from..from + 25, Variant { plant: Some(plant), crowd: false });
-        failures.values().any(|it| it.promise == Promise::OneLog)
+        failures.values().any(|it| it.promise == promise)
     });
-    assert!(forked, "the checks missed {plant:?}");
+    assert!(broken, "the checks missed {plant:?}");
 }
 
 #[test]
@@ -30,6 +30,7 @@ fn every_promise_holds_under_every_fault() {
         "device: files fetched",
         "device: files found expired",
         "device: seats lost",
+        "fault: a disk is lost the moment that another node is ready",
         "fault: a node is lost for good",
         "fault: a phone dies just after a write",
         "fault: Blackout",
@@ -75,10 +76,15 @@ fn a_seed_replays_exactly_in_another_process() {
 
 #[test]
 fn an_acknowledgement_before_the_sync_is_caught() {
-    assert_caught(Plant::AckBeforeSync);
+    assert_caught(Plant::AckBeforeSync, Promise::OneLog);
 }
 
 #[test]
 fn a_vote_under_an_old_id_is_caught() {
-    assert_caught(Plant::VoteUnderOldId);
+    assert_caught(Plant::VoteUnderOldId, Promise::OneLog);
+}
+
+#[test]
+fn a_node_that_is_ready_before_it_is_repaired_is_caught() {
+    assert_caught(Plant::ReadyBeforeRepair, Promise::Kept);
 }

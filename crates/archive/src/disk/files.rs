@@ -11,7 +11,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Mutex, PoisonError,
+        Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -59,16 +59,19 @@ impl FileDisk {
         Ok(disk)
     }
 
+    fn durable(&self) -> MutexGuard<'_, HashSet<PathBuf>> {
+        self.durable.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn make_durable(&self, directory: &Path) -> io::Result<()> {
-        let durable = || self.durable.lock().unwrap_or_else(PoisonError::into_inner);
-        if directory == self.root || (durable().contains(directory) && directory.exists()) {
+        if directory == self.root || (self.durable().contains(directory) && directory.exists()) {
             return Ok(());
         }
         let parent = directory.parent().expect("it is below the root");
         self.make_durable(parent)?;
         fs::create_dir_all(directory)?;
         sync_directory(parent)?;
-        durable().insert(directory.to_owned());
+        self.durable().insert(directory.to_owned());
         Ok(())
     }
 
@@ -119,6 +122,12 @@ impl Disk for FileDisk {
                 listing.push((entry.file_name().to_string_lossy().into_owned(), metadata.len()));
             }
         }
+        // An earlier process may have been killed between naming a file and syncing the name.
+        let directory = self.root.join(directory);
+        if !listing.is_empty() && !self.durable().contains(&directory) {
+            unless_missing(sync_directory(&directory))?;
+            self.make_durable(&directory)?;
+        }
         Ok(listing)
     }
 
@@ -127,7 +136,7 @@ impl Disk for FileDisk {
         if !path.is_dir() {
             return unless_missing(fs::remove_file(path));
         }
-        self.durable.lock().unwrap_or_else(PoisonError::into_inner).remove(&path);
+        self.durable().remove(&path);
         match unless_missing(fs::remove_dir_all(path)) {
             // A late write landed in it. Its own completion asks for another removal.
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),

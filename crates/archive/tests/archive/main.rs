@@ -7,6 +7,7 @@ mod disk;
 mod expiry;
 mod formats;
 mod reading;
+mod share;
 mod storing;
 mod verdicts;
 mod world;

@@ -42,9 +42,10 @@ fn no_fragment_crosses_the_network_at_a_seal() {
 fn the_log_is_not_trimmed_until_enough_nodes_have_synced() {
     let mut world = World::new(5, 1, uncached(), 3);
     nodes(0..3).iter().for_each(|node| world.cluster.disks[node].set_full(true));
+    let first_records = world.cluster.logs[0].end();
     world.chatter(SHARD, 300);
     world.cluster.run_for(seconds(60));
-    assert_eq!(world.cluster.logs[0].trimmed, 0);
+    assert!(world.cluster.logs[0].trimmed <= first_records);
     assert!(matches!(world.cluster.faults[0], Fault::Disk(_)));
 
     world.cluster.disks[&NodeId(0)].set_full(false);

@@ -78,6 +78,7 @@ fn a_verdict_is_dated_before_the_answers_of_a_manifest_that_is_still_to_come() {
 fn the_log_is_not_trimmed_on_the_word_of_a_node_that_has_been_down_since() {
     let (mut world, [leader, holder, other]) = three(2);
     [leader, other].iter().for_each(|node| world.cluster.disks[node].set_full(true));
+    let first_records = world.cluster.logs[0].end();
     world.chatter(SHARD, 300);
     world.cluster.run_for(seconds(1));
     assert_eq!(world.total(|it| it.fragments_written), 1);
@@ -87,7 +88,7 @@ fn the_log_is_not_trimmed_on_the_word_of_a_node_that_has_been_down_since() {
     world.cluster.run_for(seconds(1));
     world.cluster.disks[&leader].set_full(false);
     world.cluster.run_for(seconds(30));
-    assert_eq!(world.cluster.logs[0].trimmed, 0);
+    assert!(world.cluster.logs[0].trimmed <= first_records);
 
     world.cluster.disks[&holder].set_full(false);
     world.store_all();

@@ -35,7 +35,7 @@ pub(super) fn show(console: &Console) -> Result<()> {
     console.say(json!({ "view": view, "nodes": Value::Object(Map::from_iter(answers)) }), text)
 }
 
-/// A node is ready long before the history that it lost is rebuilt, so scripts wait for this.
+/// For scripts: waits for every node at once, and for history to be safe under the present list.
 pub(super) fn wait(console: &Console) -> Result<()> {
     let mut said = String::new();
     loop {
@@ -56,7 +56,7 @@ pub(super) fn wait(console: &Console) -> Result<()> {
 /// What keeps the cluster from being whole, if anything.
 fn lack(view: &Status) -> Option<String> {
     let absent = view.nodes.iter().filter(|node| node.standing.is_member());
-    let absent = absent.filter(|node| !node.live || node.votes < view.shards.len());
+    let absent = absent.filter(|node| !node.current || node.votes < view.shards.len());
     let absent: Vec<_> = absent.map(|node| node.name.as_str()).collect();
     match view.history() {
         _ if !absent.is_empty() => Some(format!("no vote from {}", absent.join(", "))),

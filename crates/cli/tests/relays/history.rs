@@ -63,6 +63,26 @@ fn five_nodes_of_nine_yield_all_history() {
 }
 
 #[test]
+fn two_nodes_of_five_may_be_lost_the_moment_that_two_emptied_ones_are_ready() {
+    let mut fleet = Fleet::start(5, &format!("{FORGETFUL}seal_kib = 64\nrepair_mib_per_s = 1"));
+    let [mut ana, mut ben] = Phone::crew(&fleet, [0, 1]);
+    ben.line.socket.close(None).unwrap();
+    let said = texts("line", 30, 50_000);
+    said.chunks(2).for_each(|some| ana.say(some));
+    await_archived(&fleet, 0..5);
+
+    for node in [0, 1] {
+        fleet.end(node, "KILL");
+        fs::remove_dir_all(fleet.path(node, "data")).unwrap();
+        fleet.launch(node);
+    }
+    [0, 1].into_iter().for_each(|node| fleet.await_ready(node));
+    [2, 3].into_iter().for_each(|node| _ = fleet.end(node, "KILL"));
+    ben.reconnect(&fleet, 0);
+    assert!(ben.hear(said.len()) == said);
+}
+
+#[test]
 #[ignore = "it needs a large machine"]
 fn twenty_one_nodes_of_forty_yield_all_history_at_under_three_bytes_a_byte() {
     assert!(store_and_lose_a_minority(40, 200_000) <= 3.0);

@@ -135,7 +135,8 @@ impl Cluster {
             false => timing.touch_timeout(),
         };
         let since = context.now.checked_sub(grace);
-        let current = self.shards[0].has_quorum_on(|node| context.is_live(node))
+        let current = context.is_complete()
+            && self.shards[0].has_quorum_on(|node| context.is_live(node))
             && self
                 .shards
                 .iter()

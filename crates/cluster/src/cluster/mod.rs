@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 pub use self::stall::Stall;
 use crate::clock::Clock;
+use crate::completeness::Completeness;
 use crate::config::{Config, ConfigError};
 use crate::context::Context;
 use crate::egress::Egress;
@@ -206,7 +207,14 @@ impl Cluster {
         self.clock.may_leap(now)
     }
 
-    /// Whether this node votes in every shard, is caught up, and is in touch with a majority.
+    /// An application that keeps more than the logs calls this before it gives any input, and again
+    /// as it learns more, until it is complete. One that never calls it is complete from the start.
+    pub fn set_completeness(&mut self, completeness: Completeness) {
+        self.context.completeness = completeness;
+    }
+
+    /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
+    /// majority.
     ///
     /// It turns false about a second after the node is cut off from a majority or from a leader, in
     /// either direction, but stays true through an ordinary election.
@@ -282,6 +290,10 @@ impl Cluster {
             standing: *standing,
             live: context.is_live(node.id),
             serving: context.is_serving(node.id),
+            current: match context.peers.get(&node.id) {
+                Some(peer) => peer.is_current(),
+                None => node.id == self.id() && self.is_current(),
+            },
             votes: self.shards.iter().filter(|shard| shard.has_voter_on(node.id)).count(),
         });
         Status {

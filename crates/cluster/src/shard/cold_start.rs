@@ -7,7 +7,8 @@
 //! 2. Each gives up its id, so that no older membership can ever again find a quorum. It syncs the
 //!    term, and reports its new id, its pledge and where its log now ends.
 //! 3. With a pledge from all, and no log better than its own, the summoner leads. Its first entry
-//!    makes the new ids the voters.
+//!    makes the new ids the voters. A node that is known to lack something keeps its retired id
+//!    there, unless too few others are left, and gets its vote as after any restart.
 //!
 //! A committed entry was on a majority of disks, so it is in the best log unless a majority has
 //! been emptied, rolled back or declared dead.
@@ -213,12 +214,15 @@ impl Shard {
         let Some(ballot) = self.ballot.as_ref().filter(|_| self.pledge() == Some(self.id())) else {
             return;
         };
-        let mut pledged = BTreeSet::from([self.id()]);
+        let (mut pledged, mut sound) = (BTreeSet::from([self.id()]), BTreeSet::from([self.id()]));
         for &to in &ballot.summoned {
             let report = self.election.report(to.node(), context);
             match report.filter(|it| it.pledge == Some(self.id()) && it.term == ballot.term) {
                 Some(report) if report.end > self.end() => return,
-                Some(report) => drop(pledged.insert(report.id)),
+                Some(report) => {
+                    pledged.insert(report.id);
+                    sound.insert(if report.whole && !report.lacking { report.id } else { to });
+                }
                 None => {
                     let envelope = Envelope { from: self.id(), to, term: ballot.term };
                     let summons = ShardItem::Summons { envelope, founding: ballot.founding };
@@ -229,11 +233,17 @@ impl Shard {
             }
         }
         if pledged.len() > ballot.summoned.len() && self.is_at_rest() {
-            self.take_over(pledged, context);
+            self.take_over(pledged, sound, context);
         }
     }
 
-    fn take_over(&mut self, mut voters: BTreeSet<ReplicaId>, context: &mut Context) {
+    /// `sound` is `pledged`, but with the retired ids of the nodes that had better not vote yet.
+    fn take_over(
+        &mut self,
+        pledged: BTreeSet<ReplicaId>,
+        sound: BTreeSet<ReplicaId>,
+        context: &mut Context,
+    ) {
         let last = self.log().membership_at(self.end().index);
         let (mut roster, mut lineage) = (last.roster.clone(), last.lineage);
         if lineage == 0 {
@@ -242,7 +252,12 @@ impl Shard {
             roster.version = roster.version.max((self.shard.0 == 0).into());
         }
         let known = |node| last.has_voter_on(node) || roster.votes(node);
-        voters.retain(|id| *id == self.id() || known(id.node()));
+        let listed = |ids: &BTreeSet<ReplicaId>| -> BTreeSet<_> {
+            ids.iter().copied().filter(|id| *id == self.id() || known(id.node())).collect()
+        };
+        let (all, sound) = (listed(&pledged), listed(&sound));
+        let enough = all.intersection(&sound).count() >= majority(all.len());
+        let voters = if enough { sound } else { all };
         let membership = Membership { voters, roster, lineage, cold: true, ..Default::default() };
         let entry = membership.to_entry();
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Shard;
+use crate::completeness::Completeness;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
@@ -145,6 +146,7 @@ impl Shard {
             commit: Position { term: self.log().term_at(commit), index: commit },
             lineage: self.log().membership_at(commit).lineage,
             whole: self.state.whole,
+            lacking: context.completeness == Completeness::Lacking,
             used: self.log().is_used(),
             eager: self.node.raft.promotable() && hears_quorum && !context.is_reluctant(),
             pledge: self.pledge(),

@@ -168,17 +168,23 @@ impl Shard {
         if kind == MessageType::MsgTimeoutNow && installing {
             return;
         }
-        let (term, index) = (message.term, message.index);
+        let (term, index, caught_up) = (message.term, message.index, message.log_term > 0);
         // The only error is an answer from a replica that is no longer a member.
         let _ = self.node.step(message);
         self.dirty = true;
         self.observe_role(context);
         if term == self.node.raft.term {
             self.hear_follower(from, context);
+            if kind == MessageType::MsgHeartbeatResponse && index > 0 {
+                self.note_complete(from);
+            }
             if self.node.raft.leader_id == from.0 {
                 self.election.hear_leader(context);
                 if kind == MessageType::MsgHeartbeat {
                     self.freshness.hear_commit(from.node(), index, context);
+                    if caught_up {
+                        self.become_whole();
+                    }
                 }
             }
         }

@@ -187,18 +187,25 @@ impl Shard {
         let applied = log.membership_at(self.applied);
         context.learn(&applied.roster);
         let later = log.memberships_from(self.applied);
-        if !self.state.whole && later.clone().any(|membership| membership.contains(id)) {
-            self.state.whole = true;
-            self.writes.next();
-        }
+        let named = later.clone().any(|membership| membership.contains(id));
         let cold = later.rev().find(|membership| membership.cold && membership.contains(id));
         self.membership = cold.unwrap_or(applied).clone();
+        if named {
+            self.become_whole();
+        }
 
         if !self.membership.contains(id) && self.leadership.is_some() {
             self.step_down(context);
         }
         tracker::reconfigure(&mut self.node, &self.membership);
         self.enlist_voters(context);
+    }
+
+    /// Notes that the log holds all that this node ever acknowledged, even if it was emptied since.
+    pub(super) fn become_whole(&mut self) {
+        if !std::mem::replace(&mut self.state.whole, true) {
+            self.writes.next();
+        }
     }
 
     /// Sends a message now, or holds it until the writes that it speaks for are durable.
@@ -221,10 +228,15 @@ impl Shard {
 
     fn transmit(&self, mut message: Message, context: &mut Context) {
         let (kind, accepted) = (message.msg_type, !message.reject);
-        let due = self.slack_ends(context);
+        let (due, complete) = (self.slack_ends(context), context.is_complete());
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
         if kind == MessageType::MsgHeartbeat && self.node.raft.commit_to_current_term() {
             message.index = self.node.raft.raft_log.committed;
+        }
+        if kind == MessageType::MsgHeartbeat {
+            message.log_term = self.is_keeping_up(ReplicaId(message.to)).into();
+        } else if kind == MessageType::MsgHeartbeatResponse {
+            message.index = complete.into();
         }
         let item = Item::Shard(self.shard, ShardItem::Raft(message));
         match kind {

@@ -29,6 +29,8 @@ pub(super) struct Follower {
     /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
     /// the log when it was taken on, which covers all that its node's former ids acknowledged.
     pub(super) keeping_up: bool,
+    /// Whether it has said that its node is [complete](crate::Completeness).
+    pub(super) complete: bool,
     /// No snapshot is to be sent before this time.
     pub(super) snapshot_after: Duration,
     /// The index of the last snapshot sent to it.
@@ -45,6 +47,7 @@ impl Follower {
             told_commit: 0,
             goal,
             keeping_up: false,
+            complete: false,
             snapshot_after: now,
             snapshot_sent: 0,
         }
@@ -86,6 +89,13 @@ impl Shard {
                 *follower = Follower::new(id, raft.raft_log.last_index(), now)
             }
             _ => {}
+        }
+    }
+
+    pub(super) fn note_complete(&mut self, id: ReplicaId) {
+        let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
+        if let Some(follower) = follower.filter(|follower| follower.id == id) {
+            follower.complete = true;
         }
     }
 

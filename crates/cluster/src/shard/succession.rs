@@ -1,7 +1,7 @@
 //! How a leader changes who votes, and passes leadership on.
 //!
 //! One rule covers restarts, new nodes and removals: each voting node's vote belongs to its replica that
-//! is keeping up. Every change of voters goes through joint consensus.
+//! is keeping up, once that is complete. Every change of voters goes through joint consensus.
 
 use std::collections::BTreeSet;
 
@@ -73,7 +73,7 @@ impl Shard {
         let own = &self.membership.roster;
         let roster = if context.roster.version > own.version { &context.roster } else { own };
         let followers = self.leadership.iter().flat_map(|all| all.followers.values());
-        let caught_up = followers.filter(|follower| follower.keeping_up).map(|it| it.id);
+        let caught_up = followers.filter(|it| it.keeping_up && it.complete).map(|it| it.id);
         let mut voters: BTreeSet<_> = caught_up.chain([self.id()]).collect();
         let nodes: BTreeSet<NodeId> = voters.iter().map(|id| id.node()).collect();
         voters.extend(self.membership.voters.iter().filter(|id| !nodes.contains(&id.node())));
@@ -81,7 +81,7 @@ impl Shard {
         voters
     }
 
-    fn is_keeping_up(&self, id: ReplicaId) -> bool {
+    pub(super) fn is_keeping_up(&self, id: ReplicaId) -> bool {
         self.follower(id).is_some_and(|follower| follower.keeping_up)
     }
 

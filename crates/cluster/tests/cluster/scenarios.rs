@@ -2,6 +2,7 @@
 
 mod changes;
 mod clocks;
+mod completeness;
 mod restarts;
 
 use std::time::Duration;

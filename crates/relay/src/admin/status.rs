@@ -16,7 +16,7 @@ pub struct Status {
     pub version: String,
     /// The time on which the nodes' clocks agree, since 1970.
     pub time_ms: u64,
-    /// Whether it takes devices.
+    /// Whether it takes devices, which it does only once it holds its share of history.
     pub ready: bool,
     /// Why not, if it does not.
     pub waiting_for: Option<String>,
@@ -49,6 +49,8 @@ pub struct NodeStatus {
     pub live: bool,
     /// Whether it says that it takes devices.
     pub serving: bool,
+    /// Whether it says that it has caught up since it started, in history as well as the logs.
+    pub current: bool,
     /// In how many shards it has a vote.
     pub votes: usize,
 }

@@ -126,6 +126,7 @@ impl Node {
         };
         node.sequencer.set_quota(node.settings.daily_bytes);
         node.list_nodes();
+        node.review_service();
         node
     }
 

@@ -1,5 +1,7 @@
 //! Whether the gateways take devices, and how they give them up.
 //!
+//! A node that has just started takes none, and has no vote, until it holds its share of history.
+//!
 //! A node that is out of touch takes no more devices but keeps those that it has, since their dials
 //! would only add to an overload. It tells them to look elsewhere, as briskly as that is likely to
 //! help. One that is going by choice tells them of a list without it, and serves them while they
@@ -7,7 +9,8 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_cluster::Stall;
+use hawser_archive::Share;
+use hawser_cluster::{Completeness, Stall};
 use hawser_protocol::wire::Stalled;
 
 use super::Node;
@@ -31,6 +34,11 @@ pub(super) enum Service {
 
 impl Node {
     pub(super) fn review_service(&mut self) {
+        self.cluster.set_completeness(match self.archive.share() {
+            Share::Unknown => Completeness::Unknown,
+            Share::Lacking => Completeness::Lacking,
+            Share::Held => Completeness::Complete,
+        });
         let next = self.due_service();
         let previous = std::mem::replace(&mut self.service, next);
         if previous == next {

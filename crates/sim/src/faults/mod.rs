@@ -49,6 +49,8 @@ pub(crate) struct Faults {
     agenda: Agenda<Sequel>,
     ambush: Option<(Fault, Moment, Instant)>,
     backups: BTreeMap<usize, Image>,
+    /// When each server that was emptied or rolled back was last ready again.
+    recovered: BTreeMap<usize, Instant>,
     cuts: BTreeMap<u64, Vec<(usize, usize)>>,
     /// The servers whose clocks are wrong, with their sound settings.
     wrong_clocks: BTreeMap<usize, i64>,
@@ -66,6 +68,7 @@ impl Faults {
             agenda,
             ambush: None,
             backups: BTreeMap::new(),
+            recovered: BTreeMap::new(),
             cuts: BTreeMap::new(),
             wrong_clocks: BTreeMap::new(),
         }
@@ -94,6 +97,36 @@ impl Faults {
             world.coverage.hit(&format!("fault at: {moment:?}"));
             if fault == Fault::LoseMinority {
                 world.coverage.hit(&format!("minority lost at: {moment:?}"));
+            }
+        }
+    }
+
+    /// The moment that the last damaged node is ready, often empties or destroys a whole minority of
+    /// the others, those that have kept their disks longest first.
+    pub(crate) fn pounce(&mut self, world: &mut World, operator: &mut Operator) {
+        let ready = operator.take_ready(world);
+        for &server in &ready {
+            world.narrate(format_args!("node {server} is ready again"));
+            self.recovered.insert(server, world.now());
+        }
+        if ready.is_empty() || operator.awaits_recovery() || world.dice.one_in(3) {
+            return;
+        }
+        let (mut victims, for_good) = (operator.survivors(), world.dice.one_in(4));
+        world.dice.shuffle(&mut victims);
+        victims.sort_by_key(|server| self.recovered.get(server));
+        for server in victims {
+            if operator.can_spare(server) {
+                world.narrate(format_args!("FAULT node {server} is emptied, for good: {for_good}"));
+                world.coverage.hit("fault: a disk is lost the moment that another node is ready");
+                world.restore(server, Image::default());
+                if for_good {
+                    operator.note_lost(server);
+                } else {
+                    operator.note_recovering(server);
+                    let back = world.now() + world.dice.up_to(ms(1000));
+                    self.agenda.add(back, Sequel::Restart(server));
+                }
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hawser_archive::SimDisk;
 use hawser_cluster::sim::{Backup, Input};
-use hawser_cluster::{Config, NodeId};
+use hawser_cluster::{Completeness, Config, NodeId};
 use hawser_protocol::GroupId;
 use hawser_relay::Now;
 use hawser_relay::gateway::Gateway;
@@ -267,7 +267,7 @@ impl World {
 
     /// One round of the node's thread.
     fn turn(&mut self, server: usize) -> Verdict {
-        let now = self.clock(server);
+        let (now, plant) = (self.clock(server), self.shape.plant);
         let Process { node, mail, .. } = self.process(server);
         node.cluster_mut().handle_timeout(now.instant);
         if node.cluster().failure().is_some() {
@@ -284,6 +284,9 @@ impl World {
         }
         if let Err(error) = node.advance() {
             broken!(OneLog, "node {server} stops: {error}");
+        }
+        if plant == Some(Plant::ReadyBeforeRepair) {
+            node.cluster_mut().set_completeness(Completeness::Complete);
         }
         let skipped = node.stats().skipped_entries;
         ensure!(skipped == 0, OneLog, "node {server} applied an entry that breaks the rules");

@@ -54,6 +54,8 @@ const NODE: &[Metric<Report>] = &[
     ("archive_keeper_bytes", "Disk for segments kept for the region.", |it| it.archive.keeper_bytes),
     ("archive_lacking_fragments", "Fragments that should be here and are not.",
         |it| it.archive.lacking_fragments),
+    ("archive_lost_fragments", "Those of them that cannot be rebuilt.",
+        |it| it.archive.lost_fragments),
     ("archive_pending_reads", "Reads waiting for a fetch.", |it| it.archive.pending_reads),
     ("archive_ready_reads_total", "Reads answered from memory.", |it| it.archive.reads_ready),
     ("archive_waited_reads_total", "Reads that had to wait.", |it| it.archive.reads_waited),

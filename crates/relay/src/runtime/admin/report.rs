@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use hawser_archive::Health;
+use hawser_archive::{Health, Share};
 use hawser_cluster::{ColdStart, NodeId};
 
 use crate::admin::{NodeStatus, ShardStatus, Status};
@@ -34,6 +34,7 @@ pub(super) struct Machine {
 /// What only the node's thread can see.
 struct Inside {
     ready: bool,
+    share: Share,
     time_ms: u64,
     egress_delay: Duration,
     cluster: hawser_cluster::Status,
@@ -79,6 +80,7 @@ impl Inside {
         let history = shards.map(|shard| archive.health(shard).zip(archive.health_age(shard)));
         Self {
             ready: node.is_serving(),
+            share: archive.share(),
             time_ms: node.cluster().wall_time(Instant::now()).as_millis() as u64,
             egress_delay: node.cluster().egress_delay(),
             history: history.collect(),
@@ -103,6 +105,11 @@ impl Inside {
             (_, Some(Joining)) => "joining: history is being spread to it".into(),
             (_, Some(Leaving)) => "leaving: history is being moved off it".into(),
             (_, Some(Draining)) => "drained by an operator".into(),
+            _ if self.share == Share::Lacking => {
+                let left =
+                    self.archive.lacking_fragments.saturating_sub(self.archive.lost_fragments);
+                format!("rebuilding its share of history: {left} fragments to go")
+            }
             _ => "catching up, stopping, or out of touch with a majority".into(),
         }
     }
@@ -124,6 +131,7 @@ impl Inside {
             standing: it.standing.into(),
             live: it.live,
             serving: it.serving,
+            current: it.current,
             votes: it.votes,
         });
         nodes.collect()

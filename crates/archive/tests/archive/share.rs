@@ -1,0 +1,114 @@
+//! When a node that has just started says that it holds its share.
+
+use hawser_archive::{Config, NodeId, Share, SimDisk};
+
+use crate::world::{DAY_MS, SHARD, World, seconds, uncached};
+
+/// Five nodes that have stored some segments, with the leader first.
+fn five(config: Config, segments: usize, seed: u64) -> (World, [NodeId; 5]) {
+    let mut world = World::new(5, 1, config, seed);
+    world.fill(segments);
+    let leader = world.cluster.leaders[0].unwrap();
+    (world, [0, 1, 2, 3, 4].map(|step| NodeId((leader.0 + step) % 5)))
+}
+
+/// Stops within 10 ms of the moment that all these nodes hold their share, which must come in time.
+fn await_share(
+    world: &mut World,
+    nodes: &[NodeId],
+    within_s: u64,
+    mut step: impl FnMut(&mut World),
+) {
+    let end = world.cluster.now + seconds(within_s);
+    while !nodes.iter().all(|node| world.cluster.archive(*node).share() == Share::Held) {
+        assert!(world.cluster.now < end, "{nodes:?} lack their share after {within_s} s");
+        step(world);
+        world.cluster.run_for(seconds(1) / 100);
+    }
+}
+
+#[test]
+fn any_minority_may_be_lost_the_moment_that_emptied_nodes_hold_their_share_again() {
+    for seed in 0..4 {
+        let slowly = Config { repair_bytes_per_s: 300_000, ..uncached() };
+        let (mut world, [leader, a, b, c, d]) = five(slowly, 20, seed);
+        let old = world.cluster.disks[&b].clone();
+        world.fill(10);
+        world.swap_disk(a, SimDisk::default());
+        world.swap_disk(b, old);
+        // Segments are stored faster than they are repaired.
+        let mut steps = 0..;
+        await_share(&mut world, &[a, b], 20, |world| {
+            if steps.next().unwrap() % 20 == 0 {
+                world.chatter(SHARD, 250);
+            }
+        });
+        let others = if seed % 2 == 0 { [leader, c] } else { [c, d] };
+        world.check_minority_loss(&others);
+    }
+}
+
+#[test]
+fn a_good_disk_needs_no_repair() {
+    let (mut world, [_, node, ..]) = five(uncached(), 20, 1);
+    let (repairs, disk) = (world.total(|it| it.repairs), world.cluster.disks[&node].clone());
+    // This log would otherwise be trimmed past the arrival at once, and the node would ask again.
+    world.cluster.trims = false;
+    world.swap_disk(node, disk);
+    await_share(&mut world, &[node], 1, |_| {});
+    assert_eq!(world.total(|it| it.repairs), repairs);
+}
+
+#[test]
+fn a_leader_forgets_a_nodes_word_when_it_hears_of_a_new_process_though_it_never_saw_it_go() {
+    let (mut world, [leader, a, b, c, d]) = five(uncached(), 0, 2);
+    [c, d].iter().for_each(|node| world.cluster.disks[node].set_full(true));
+    world.chatter(SHARD, 300);
+    world.cluster.run_for(seconds(1));
+    assert_eq!(world.total(|it| it.fragments_written), 3, "one too few");
+    world.swap_disk(a, SimDisk::default());
+    world.cluster.disks[&a].set_full(true);
+    await_share(&mut world, &[a], 2, |_| {});
+    world.cluster.disks[&c].set_full(false);
+    world.cluster.run_for(seconds(8));
+    world.check_minority_loss(&[leader, b]);
+}
+
+#[test]
+fn a_node_waits_for_a_holder_that_is_down_but_not_for_what_is_beyond_repair() {
+    let (mut world, [leader, a, b, c, d]) = five(uncached(), 3, 3);
+    world.crash(d);
+    [a, b, c].into_iter().for_each(|node| world.swap_disk(node, SimDisk::default()));
+    world.cluster.run_for(seconds(60));
+    assert_eq!(world.cluster.archive(a).share(), Share::Lacking);
+
+    let last_copy = world.cluster.disks[&d].clone();
+    world.swap_disk(d, SimDisk::default());
+    await_share(&mut world, &[leader, a, b, c, d], 30, |_| {});
+    assert_eq!(world.total(|it| it.lost_fragments), 4 * 3);
+
+    world.swap_disk(d, last_copy);
+    world.run_until("the lost turn up", |world| world.total(|it| it.lacking_fragments) == 0);
+    assert_eq!(world.total(|it| it.lost_fragments), 0);
+}
+
+#[test]
+fn a_node_does_not_wait_for_what_has_expired() {
+    let (mut world, [_, node, ..]) = five(uncached(), 3, 4);
+    world.swap_disk(node, SimDisk::default());
+    world.cluster.disks[&node].set_full(true);
+    world.cluster.run_for(seconds(30));
+    assert_eq!(world.cluster.archive(node).share(), Share::Lacking);
+    world.expire(world.time_ms + DAY_MS);
+    await_share(&mut world, &[node], 1, |_| {});
+}
+
+#[test]
+fn a_node_that_let_a_placement_stall_is_repaired_as_soon_as_it_is_back() {
+    let (mut world, [_, node, ..]) = five(uncached(), 3, 5);
+    world.swap_disk(node, SimDisk::default());
+    world.cluster.disks[&node].set_full(true);
+    world.cluster.run_for(seconds(15));
+    world.swap_disk(node, SimDisk::default());
+    await_share(&mut world, &[node], 5, |_| {});
+}
