@@ -2,4 +2,10 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| hawser_fuzz::play(data));
+use hawser_fuzz::history;
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| history::play(data));
+
+libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, seed: u32| {
+    history::mutate(&mut data[..max_size], size, seed)
+});

@@ -5,8 +5,10 @@
 pub mod cast;
 #[path = "../../crates/mls/tests/proof/dice.rs"]
 mod dice;
+pub mod history;
 #[path = "../../crates/mls/tests/proof/hostile/inlets.rs"]
 mod inlets;
+mod kem;
 #[path = "../../crates/mls/tests/proof/hostile/mischief.rs"]
 mod mischief;
 #[path = "../../crates/mls/tests/proof/model/mod.rs"]
@@ -23,12 +25,9 @@ mod peer {
 mod scene;
 
 use inlets::{Inlet, Target};
-use scene::Scene;
+use kem::X25519;
 
-thread_local! {
-    static TARGET: Target = Target::new();
-    static SCENE: Scene = Scene::new();
-}
+thread_local!(static TARGET: Target = Target::new());
 
 /// A set of inlets, of which an input's first byte picks one.
 #[derive(Clone, Copy)]
@@ -68,10 +67,4 @@ pub fn sow(name: &str, label: &str, input: &[u8]) {
     let corpus = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(name);
     std::fs::create_dir_all(&corpus).unwrap();
     std::fs::write(corpus.join(format!("honest-{label}")), input).unwrap();
-}
-
-/// Lets `data` choose a history of signed commits.
-pub fn play(data: &[u8]) {
-    let choices = Vec::from(data).into_iter();
-    mischief::play(SCENE.with(Scene::clone), &mut dice::Dice(Box::new(choices)), data.len().div_ceil(16).min(16));
 }

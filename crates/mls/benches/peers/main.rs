@@ -19,6 +19,7 @@ mod report;
 mod sharing;
 mod work;
 
+use hpke::kem::X25519HkdfSha256 as X25519;
 use peer::{Hawser, MlsRs, New, OpenMls, Outcome, now};
 use report::Report;
 

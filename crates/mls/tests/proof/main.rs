@@ -15,3 +15,5 @@ mod peer;
 mod rules;
 mod scene;
 mod secrecy;
+
+use hpke::kem::X25519HkdfSha256 as X25519;

@@ -16,13 +16,10 @@ use crate::model::wire::edit;
 use crate::peer::{EXPORT, PSKS, Peer, Received, Registry};
 use crate::scene::{ME, Scene, refusal};
 
-/// Plays `commits` commits, and returns the relay's verdict on each.
-pub(crate) fn play(mut scene: Scene, dice: &mut Dice, commits: usize) -> Vec<Result<(), Error>> {
-    let turn = |_| {
-        let forged = forge(&scene.model, dice);
-        judge(&mut scene, forged, dice.one_in(8))
-    };
-    (0..commits).map(turn).collect()
+/// Plays one commit, and returns the relay's verdict on it.
+pub(crate) fn play(scene: &mut Scene, dice: &mut Dice) -> Result<(), Error> {
+    let forged = forge(&scene.model, dice);
+    judge(scene, forged, dice.one_in(8))
 }
 
 fn judge(scene: &mut Scene, forged: Forged, reload: bool) -> Result<(), Error> {

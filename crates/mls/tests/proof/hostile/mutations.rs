@@ -114,8 +114,11 @@ fn mutated_commits_that_are_signed_again_get_as_far_as_the_confirmation_tag() {
 
 #[test]
 fn whatever_the_relay_accepts_members_follow_and_newcomers_accept() {
-    let verdicts: Vec<_> =
-        (0..10).flat_map(|seed| mischief::play(Scene::new(), &mut Dice::new(seed), 200)).collect();
+    let history = |seed| {
+        let (mut scene, mut dice) = (Scene::new(), Dice::new(seed));
+        (0..200).map(move |_| mischief::play(&mut scene, &mut dice))
+    };
+    let verdicts: Vec<_> = (0..10).flat_map(history).collect();
     let mut counts = BTreeMap::<_, usize>::new();
     verdicts.iter().for_each(|verdict| *counts.entry(format!("{verdict:?}")).or_default() += 1);
     println!("{counts:?}");

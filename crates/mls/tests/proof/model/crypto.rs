@@ -8,17 +8,17 @@ use ed25519_dalek::{Signer, SigningKey};
 use hkdf::Hkdf;
 use hpke::aead::AesGcm128;
 use hpke::kdf::HkdfSha256;
-use hpke::kem::X25519HkdfSha256 as X25519;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 use rand_chacha::ChaCha8Rng;
 use rand_core::{Rng, SeedableRng};
 use sha2::{Digest, Sha256};
 
 use super::wire::{cat, opaque};
+use crate::X25519;
 
 thread_local!(static RANDOM: RefCell<ChaCha8Rng> = RefCell::new(ChaCha8Rng::seed_from_u64(0)));
 
-pub(super) fn reseed(seed: u64) {
+pub(crate) fn reseed(seed: u64) {
     RANDOM.set(ChaCha8Rng::seed_from_u64(seed));
 }
 

@@ -5,7 +5,8 @@
 //! breaks one rule and is right in every other way. `mls-rs` and `openmls` accept what it makes
 //! when told to break nothing, which is how we know that it is right.
 //!
-//! Its randomness is a stream for each thread, restarted by [`Model::new`].
+//! Its randomness is a stream for each thread, restarted by [`Model::new`]. Its X25519 is the one at
+//! the root of whichever crate includes it.
 
 pub(crate) mod commit;
 pub(crate) mod crypto;
