@@ -25,12 +25,16 @@ their share gets the last resort, so nothing is refused. Sixteen packages take f
 |---|---|
 | A quota for each group, or each seat | One member could use up a group's, and a person can have 4,096 seats. |
 | A meter in the gateway or the leader | Multiply it by 160 gateways or 40 leaders, and a reconnection or an election renews it. |
-| **Every node keeps every person's account as it applies the logs** | A node that restarts forgets what its snapshots cover. |
+| **Every node keeps every person's account as it applies the logs** | A restart has to get the accounts back from somewhere. |
 
 Every node sees every record anyway, so the account is the whole cluster's for no messages. Looking up the sender's person for each
 message on each node would cost too much, so a message counts as 1 KiB, and every 32nd pays for the run. Only larger ones are
 looked up singly. Nobody's name is needed to admit a request unless someone is over. The bound is loose, 62 GiB a person in
 thirty days, as it is there to stop a flood and must not touch a busy dispatcher.
+
+At first a restart forgot the accounts. They cannot be a shard's state, as they are sums over all shards, and a file of their own
+would be lost with a disk. So every snapshot ends with the debts of more than an hour's allowance, and a node takes the largest that it
+finds for each person. Whoever floods a shard brings on its snapshots, so their debt is always noted. Earlier releases pass over that ending.
 
 A group that everyone had left kept its last seats, and had its tree stored afresh each month, for ever. It now gives both up
 thirty days after its end. Its id stays, as the archive's streams cannot begin again.

@@ -36,9 +36,36 @@ pub(crate) fn sorted<K: Ord + Serialize, V: Serialize, S: Serializer>(
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
+}
+
+/// Reads an encoded pair whose second half earlier releases neither wrote nor look for.
+pub(crate) fn decode_with_postscript<T: DeserializeOwned, P: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> Result<(T, P), Unreadable> {
+    let read = |(value, rest): (T, &[u8])| {
+        Ok((value, if rest.is_empty() { P::default() } else { postcard::from_bytes(rest)? }))
+    };
+    postcard::take_from_bytes(body(bytes)?).and_then(read).map_err(|_| Unreadable::Malformed)
+}
+
+fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
     match bytes {
-        [VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Unreadable::Malformed),
+        [VERSION, rest @ ..] => Ok(rest),
         [other, ..] => Err(Unreadable::Version(*other)),
         [] => Err(Unreadable::Malformed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn releases_with_and_without_a_postscript_read_each_other() {
+        let (old, new) = (encode(&7u64), encode(&(7u64, vec![8u64])));
+        assert_eq!(decode(&new), Ok(7u64));
+        assert_eq!(decode_with_postscript(&old), Ok((7u64, Vec::<u64>::new())));
+        assert_eq!(decode_with_postscript(&new), Ok((7u64, vec![8u64])));
     }
 }

@@ -204,14 +204,14 @@ impl Sequencer {
 
     /// A shard's state as of the last entry applied.
     pub fn snapshot(&self, shard: ShardId) -> Snapshot {
-        self.state.snapshot(shard)
+        self.state.snapshot(shard, self.quota.large_debts())
     }
 
     /// Replaces a shard's state with an encoded [`Snapshot`].
     pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: &[u8]) -> Result<(), Unreadable> {
         self.now = now;
         self.resign(shard);
-        self.state.restore(shard, snapshot)?;
+        self.state.restore(shard, snapshot)?.into_iter().for_each(|debt| self.quota.inherit(debt));
         self.expel_all_revoked();
         Ok(())
     }

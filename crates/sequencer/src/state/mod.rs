@@ -39,13 +39,23 @@ pub struct Span {
 
 /// One shard's state at one entry. It is quick to take, and can be encoded on any thread.
 #[derive(Debug)]
-pub struct Snapshot(Shard);
+pub struct Snapshot(Shard, Vec<Debt>);
 
 impl Snapshot {
     /// The bytes that [`Sequencer::restore`](crate::Sequencer::restore) takes.
     pub fn encode(&self) -> Bytes {
-        format::encode(&self.0)
+        format::encode(&(&self.0, &self.1))
     }
+}
+
+/// What one person has used of their quota, by one node's count. It is no part of a shard's state.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Debt {
+    pub(crate) person: String,
+    /// When it will all have come back.
+    pub(crate) rested_ms: u64,
+    /// It counts what was stored up to this time.
+    pub(crate) as_of_ms: u64,
 }
 
 /// Groups and devices are copied on write, so that a snapshot shares them.
@@ -170,12 +180,16 @@ impl State {
         Found { id: lookup.id, certificates, more: devices.next().is_some() }
     }
 
-    pub(crate) fn snapshot(&self, shard: ShardId) -> Snapshot {
-        Snapshot(self.shard(shard).clone())
+    pub(crate) fn snapshot(&self, shard: ShardId, debts: Vec<Debt>) -> Snapshot {
+        Snapshot(self.shard(shard).clone(), debts)
     }
 
-    pub(crate) fn restore(&mut self, shard: ShardId, bytes: &[u8]) -> Result<(), Unreadable> {
-        let new: Shard = format::decode(bytes)?;
+    pub(crate) fn restore(
+        &mut self,
+        shard: ShardId,
+        bytes: &[u8],
+    ) -> Result<Vec<Debt>, Unreadable> {
+        let (new, debts): (Shard, _) = format::decode_with_postscript(bytes)?;
         let old = std::mem::take(&mut self.shards[usize::from(shard)]);
         for (id, group) in &old.groups {
             group.readers().for_each(|device| self.unlist(device, *id));
@@ -189,7 +203,7 @@ impl State {
         let people = new.devices.iter().map(|(id, device)| (device.parsed().grant.person, *id));
         self.people.extend(people);
         self.shards[usize::from(shard)] = new;
-        Ok(())
+        Ok(debts)
     }
 
     fn list(&mut self, device: DeviceId, group: GroupId) {

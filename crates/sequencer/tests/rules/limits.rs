@@ -105,6 +105,18 @@ fn a_person_who_has_stored_a_days_quota_must_wait_and_nobody_else() {
 }
 
 #[test]
+fn a_node_that_starts_from_a_snapshot_renews_no_quota() {
+    let mut dock = Dock::open(2);
+    dock.node.host.sequencer.set_quota(1 << 20);
+    let (taken, wait) = post_until_refused(&mut dock, 1, 100_000);
+    dock.node.fail_over();
+    dock.node.wait(wait - Duration::from_secs(1));
+    assert_eq!([dock.post(1, taken + 1), dock.post(0, 1)], [Some(Reason::Overloaded), None]);
+    dock.node.wait(Duration::from_secs(1));
+    assert_eq!(dock.post(1, taken + 1), None);
+}
+
+#[test]
 fn a_person_founds_only_so_many_groups_whatever_their_devices() {
     let mut dock = Dock::open(2);
     let twin = sponsor(&mut dock, 1);
