@@ -40,3 +40,13 @@ group, name the same epoch, its author may not commit for an hour, which leaves 
 
 The relay checked that a GroupInfo *had* an external public key, not that it was usable. A poisoned commit
 with a low-order point there would have left no way back at all.
+
+## Judging a poisoned run
+
+The checker at first called every unreadable epoch a broken promise, so such a run had no verdict, and a real loss would have
+drowned in the noise. Excusing whole epochs, as for expired history, would have been simple but loose: a message of the last good epoch
+can lie on either side of the poison. So senders record where their messages lie, and a device is excused
+[only the records in the gap that it showed](../docs/checker.md#poison).
+
+We expected a bad Welcome to be the cheap case. It is not: the first newcomer to rejoin reseats all 8,000, so that those who are offline
+miss nothing more. It took 10.4 s, where the other kinds took 12 to 14 (one run each, measured).

@@ -5,6 +5,7 @@
 //! both [`Event::Committed`] and [`Event::Entered`].
 
 use std::fmt;
+use std::ops::Range;
 
 use hawser_workload::{DeviceId, RequestId, Stamp};
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,50 @@ pub enum Event {
         /// The epoch at which it takes up again.
         to: u64,
     },
+    /// The device sent a commit that it had spoilt on purpose.
+    Poisoned {
+        /// The epoch that the commit starts.
+        epoch: u64,
+        /// Which part of it.
+        flaw: Flaw,
+    },
+    /// The device showed its user a gap, as it could not read a commit or its Welcome, and has since
+    /// got keys again. Record this just before it enters the epoch where it did.
+    Unreadable(Box<Blackout>),
+    /// The device's own commit gave the other members new leaves.
+    Reseated {
+        /// The epoch that the commit starts.
+        epoch: u64,
+    },
+    /// Where in the log the device saw its own message. Only a poisoned group needs this.
+    Placed {
+        /// The message's number.
+        n: u32,
+        /// Its record.
+        record: u64,
+    },
+}
+
+/// What a hostile member spoils in a commit that the relay cannot fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flaw {
+    /// A tag, which cuts everyone off.
+    Tag,
+    /// Some path secrets, which cuts off those below them.
+    Path,
+    /// The Welcome, which cuts off those that it adds.
+    Welcome,
+    /// The Welcome and the GroupInfo. Whoever rejoins by the GroupInfo cuts off the rest.
+    GroupInfo,
+}
+
+/// A stretch of the log that a device showed as a gap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blackout {
+    /// From the record that it could not read, to the one that gave it keys again.
+    pub records: Range<u64>,
+    /// The epoch that the latter starts.
+    pub until: u64,
 }
 
 /// An epoch, as one member sees it.

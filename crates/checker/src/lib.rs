@@ -51,7 +51,7 @@ mod violation;
 
 pub use checks::check;
 pub use error::Error;
-pub use event::{Commit, Content, Digest, Entry, Event, Roster};
+pub use event::{Blackout, Commit, Content, Digest, Entry, Event, Flaw, Roster};
 pub use histogram::Spread;
 pub use history::history;
 pub use observations::{Attack, Observations, RelayUse, Struck};

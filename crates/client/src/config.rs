@@ -26,6 +26,9 @@ pub struct Config {
     pub rotate_every_ms: Option<u64>,
     /// Public work that is shared with other devices in this process.
     pub shared: Option<Arc<Shared>>,
+    /// What to spoil in each commit that it makes to one group.
+    #[cfg(feature = "dealer")]
+    pub poison: Option<(hawser_protocol::GroupId, hawser_mls::dealer::Poison)>,
 }
 
 impl Config {
@@ -46,6 +49,8 @@ impl Default for Config {
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),
             shared: None,
+            #[cfg(feature = "dealer")]
+            poison: None,
         }
     }
 }

@@ -158,6 +158,12 @@ impl Device {
         self.cx.chance.reseed(&seed);
     }
 
+    /// Changes [`Config::poison`].
+    #[cfg(feature = "dealer")]
+    pub fn set_poison(&mut self, poison: Option<(GroupId, hawser_mls::dealer::Poison)>) {
+        self.cx.config.poison = poison;
+    }
+
     /// Connects, and stays connected by whatever means until told otherwise.
     pub fn go_online(&mut self, now_ms: u64) {
         self.set_time(now_ms);

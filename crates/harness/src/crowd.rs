@@ -55,7 +55,9 @@ pub(crate) fn serve() -> anyhow::Result<()> {
             Cue::Stop { ended } => crowd.stop(ended.into())?,
             Cue::Finish => {
                 let around = &crowd.around;
-                around.measured.get().into_iter().for_each(|span| around.poison.report(span.end));
+                if let (Some(poison), Some(span)) = (&around.poison, around.measured.get()) {
+                    poison.report(span.end);
+                }
                 say(&Word::Answer(Answer::Finished(crowd.investigate())));
                 // Freeing millions of keys one by one would only keep everyone waiting.
                 std::process::exit(0);
@@ -124,9 +126,10 @@ impl Crowd {
         let switchboards = casting.cores.div_ceil(2);
         let sizes = plan.groups().iter().map(|group| group.founders.len());
         let largest = sizes.zip(0..).max().map_or(0, |(_, index)| index);
-        let due = casting.poison.filter(|_| part.index == 0);
         let around = Arc::new(Surroundings {
-            poison: Poison::new(names.group_id(GroupId(largest)), due),
+            poison: casting.poison.map(|(after, spoil)| {
+                Poison::new(names.group_id(GroupId(largest)), spoil, after, part.index == 0)
+            }),
             directory: Directory::new(&keys.federation)?,
             counters: Counters::new(&plan),
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),

@@ -31,14 +31,29 @@ pub(crate) struct Casting {
     pub(crate) clock_behind: Duration,
     /// Whether devices' links are to be given the workload's round trips.
     pub(crate) add_distance: bool,
-    /// How long after time 0 a commit is to be poisoned, if one is.
-    pub(crate) poison: Option<Duration>,
+    /// How long after time 0 a commit is to be poisoned, if one is, and how.
+    pub(crate) poison: Option<(Duration, Spoil)>,
     /// How many of the devices that the plan has offline may be connected at once, if not all.
     pub(crate) shift: Option<usize>,
     /// When the plan must start, whether or not set-up has ended.
     pub(crate) deadline: Option<Moment>,
     /// Whether its phones only stand in for another part's: each enrols, and hangs up at once.
     pub(crate) stand_in: bool,
+}
+
+/// The part of a commit to poison.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub(crate) enum Spoil {
+    /// The membership tag
+    MembershipTag,
+    /// The confirmation tag
+    ConfirmationTag,
+    /// The path secrets for the half of the tree that its author is not in
+    PathSecrets,
+    /// The Welcome, in the first commit that has one
+    Welcome,
+    /// That Welcome, and the GroupInfo by which its victims must then rejoin
+    GroupInfo,
 }
 
 /// Each is answered by one [`Answer`], when it has been carried out.

@@ -11,7 +11,7 @@ use hawser_workload::{Part, Time};
 use crate::cast::Keys;
 use crate::conductor::Conductor;
 use crate::cores::Cores;
-use crate::cue::{Casting, Cue};
+use crate::cue::{Casting, Cue, Spoil};
 use crate::progress::Phase;
 use crate::script::{Script, Zero};
 use crate::stage::{Director, Stage, StageOptions};
@@ -35,6 +35,9 @@ pub(crate) struct Options {
     /// Poison a commit to the largest group after this many seconds, and time the recovery
     #[arg(long, value_name = "SECONDS")]
     poison: Option<u64>,
+    /// What to spoil in that commit
+    #[arg(long, value_name = "PART", requires = "poison", default_value = "membership-tag")]
+    spoil: Spoil,
     /// Play the workload's messages through another system, for comparison
     #[arg(long, conflicts_with_all = ["poison", "relay_toml"])]
     pub(crate) peer: Option<Peer>,
@@ -71,7 +74,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         cores: cores.count(),
         clock_behind: span,
         add_distance: true,
-        poison: options.poison.map(Duration::from_secs),
+        poison: options.poison.map(|after| (Duration::from_secs(after), options.spoil)),
         shift: None,
         deadline: None,
         stand_in: false,

@@ -90,7 +90,10 @@ fn had_all(
         else {
             continue;
         };
-        if seat.is_some_and(|seat| seat.excused(epoch)) {
+        let excuse = seat.and_then(|seat| seat.excuse.as_ref());
+        if seat.is_some_and(|seat| seat.excused(epoch))
+            || excuse.is_some_and(|excuse| excuse.covers(message.record, epoch, *first_seen))
+        {
             continue;
         }
         let n = stamp.n;

@@ -8,6 +8,7 @@ mod catch_up;
 mod chain;
 mod deliveries;
 mod messages;
+mod poison;
 mod requests;
 mod rosters;
 mod run;

@@ -119,6 +119,9 @@ impl Story<'_> {
         match request.change {
             Change::Rotate => {
                 let before = self.seat.entry_at(self.asked).or(entries.first().copied());
+                // A device that was kept out of that epoch shows its key when it is back.
+                let kept_out = self.seat.excuse.as_ref().filter(|it| it.epochs.contains(&epoch));
+                let epoch = kept_out.map_or(epoch, |excuse| excuse.epochs.end);
                 let mut since = entries.iter().filter(|(t, e)| *t > self.asked && e.epoch <= epoch);
                 before.is_some_and(|(_, before)| since.any(|(_, entry)| entry.leaf != before.leaf))
             }

@@ -10,6 +10,7 @@ use hawser_workload::{Change, DeviceId, Tree};
 use rustc_hash::FxHashSet;
 
 use super::chain::Chain;
+use super::poison::Poison;
 use super::scope::Scope;
 use super::seat::Seat;
 use crate::event::{Commit, Roster};
@@ -24,7 +25,14 @@ pub(super) struct Rosters {
 }
 
 impl Rosters {
-    pub(super) fn replay(scope: &mut Scope<'_>, chain: &Chain<'_>, seats: &[Seat<'_>]) -> Self {
+    pub(super) fn replay(
+        scope: &mut Scope<'_>,
+        chain: &Chain<'_>,
+        seats: &[Seat<'_>],
+        poison: Option<&Poison<'_>>,
+    ) -> Self {
+        // Nobody need have entered this one. If it changed the roster unseen, later rosters show that.
+        let poisoned = poison.map(|poison| poison.epoch);
         let first = chain.links.keys().next().copied().unwrap_or(0);
         let mut rosters = Self { spans: BTreeMap::new() };
         let mut roster = Roster::default();
@@ -44,7 +52,7 @@ impl Rosters {
                     scope.owe(Promise::OneCommit, format_args!("nobody committed epoch {epoch}"))
                 }
             }
-            if epoch > previous + 1 {
+            if epoch > previous + 1 + u64::from(poisoned == Some(previous + 1)) {
                 scope.flag(Promise::OneCommit, format_args!("epoch {epoch} follows {previous}"));
             }
             if let Some((device, _)) = link.entry.filter(|(_, entry)| entry.roster != roster) {
@@ -59,7 +67,7 @@ impl Rosters {
         }
         seats.iter().for_each(|seat| rosters.entered_no_other(scope, seat, last_owed));
         changes_were_asked_for(scope, chain);
-        healthy_tree_is_cheap(scope, chain);
+        healthy_tree_is_cheap(scope, chain, poisoned.unwrap_or(OPEN));
         rosters
     }
 
@@ -131,9 +139,10 @@ fn entered_all(
         seat.iter().flat_map(|seat| &seat.entries).map(|(_, entry)| entry.epoch).collect();
     entered.sort_unstable();
     let excused = |epoch| seat.is_some_and(|seat| seat.excused(epoch));
+    let kept_out = |epoch| seat.is_some_and(|seat| seat.was_kept_out(epoch));
     for span in spans {
         for epoch in span.start..span.end.min(last + 1) {
-            if entered.binary_search(&epoch).is_err() && !excused(epoch) {
+            if entered.binary_search(&epoch).is_err() && !excused(epoch) && !kept_out(epoch) {
                 scope.owe(
                     Promise::SameSequence,
                     format_args!("{device} never entered epoch {epoch}"),
@@ -183,8 +192,8 @@ fn changes_were_asked_for(scope: &mut Scope<'_>, chain: &Chain<'_>) {
 }
 
 /// P13: a full tree stays full while commits only replace their committers' keys, and in a full
-/// tree a path takes one encryption for each level.
-fn healthy_tree_is_cheap(scope: &mut Scope<'_>, chain: &Chain<'_>) {
+/// tree a path takes one encryption for each level. Poison ends that, at epoch `until`.
+fn healthy_tree_is_cheap(scope: &mut Scope<'_>, chain: &Chain<'_>, until: u64) {
     let size = scope.group.founders.len();
     let levels = size.next_power_of_two().ilog2();
     let full = scope.group.tree == Tree::Full;
@@ -192,8 +201,8 @@ fn healthy_tree_is_cheap(scope: &mut Scope<'_>, chain: &Chain<'_>) {
         let Commit { added, removed, updated, .. } = commit;
         full && added.is_empty() && removed.is_empty() && updated.iter().all(|device| device == by)
     };
-    for (_, commit) in chain.links.values().skip(1).map_while(|link| link.commit.filter(keeps_full))
-    {
+    let links = chain.links.range(..until).skip(1);
+    for (_, commit) in links.map_while(|(_, link)| link.commit.filter(keeps_full)) {
         scope.findings.measures.counts.healthy_commits += 1;
         let Commit { epoch, encryptions, .. } = *commit;
         if encryptions > levels {

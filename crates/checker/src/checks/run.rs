@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use super::catch_up::CatchUp;
 use super::chain::Chain;
 use super::messages::{Messages, send_digest};
+use super::poison::Poison;
 use super::rosters::Rosters;
 use super::scope::{Scope, Setting};
 use super::seat::Seat;
@@ -122,9 +123,12 @@ fn belongs(seen: &Seen, setting: &Setting<'_>) -> bool {
 fn one_group(scope: &mut Scope<'_>, events: &[Seen], exported: &mut Vec<Exported>) {
     let chain = Chain::read(scope, events);
     exported.extend(chain.entries().map(|entry| (entry.secret, scope.id, entry.epoch)));
+    let poison = Poison::find(&chain, events);
+    let by_device = events.chunk_by(|a, b| a.device == b.device);
     let seats: Vec<Seat<'_>> =
-        events.chunk_by(|a, b| a.device == b.device).map(|own| Seat::follow(scope, own)).collect();
-    let rosters = scope.setting.whole.then(|| Rosters::replay(scope, &chain, &seats));
+        by_device.map(|own| Seat::follow(scope, own, poison.as_ref())).collect();
+    let rosters =
+        scope.setting.whole.then(|| Rosters::replay(scope, &chain, &seats, poison.as_ref()));
     let messages = Messages::read(scope, &chain, &seats);
     deliveries::check(scope, &chain, &seats, rosters.as_ref(), &messages);
     requests::check(scope, &seats, rosters.as_ref());

@@ -8,8 +8,9 @@ use std::ops::Range;
 use hawser_workload::{DeviceId, PastKind, Time};
 use rustc_hash::FxHashMap;
 
+use super::poison::{Excuse, Poison};
 use super::scope::{RETENTION, Scope};
-use crate::event::{Entry, Event};
+use crate::event::{Blackout, Entry, Event};
 use crate::record::Seen;
 use crate::violation::Promise;
 
@@ -23,6 +24,8 @@ pub(super) struct Seat<'a> {
     pub(super) removals: Vec<(Time, u64)>,
     /// Epochs that expired before it could read them.
     gaps: Vec<Range<u64>>,
+    /// What it may have missed because of a poisoned commit.
+    pub(super) excuse: Option<Excuse>,
 }
 
 /// Where a device stands in the log.
@@ -38,16 +41,21 @@ struct Cursor {
 
 impl<'a> Seat<'a> {
     /// `events` are one device's, in order, and not none.
-    pub(super) fn follow(scope: &mut Scope<'_>, events: &'a [Seen]) -> Self {
+    pub(super) fn follow(
+        scope: &mut Scope<'_>,
+        events: &'a [Seen],
+        poison: Option<&Poison<'_>>,
+    ) -> Self {
         let device = events[0].device;
-        let mut seat =
-            Self { device, events, entries: Vec::new(), removals: Vec::new(), gaps: Vec::new() };
+        let (entries, removals, gaps) = Default::default();
+        let mut seat = Self { device, events, entries, removals, gaps, excuse: None };
         let mut cursor = Cursor::default();
         for Seen { t, event, .. } in events {
             match *event {
                 Event::Entered(ref entry) => seat.entered(scope, &mut cursor, *t, entry),
                 Event::Removed { epoch } => seat.removed(scope, &mut cursor, *t, epoch),
                 Event::Gap { from, to } => seat.gap(scope, &mut cursor, from..to),
+                Event::Unreadable(ref gap) => seat.blackout(scope, &mut cursor, gap, poison),
                 Event::Acked { n, epoch } => seat.read(scope, &mut cursor, device, n, epoch),
                 Event::Decrypted { sender, stamp, epoch, .. } => {
                     seat.read(scope, &mut cursor, sender, stamp.n, epoch);
@@ -80,6 +88,11 @@ impl<'a> Seat<'a> {
     /// Whether it was told that this epoch had expired.
     pub(super) fn excused(&self, epoch: u64) -> bool {
         self.gaps.iter().any(|gap| gap.contains(&epoch))
+    }
+
+    /// Whether a poisoned commit kept it out of this epoch, and it said so.
+    pub(super) fn was_kept_out(&self, epoch: u64) -> bool {
+        self.excuse.as_ref().is_some_and(|excuse| excuse.epochs.contains(&epoch))
     }
 
     fn entered(&mut self, scope: &mut Scope<'_>, cursor: &mut Cursor, t: Time, entry: &'a Entry) {
@@ -122,6 +135,30 @@ impl<'a> Seat<'a> {
         }
         scope.findings.measures.counts.gaps += 1;
         cursor.epochs = gap.end..gap.end;
+    }
+
+    fn blackout(
+        &mut self,
+        scope: &mut Scope<'_>,
+        cursor: &mut Cursor,
+        gap: &Blackout,
+        poison: Option<&Poison<'_>>,
+    ) {
+        let (device, next) = (self.device, cursor.epochs.end);
+        let missed = (!cursor.epochs.is_empty()).then_some(next);
+        match poison.and_then(|poison| poison.excuse(device, missed, gap)) {
+            Some(excuse) if self.excuse.is_none() => self.excuse = Some(excuse),
+            _ => {
+                let what = format_args!(
+                    "{device} had no keys until epoch {}, when its next was {next}, \
+                     and no poison explains that",
+                    gap.until
+                );
+                scope.flag(Promise::SameSequence, what);
+            }
+        }
+        scope.findings.measures.counts.gaps += 1;
+        cursor.epochs = gap.until..gap.until;
     }
 
     /// The device came to a message in the log: its own, or one that it decrypted.

@@ -4,6 +4,7 @@ mod figures;
 mod leaks;
 mod model;
 mod planted;
+mod poisoned;
 
 use std::path::Path;
 use std::time::Duration;

@@ -137,6 +137,11 @@ impl Member {
             welcome_extensions: Extensions::default().with(NAME_EXTENSION, name),
             ..CommitRequest::default()
         };
+        #[cfg(feature = "dealer")]
+        let request = CommitRequest {
+            poison: cx.device.config.poison.filter(|it| it.0 == cx.group).map(|it| it.1),
+            ..request
+        };
         let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
         let built = self.keys.commit(request, now, &device.trust, device.chance.rng());
         let built = built.map_err(|error| Pass::Failed(error.into()))?;

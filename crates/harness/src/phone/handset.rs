@@ -10,6 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use hawser_checker::Recorder;
 use hawser_client::{Action, Device, Event, GroupEvent, LinkId, Status};
+use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Message, RelayFrame};
 use hawser_workload::{DeviceId, GroupId};
 
@@ -27,6 +28,7 @@ const SECRETS: usize = 1000;
 pub(crate) struct Phone {
     number: DeviceId,
     device: Device,
+    signing_key: SigningKey,
     around: Arc<Surroundings>,
     independent: bool,
     /// What the relays' disks are searched for. Only independent phones keep any.
@@ -35,6 +37,8 @@ pub(crate) struct Phone {
     dealt: Vec<Dealt>,
     seats: Vec<Seat>,
     espionage: Option<Box<Espionage>>,
+    /// It will poison any commit that the present input leads to.
+    hostile: bool,
     online: bool,
     enrolling: bool,
     stocked: bool,
@@ -55,9 +59,11 @@ impl Phone {
                 .then(|| role.signing_key.to_bytes().to_vec())
                 .into_iter()
                 .collect(),
+            signing_key: role.signing_key,
             dealt: role.dealt,
             espionage: espionage.map(Box::new),
             seats: Vec::new(),
+            hostile: false,
             online: false,
             enrolling: false,
             stocked: false,
@@ -74,6 +80,9 @@ impl Phone {
 
     pub(super) fn handle(&mut self, inputs: Vec<Input>) {
         for input in inputs {
+            if let (Some(poison), Some(span)) = (&self.around.poison, self.around.measured.get()) {
+                self.hostile = poison.arm(&mut self.device, span.start);
+            }
             let now = self.around.clock.now_ms();
             match input {
                 Input::Found => self.take_up(true),
@@ -177,10 +186,11 @@ impl Phone {
             self.set_online(false);
         }
         while let Some(mut action) = self.device.poll_action() {
-            if let (Action::Send { frame, .. }, Some(span)) =
-                (&mut action, self.around.measured.get())
+            if let (Action::Send { frame, .. }, Some(poison)) = (&mut action, &self.around.poison)
+                && self.hostile
+                && let Some(event) = poison.taint(frame, &self.signing_key)
             {
-                self.around.poison.taint(frame, span.start);
+                self.notes.push((Instant::now(), self.around.names.group(poison.group), event));
             }
             if let (Action::Send { frame, .. }, true) = (&action, self.independent) {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");

@@ -2,10 +2,11 @@
 //! device's events become the checker's.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use hawser_checker::{Commit, Content, Digest, Entry, Event, Roster};
+use hawser_checker::{Blackout, Commit, Content, Digest, Entry, Event, Roster};
 use hawser_client::{
     Device, Entered, Failure, GapCause, GroupEvent, MessageId, Outcome, Received, Status, Via,
     Wish, WishId,
@@ -25,8 +26,8 @@ pub(super) struct Seat {
     epoch: u64,
     roster: Roster,
     leaf: Digest,
-    /// Since when it has been cut off by a commit that it could not read.
-    poisoned: Option<Instant>,
+    /// Since when it has been cut off by a commit that it could not read, and from which record.
+    poisoned: Option<(Instant, u64)>,
     /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
     /// gives a seat at the instant of the request, which is before the device can know.
     held: VecDeque<(Errand, u64)>,
@@ -142,7 +143,13 @@ impl Seat {
                 self.note_failure(notes, "a gap hides the epoch of its message".into());
                 around.counters.finish_one();
             }
-            GroupEvent::Saved { id, epoch: Some(epoch), .. } => {
+            GroupEvent::Saved { id, epoch: Some(epoch), record, .. } => {
+                if around.poison.as_ref().is_some_and(|poison| poison.group == self.id)
+                    && let Some(&(_, n)) = self.sends.iter().find(|send| send.0 == id)
+                    && let Some(record) = record
+                {
+                    self.note(notes, Event::Placed { n, record });
+                }
                 self.note_end(notes, around, |seat| {
                     Some(Event::Acked { n: take(&mut seat.sends, id)?, epoch })
                 });
@@ -200,8 +207,8 @@ impl Seat {
                 self.note_failure(notes, "nobody that it knew has vouched for the group".into())
             }
             GroupEvent::NotCreated(denial) => panic!("{} was not created: {denial}", self.group),
-            GroupEvent::Gap { cause: GapCause::Unreadable, .. } => {
-                self.poisoned.get_or_insert_with(Instant::now);
+            GroupEvent::Gap { cause: GapCause::Unreadable, from } => {
+                self.poisoned.get_or_insert_with(|| (Instant::now(), from));
             }
             // A gap is noted when it ends.
             GroupEvent::Gap { .. }
@@ -260,11 +267,12 @@ impl Seat {
                     around.counters.finish_one();
                 }
             }
-            Via::Commit(change) => {
+            // A newcomer whose Welcome was poisoned may first enter by a reseat.
+            Via::Commit(change) if self.roster != Roster::default() => {
                 change.removed.iter().for_each(|&id| self.roster.remove(names.device(id)));
                 change.added.iter().for_each(|&id| self.roster.add(names.device(id)));
             }
-            Via::Welcome | Via::Rejoining(_) => {
+            Via::Commit(_) | Via::Welcome | Via::Rejoining(_) => {
                 let members = keys.iter().flat_map(|keys| keys.public().members());
                 let ids =
                     members.map(|member| hawser_protocol::DeviceId::from_bytes(member.id().0));
@@ -272,12 +280,19 @@ impl Seat {
             }
         }
         // The device may be past this epoch already, so its key is read only when that changed.
-        if change.is_none_or(|change| change.updated.contains(&device.id())) {
+        let is_rekeyed = |change: &Arc<hawser_client::Change>| {
+            change.updated.contains(&device.id())
+                || change.reseated.binary_search(&device.id()).is_ok()
+        };
+        if change.is_none_or(is_rekeyed) {
             let key = keys.map(|keys| keys.own_member().encryption_key());
             self.leaf = Digest::of(key.unwrap_or(&entered.agreement));
         }
-        let poisoned = self.poisoned.take().inspect(|since| around.poison.note_recovery(*since));
-        if poisoned.is_some() || matches!(via, Via::Rejoining(_)) {
+        if let Some((since, from)) = self.poisoned.take() {
+            around.poison.iter().for_each(|poison| poison.note_recovery(since));
+            let gap = Blackout { records: from..entered.record, until: epoch };
+            self.note(notes, Event::Unreadable(Box::new(gap)));
+        } else if matches!(via, Via::Rejoining(_)) {
             self.note(notes, Event::Gap { from: self.epoch, to: epoch });
         }
         if let Some(change) = change.filter(|change| change.committer == device.id()) {
@@ -294,6 +309,9 @@ impl Seat {
                 repair: change.repair,
             };
             self.note(notes, Event::Committed(Box::new(commit)));
+            if !change.reseated.is_empty() {
+                self.note(notes, Event::Reseated { epoch });
+            }
         }
         self.epoch = epoch;
         let entry = Entry {

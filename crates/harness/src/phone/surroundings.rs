@@ -38,7 +38,7 @@ pub(crate) struct Surroundings {
     pub(crate) slow: Pool,
     /// Takes all that the independent phones send, from inside TLS, for the search of P8.
     pub(crate) capture: Mutex<File>,
-    pub(crate) poison: Poison,
+    pub(crate) poison: Option<Poison>,
     /// Told whenever a phone sends a commit.
     pub(crate) on_commit: Box<dyn Fn(GroupId) + Send + Sync>,
 }
