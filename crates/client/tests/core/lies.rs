@@ -140,18 +140,24 @@ fn members_enforce_the_policy_on_commits_themselves() {
     assert_eq!(world.phones[1].heard(group), ["hello"]);
 }
 
+/// Phone 1 is shown this as phone 2's first message, and must refuse it.
+#[track_caller]
+fn assert_forbidden(world: &mut World, group: GroupId, ciphertext: Vec<u8>) {
+    let (sender, ciphertext) = (world.id(2), ciphertext.into());
+    let forged = Body::Message(MessageBody { sender, sequence: 1, epoch: 1, ciphertext });
+    rewrite(world, move |record| record.body = Some(forged.clone()));
+    world.send(0, group, "hello");
+    world.settle();
+    assert!(world.phones[1].heard(group).is_empty());
+    assert_eq!(lies(world, 1, group), [Lie::Forbidden { sender }]);
+}
+
 #[test]
 fn members_enforce_the_policy_on_messages_themselves() {
     let (mut world, group, mut keys) = with_accomplice();
     let ciphertext =
         keys.encrypt(b"\x01psst", &sequence_data(1), hawser_mls::Padding::None, &mut world.rng);
-    let (sender, ciphertext) = (world.id(2), ciphertext.unwrap().into());
-    let forged = Body::Message(MessageBody { sender, sequence: 1, epoch: 1, ciphertext });
-    rewrite(&mut world, move |record| record.body = Some(forged.clone()));
-    world.send(0, group, "hello");
-    world.settle();
-    assert!(world.phones[1].heard(group).is_empty());
-    assert_eq!(lies(&world, 1, group), [Lie::Forbidden { sender }]);
+    assert_forbidden(&mut world, group, ciphertext.unwrap());
 }
 
 #[test]
@@ -165,13 +171,7 @@ fn a_message_from_before_a_removal_is_not_taken_after_it() {
         hawser_mls::Padding::None,
         &mut world.rng,
     );
-    let (sender, ciphertext) = (world.id(2), ciphertext.unwrap().into());
-    let forged = Body::Message(MessageBody { sender, sequence: 1, epoch: 1, ciphertext });
-    rewrite(&mut world, move |record| record.body = Some(forged.clone()));
-    world.send(0, group, "hello");
-    world.settle();
-    assert!(world.phones[1].heard(group).is_empty());
-    assert_eq!(lies(&world, 1, group), [Lie::Forbidden { sender }]);
+    assert_forbidden(&mut world, group, ciphertext.unwrap());
 }
 
 #[test]

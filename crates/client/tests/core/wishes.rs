@@ -1,6 +1,6 @@
 //! Every wish takes effect, or ends for a stated reason.
 
-use hawser_client::{GroupEvent, Outcome, Shared, Status, Wish};
+use hawser_client::{GroupEvent, Outcome, Shared, Status, Wish, WishId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Who, notice, request::Kind};
 
@@ -269,16 +269,42 @@ fn more_devices_than_fit_in_a_proposal_are_added_by_one_commit() {
     world.verify(group);
 }
 
-#[test]
-fn a_key_package_that_expired_while_its_claimer_was_away_is_claimed_again() {
+/// A group of two, and a phone that is not in it.
+fn with_newcomer() -> (World, GroupId, usize) {
     let (mut world, group) = World::with_group(2);
     let newcomer = world.enrol("newcomer");
     world.settle();
+    (world, group, newcomer)
+}
+
+/// A phone claims the key packages of those that it wishes to add, and is gone before its turn.
+fn claim_and_go_offline(
+    world: &mut World,
+    phone: usize,
+    group: GroupId,
+    added: &[usize],
+) -> WishId {
     world.intercept = Box::new(|request| matches!(request.kind, Some(Kind::Ask(_))).then(Vec::new));
-    let wish = world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    let wish = world.wish(phone, group, Wish::Add(added.iter().map(|it| world.id(*it)).collect()));
     world.run(500);
-    world.go_offline(0);
+    world.go_offline(phone);
     world.intercept = Box::new(|_| None);
+    wish
+}
+
+fn tell_the_claimer_an_old_time(world: &mut World) {
+    world.tamper = Box::new(|phone, mut notice| {
+        if let (0, Some(notice::Kind::Ready(ready))) = (phone, &mut notice.kind) {
+            ready.time_ms -= 31 * DAY_MS;
+        }
+        vec![notice]
+    });
+}
+
+#[test]
+fn a_key_package_that_expired_while_its_claimer_was_away_is_claimed_again() {
+    let (mut world, group, newcomer) = with_newcomer();
+    let wish = claim_and_go_offline(&mut world, 0, group, &[newcomer]);
     world.skip_days(75);
     world.go_online(0);
     world.settle();
@@ -287,15 +313,8 @@ fn a_key_package_that_expired_while_its_claimer_was_away_is_claimed_again() {
 
 #[test]
 fn a_claimer_whose_clock_has_fallen_behind_still_adds() {
-    let (mut world, group) = World::with_group(2);
-    let newcomer = world.enrol("newcomer");
-    world.settle();
-    world.tamper = Box::new(|phone, mut notice| {
-        if let (0, Some(notice::Kind::Ready(ready))) = (phone, &mut notice.kind) {
-            ready.time_ms -= 31 * DAY_MS;
-        }
-        vec![notice]
-    });
+    let (mut world, group, newcomer) = with_newcomer();
+    tell_the_claimer_an_old_time(&mut world);
     world.skip_days(0);
     let outcome = world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
     assert!(matches!(outcome, Outcome::Done { .. }), "{outcome:?}");
@@ -310,9 +329,7 @@ fn the_last_member_can_leave() {
 
 #[test]
 fn a_key_package_that_arrives_expired_is_claimed_once_more() {
-    let (mut world, group) = World::with_group(2);
-    let newcomer = world.enrol("newcomer");
-    world.settle();
+    let (mut world, group, newcomer) = with_newcomer();
     let mut stocks = world.requests.iter().filter_map(|(phone, request)| match &request.kind {
         Some(Kind::Stock(stock)) if *phone == newcomer => Some(stock.one_time[0].clone()),
         _ => None,
@@ -331,20 +348,9 @@ fn a_key_package_that_arrives_expired_is_claimed_once_more() {
 
 #[test]
 fn a_claimer_whose_clock_falls_behind_after_the_claim_still_adds() {
-    let (mut world, group) = World::with_group(2);
-    let newcomer = world.enrol("newcomer");
-    world.settle();
-    world.intercept = Box::new(|request| matches!(request.kind, Some(Kind::Ask(_))).then(Vec::new));
-    let wish = world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
-    world.run(500);
-    world.go_offline(0);
-    world.intercept = Box::new(|_| None);
-    world.tamper = Box::new(|phone, mut notice| {
-        if let (0, Some(notice::Kind::Ready(ready))) = (phone, &mut notice.kind) {
-            ready.time_ms -= 31 * DAY_MS;
-        }
-        vec![notice]
-    });
+    let (mut world, group, newcomer) = with_newcomer();
+    let wish = claim_and_go_offline(&mut world, 0, group, &[newcomer]);
+    tell_the_claimer_an_old_time(&mut world);
     world.go_online(0);
     world.settle();
     assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Done { .. })));
@@ -374,9 +380,7 @@ fn a_removal_by_the_committers_own_wish_is_no_lie_though_an_old_request_rides_wi
 
 #[test]
 fn a_device_that_was_shown_a_stale_shelf_can_still_open_a_welcome_to_its_last_resort() {
-    let (mut world, group) = World::with_group(2);
-    let newcomer = world.enrol("newcomer");
-    world.settle();
+    let (mut world, group, newcomer) = with_newcomer();
     world.go_offline(newcomer);
     world.tamper = Box::new(move |phone, mut notice| {
         if let (true, Some(notice::Kind::Ready(ready))) = (phone == newcomer, &mut notice.kind) {
@@ -402,11 +406,7 @@ fn a_policy_that_overtakes_an_addition_refuses_only_what_it_forbids() {
     let group = world.form_group(2, Policy { admins: vec!["p0".into()], ..Policy::default() });
     let [own, other] = ["p1", "other"].map(|person| world.enrol(person));
     world.settle();
-    world.intercept = Box::new(|request| matches!(request.kind, Some(Kind::Ask(_))).then(Vec::new));
-    let wish = world.wish(1, group, Wish::Add(vec![world.id(own), world.id(other)]));
-    world.run(500);
-    world.go_offline(1);
-    world.intercept = Box::new(|_| None);
+    let wish = claim_and_go_offline(&mut world, 1, group, &[own, other]);
     world.grant(0, group, Wish::SetPolicy(strict()));
     world.go_online(1);
     world.run(1000);

@@ -46,40 +46,38 @@ fn history_is_freed_after_30_days_but_a_silent_group_still_works() {
     assert_eq!(dock.post(1, 1), None);
 }
 
-#[test]
-fn thirty_days_run_from_the_acknowledgement_of_a_message_that_a_long_stop_held_up() {
+/// Whether the first message of a group of two is still in its history.
+fn is_kept(dock: &Dock) -> bool {
+    dock.node.host.history[&Stream::Records(GROUP)].contains_key(&2)
+}
+
+#[track_caller]
+fn assert_kept_for_thirty_days_after(stops_days: &[f64]) {
     let mut dock = Dock::open(2);
-    let kept = |dock: &Dock| dock.node.host.history[&Stream::Records(GROUP)].contains_key(&2);
     dock.node.host.stalled = true;
     dock.post(1, 1);
-    dock.node.skip_days(40.0);
+    stops_days.iter().for_each(|days| dock.node.skip_days(*days));
     dock.node.resume();
     dock.node.skip_days(29.9);
-    assert!(kept(&dock));
+    assert!(is_kept(&dock));
     dock.node.skip_days(1.1);
-    assert!(!kept(&dock));
+    assert!(!is_kept(&dock));
+}
+
+#[test]
+fn thirty_days_run_from_the_acknowledgement_of_a_message_that_a_long_stop_held_up() {
+    assert_kept_for_thirty_days_after(&[40.0]);
 }
 
 #[test]
 fn a_message_that_two_stops_in_a_row_held_up_is_kept_for_thirty_days_from_the_second() {
-    let mut dock = Dock::open(2);
-    let kept = |dock: &Dock| dock.node.host.history[&Stream::Records(GROUP)].contains_key(&2);
-    dock.node.host.stalled = true;
-    dock.post(1, 1);
-    dock.node.skip_days(9.0);
-    dock.node.skip_days(31.0);
-    dock.node.resume();
-    dock.node.skip_days(29.9);
-    assert!(kept(&dock));
-    dock.node.skip_days(1.1);
-    assert!(!kept(&dock));
+    assert_kept_for_thirty_days_after(&[9.0, 31.0]);
 }
 
 #[test]
 fn a_message_acknowledged_while_a_leap_was_being_agreed_is_kept_for_thirty_days_from_it() {
     for leaps_in_doubt in [true, false] {
         let mut dock = Dock::open(2);
-        let kept = |dock: &Dock| dock.node.host.history[&Stream::Records(GROUP)].contains_key(&2);
         dock.node.host.sequencer.doubt_time(dock.node.host.now, true);
         dock.post(1, 1);
         dock.node.host.sequencer.doubt_time(dock.node.host.now, leaps_in_doubt);
@@ -87,8 +85,8 @@ fn a_message_acknowledged_while_a_leap_was_being_agreed_is_kept_for_thirty_days_
         dock.node.host.sequencer.doubt_time(dock.node.host.now, false);
         dock.node.skip_days(0.0);
         dock.node.skip_days(29.9);
-        assert_eq!(kept(&dock), leaps_in_doubt);
+        assert_eq!(is_kept(&dock), leaps_in_doubt);
         dock.node.skip_days(1.1);
-        assert!(!kept(&dock));
+        assert!(!is_kept(&dock));
     }
 }

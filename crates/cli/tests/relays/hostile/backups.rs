@@ -1,11 +1,38 @@
 //! A phone is put back as it was.
 
-use std::collections::BTreeSet;
-
 use hawser_client::{GapCause, GroupEvent, Wish};
 use hawser_protocol::wire::{notice, request::Kind};
 
 use super::quay::Quay;
+use crate::fleet::Fleet;
+use crate::member::Member;
+
+/// The epoch of each message that handset 1 has posted.
+fn posted(quay: &Quay) -> Vec<u64> {
+    let kinds = quay.handsets[1].said.iter().flat_map(|request| &request.kind);
+    let epoch = |it: &Kind| if let Kind::Post(it) = it { Some(it.header()?.epoch) } else { None };
+    kinds.filter_map(epoch).collect()
+}
+
+/// Handset 1 uses a key for a message that never arrives. Returns that key's epoch.
+fn lose_a_post(quay: &mut Quay) -> Option<u64> {
+    quay.handsets[1].passes = |request| !matches!(request.kind, Some(Kind::Post(_)));
+    quay.send(1, "lost on the way");
+    quay.run_until("a post", |quay| !posted(quay).is_empty());
+    let used = posted(quay).pop();
+    quay.handsets[1].passes = |_| true;
+    quay.handsets[1].said.clear();
+    used
+}
+
+/// A group of two, in which the second has just changed its key.
+fn at_the_command_line() -> (Fleet, [Member; 2]) {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["rotate", "Quay"]);
+    (fleet, [ada, bram])
+}
 
 #[test]
 fn a_restored_phone_rejoins_before_it_encrypts_and_its_new_messages_arrive() {
@@ -20,12 +47,7 @@ fn a_restored_phone_rejoins_before_it_encrypts_and_its_new_messages_arrive() {
         quay.handsets[1].said.clear();
         quay.restore(1, backup);
         quay.say(1, &format!("new {round}"), [0, 2].into_iter());
-
-        let epochs = quay.handsets[1].said.iter().filter_map(|request| match &request.kind {
-            Some(Kind::Post(post)) => Some(post.header()?.epoch),
-            _ => None,
-        });
-        assert!(BTreeSet::from_iter(epochs).first().unwrap() > &used, "no old key is used again");
+        assert!(posted(&quay).into_iter().min() > Some(used), "no old key is used again");
     }
     assert_eq!(quay.gaps(1), [GapCause::Restored; 2]);
     assert_eq!(quay.heard(0), ["forgotten", "new 0", "new 1"]);
@@ -38,13 +60,7 @@ fn a_phone_that_is_rolled_back_does_not_reuse_the_key_of_a_message_that_never_ar
     quay.grant(0, Wish::Rotate);
     quay.agree(0..3);
     let backup = quay.handsets[1].disk.clone();
-    quay.handsets[1].passes = |request| !matches!(request.kind, Some(Kind::Post(_)));
-    quay.send(1, "lost on the way");
-    quay.run_until("a post", |quay| !posted(quay).is_empty());
-    let used = posted(&quay).pop();
-
-    quay.handsets[1].passes = |_| true;
-    quay.handsets[1].said.clear();
+    let used = lose_a_post(&mut quay);
     quay.restore(1, backup);
     quay.say(1, "new", [0, 2].into_iter());
     assert!(posted(&quay).into_iter().min() > used);
@@ -53,10 +69,7 @@ fn a_phone_that_is_rolled_back_does_not_reuse_the_key_of_a_message_that_never_ar
 
 #[test]
 fn the_command_line_knows_a_copy_of_its_store() {
-    let fleet = crate::fleet::Fleet::start(1, "");
-    let [ada, bram] = ["ada", "bram"].map(|name| crate::member::Member::enrol(&fleet, name, 0));
-    ada.ok(&["create", "Quay", "bram"]);
-    bram.ok(&["rotate", "Quay"]);
+    let (_fleet, [ada, bram]) = at_the_command_line();
     bram.ok(&["send", "Quay", "first"]);
     let code = ada.ok(&["verify", "Quay"]);
     bram.ok(&["send", "Quay", "second"]);
@@ -72,10 +85,7 @@ fn the_command_line_knows_a_copy_of_its_store() {
 
 #[test]
 fn the_command_line_knows_a_store_that_is_overwritten_in_place() {
-    let fleet = crate::fleet::Fleet::start(1, "");
-    let [ada, bram] = ["ada", "bram"].map(|name| crate::member::Member::enrol(&fleet, name, 0));
-    ada.ok(&["create", "Quay", "bram"]);
-    bram.ok(&["rotate", "Quay"]);
+    let (_fleet, [ada, bram]) = at_the_command_line();
     for files in [&["device.db"][..], &["device.db", "device.mark"]] {
         let read = |file| (bram.home.join(file), std::fs::read(bram.home.join(file)).unwrap());
         let (backup, code) = (Vec::from_iter(files.iter().map(read)), ada.ok(&["verify", "Quay"]));
@@ -86,13 +96,6 @@ fn the_command_line_knows_a_store_that_is_overwritten_in_place() {
         bram.ok(&["send", "Quay", "restored"]);
         assert_ne!(ada.ok(&["verify", "Quay"]), code, "it should have changed keys first");
     }
-}
-
-/// The epoch of each message that handset 1 has posted.
-fn posted(quay: &Quay) -> Vec<u64> {
-    let kinds = quay.handsets[1].said.iter().flat_map(|request| &request.kind);
-    let epoch = |it: &Kind| if let Kind::Post(it) = it { Some(it.header()?.epoch) } else { None };
-    kinds.filter_map(epoch).collect()
 }
 
 #[test]
@@ -109,13 +112,7 @@ fn a_copy_does_not_follow_its_original_into_keys_that_both_can_derive() {
         let backup = quay.handsets[1].disk.clone();
         act(&mut quay);
         quay.agree(0..3);
-        quay.handsets[1].passes = |request| !matches!(request.kind, Some(Kind::Post(_)));
-        quay.send(1, "lost on the way");
-        quay.run_until("a post", |quay| !posted(quay).is_empty());
-        let used = posted(&quay).pop();
-
-        quay.handsets[1].passes = |_| true;
-        quay.handsets[1].said.clear();
+        let used = lose_a_post(&mut quay);
         // The relay says that the log ends where the backup does, and only then shows the rest.
         quay.handsets[1].tamper = Box::new(|mut notice| {
             if let notice::Kind::Head(head) = &mut notice {

@@ -28,6 +28,22 @@ fn substitute(quay: &mut Quay, body: Body) {
     quay.send(0, "displaced");
 }
 
+/// The admin's signed request, as of this epoch.
+fn removal_of(quay: &Quay, at: usize) -> Removal {
+    quay.handsets[0].identity.removal(quay.group, quay.view(0).epoch().unwrap(), vec![quay.id(at)])
+}
+
+/// Handset 1 is told to carry this out in each of its turns.
+fn add_to_turns(quay: &mut Quay, removal: Removal) {
+    quay.handsets[1].tamper = Box::new(move |mut notice| {
+        if let Kind::Turn(turn) = &mut notice {
+            turn.remove.extend(&removal.targets);
+            turn.warrants.removals.push(removal.clone());
+        }
+        vec![notice]
+    });
+}
+
 fn first_lie(quay: &mut Quay) -> Lie {
     quay.run_until("an alarm", |quay| !quay.lies(1).is_empty());
     quay.lies(1).remove(0)
@@ -193,19 +209,11 @@ fn the_relay_cannot_declare_that_everyone_has_left() {
 #[test]
 fn an_old_removal_does_not_end_a_new_seat() {
     let mut quay = Quay::open(3);
-    let victim = quay.id(2);
-    let old =
-        quay.handsets[0].identity.removal(quay.group, quay.view(0).epoch().unwrap(), vec![victim]);
+    let (victim, old) = (quay.id(2), removal_of(&quay, 2));
     quay.grant(0, Wish::Remove(vec![victim]));
     quay.grant(0, Wish::Add(vec![victim]));
     quay.say(0, "welcome back", 1..3);
-    quay.handsets[1].tamper = Box::new(move |mut notice| {
-        if let Kind::Turn(turn) = &mut notice {
-            turn.remove.push(victim);
-            turn.warrants.removals.push(old.clone());
-        }
-        vec![notice]
-    });
+    add_to_turns(&mut quay, old);
     quay.handsets[1].device.wish(quay.group, Wish::Rotate, now_ms()).unwrap();
     assert_eq!(first_lie(&mut quay), Lie::UnwarrantedRemoval);
     assert_eq!(quay.view(1).member_count(), 3);
@@ -229,20 +237,12 @@ fn a_false_claim_that_records_have_expired_raises_an_alarm_and_costs_nothing() {
 #[test]
 fn an_old_removal_that_fools_a_late_joiner_is_exposed_by_those_who_know_better() {
     let mut quay = Quay::open(3);
-    let victim = quay.id(2);
-    let old =
-        quay.handsets[0].identity.removal(quay.group, quay.view(0).epoch().unwrap(), vec![victim]);
+    let (victim, old) = (quay.id(2), removal_of(&quay, 2));
     quay.grant(0, Wish::Remove(vec![victim, quay.id(1)]));
     quay.grant(0, Wish::Add(vec![victim]));
     quay.grant(0, Wish::Add(vec![quay.id(1)]));
     quay.say(0, "welcome back", 1..3);
-    quay.handsets[1].tamper = Box::new(move |mut notice| {
-        if let Kind::Turn(turn) = &mut notice {
-            turn.remove.push(victim);
-            turn.warrants.removals.push(old.clone());
-        }
-        vec![notice]
-    });
+    add_to_turns(&mut quay, old);
     quay.grant(1, Wish::Rotate);
     quay.run_until("alarms", |quay| [0, 2].iter().all(|at| quay.lies(*at) == [Lie::OldRemoval]));
 }
