@@ -66,6 +66,9 @@ impl Operator {
     }
 
     fn post(&self, node: &Member, body: &str) -> io::Result<String> {
+        // A process's first key is slow to make, and the node's patience runs from the connection.
+        let name = node.name.clone().try_into().map_err(io::Error::other)?;
+        let tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
         let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
         for address in node.admin_address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE[0]));
@@ -73,8 +76,6 @@ impl Operator {
         let socket = socket?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE[1]))?;
-        let name = node.name.clone().try_into().map_err(io::Error::other)?;
-        let tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
         let mut stream = StreamOwned::new(tls, socket);
         let head = format!("POST {PATH} HTTP/1.1\r\nContent-Length: {}", body.len());
         stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
