@@ -73,7 +73,11 @@ pub(super) async fn save(Save { which, number, to }: Save, session: &Session) ->
     let Some((position, file)) = position.and_then(|at| Some((at, conversation.file(at)?))) else {
         return Err(usage(format!("there is no file in a message #{number} on this device")));
     };
-    let bytes = session.ask(client.file(position)).await?;
+    // The time allowed is for the relays, not for this device's own disk.
+    let bytes = match client.kept_file(position).await? {
+        Some(bytes) => bytes,
+        None => session.ask(client.file(position)).await?,
+    };
     let path = if to.is_dir() {
         write_in(&to, &file.safe_name(), &bytes)
     } else {

@@ -38,6 +38,18 @@ impl Client {
         cancelling.await
     }
 
+    /// The file of the message at this position, if this device has a copy of all of it.
+    pub async fn kept_file(&self, position: Position) -> Result<Option<Vec<u8>>, Error> {
+        let (_, file) = self.handle.read(move |store| store.attachment(position)).await?;
+        let mut bytes = Vec::with_capacity(file.size as usize);
+        for index in 0..file.parts().count() {
+            let copy = self.handle.read(move |store| store.copy(position, index)).await?;
+            let Some(part) = copy else { return Ok(None) };
+            bytes.extend(part);
+        }
+        Ok(Some(bytes))
+    }
+
     /// The file of the message at this position, from this device's copy or else from the relays.
     pub async fn file(&self, position: Position) -> Result<Vec<u8>, Error> {
         let (group, file) = self.handle.read(move |store| store.attachment(position)).await?;
