@@ -33,6 +33,9 @@ const ENROLLING: [u64; 2] = [400, 40_000];
 /// The pace at which all crowds together register groups. Every tree goes to every relay, and this
 /// is about 40 MB of them a second.
 const FOUNDING_A_SEAT: Duration = Duration::from_micros(14);
+/// With fewer devices than this, phones do not compete for processors. Threads that yielded would
+/// only be starved by whatever else the machine runs.
+const YIELDING_FROM: usize = 500;
 /// Switchboards are given the plan in slices this long, each a slice or more ahead of its time.
 const LOOKAHEAD: Duration = Duration::from_millis(100);
 
@@ -126,6 +129,7 @@ impl Crowd {
         let switchboards = casting.cores.div_ceil(2);
         let sizes = plan.groups().iter().map(|group| group.founders.len());
         let largest = sizes.zip(0..).max().map_or(0, |(_, index)| index);
+        let niceness = |by| if plan.devices().len() < YIELDING_FROM { 0 } else { by };
         let around = Arc::new(Surroundings {
             poison: casting.poison.map(|(after, spoil)| {
                 Poison::new(names.group_id(GroupId(largest)), spoil, after, part.index == 0)
@@ -139,8 +143,8 @@ impl Crowd {
             news: News::new(),
             stand_in: casting.stand_in,
             distant: false.into(),
-            brisk: Pool::start("brisk", casting.cores + 1, 2)?,
-            slow: Pool::start("slow", casting.cores * 2, 12)?,
+            brisk: Pool::start("brisk", casting.cores + 1, niceness(2))?,
+            slow: Pool::start("slow", casting.cores * 2, niceness(12))?,
             capture: Mutex::new(File::create(capture)?),
             on_commit: Box::new(move |group| {
                 if watched.contains(&group) {

@@ -53,3 +53,12 @@ impl Outcome {
         self.report().pointer(pointer).and_then(Value::as_f64).expect(pointer)
     }
 }
+
+impl Drop for Outcome {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("The run's record and the relays' logs are in {}", self.dir.path().display());
+        }
+    }
+}

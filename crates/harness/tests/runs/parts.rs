@@ -58,6 +58,8 @@ fn play_in_parts(file: &str, options: &str, bug: &str) -> Outcome {
             [("0/3", ""), ("1/3", ""), ("2/3", bug)].map(|part| scope.spawn(move || play(part)));
         threads.map(|thread| thread.join().unwrap())
     });
+    // Shown if the test fails.
+    parts.iter().for_each(|part| println!("{}", part.said()));
     Outcome::of(
         load().arg("merge").args(parts.iter().map(|part| part.dir.path().join("summary.bin"))),
     )
