@@ -2,12 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::SystemTime;
 
 use hawser_protocol::limits::{FRAME_BYTES, MESSAGE_BYTES};
 use hawser_protocol::wire::{Commit, Enter, Follow, Hello, Post, Reason};
 use tungstenite::Message;
 
-use crate::fleet::{Fleet, PATIENCE};
+use crate::fleet::{Fleet, PATIENCE, eventually};
 use crate::line::{Line, hello};
 use crate::phone::{GROUP, Phone, identity};
 
@@ -52,12 +53,17 @@ fn forged_expired_and_reused_credentials() {
     let [mut ana, mut ben] = Phone::crew(&fleet, [0, 1]);
     let invitation = fleet.invite(&["cho"]);
     let foreigner = identity(&Fleet::init(1, "").invite(&["ana"]));
+    let [late, old] = ["--expires-in=0s", "--valid-for=0s"].map(|it| fleet.invite(&["dee", it]));
+    // The time that the nodes agree on is behind by as long as their heartbeats take.
+    let expiry_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let is_past = |node| fleet.status(node)["time_ms"].as_u64() > Some(expiry_ms);
+    eventually("the expiry", || (0..3).all(is_past).then_some(()));
     for (node, who, outcome) in [
         (0, identity(&invitation), Ok(())),
         (0, identity(&invitation), Err(Reason::InvitationUsed)),
         (1, identity(&invitation), Err(Reason::InvitationUsed)),
-        (2, identity(&fleet.invite(&["dee", "--expires-in=0s"])), Err(Reason::Expired)),
-        (1, identity(&fleet.invite(&["dee", "--valid-for=0s"])), Err(Reason::Expired)),
+        (2, identity(&late), Err(Reason::Expired)),
+        (1, identity(&old), Err(Reason::Expired)),
         (0, foreigner.clone(), Err(Reason::BadCredential)),
     ] {
         assert_eq!(Line::dial(&fleet, node).unwrap().greet(&who, Vec::new()), outcome);

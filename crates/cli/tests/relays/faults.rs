@@ -42,10 +42,17 @@ fn a_relay_that_lost_its_disk_serves_all_history_though_the_logs_were_trimmed() 
     fleet.end(2, "KILL");
     fs::remove_dir_all(fleet.path(2, "data")).unwrap();
 
-    let said = texts("line", 300, 1000);
+    let mut said = texts("line", 300, 1000);
     said.chunks(10).for_each(|batch| ana.say(batch));
-    let trimmed = |node| fleet.shard(node, GROUP)["first_index"].as_u64() > Some(50);
-    eventually("the logs to be trimmed", || (trimmed(0) && trimmed(1)).then_some(()));
+    // Only more log brings on the snapshot that drops the last of those.
+    let end = fleet.shard(1, GROUP)["applied"].as_u64().unwrap().max(50);
+    let trimmed = |node| fleet.shard(node, GROUP)["first_index"].as_u64() > Some(end);
+    eventually("the logs to be trimmed", || {
+        let more = texts(&format!("after {}", said.len()), 10, 1000);
+        ana.say(&more);
+        said.extend(more);
+        (trimmed(0) && trimmed(1)).then_some(())
+    });
     fleet.launch(2);
     fleet.await_ready(2);
     fleet.end(0, "KILL");
@@ -53,7 +60,7 @@ fn a_relay_that_lost_its_disk_serves_all_history_though_the_logs_were_trimmed() 
     ben.reconnect(&fleet, 2);
     cho.reconnect(&fleet, 2);
     cho.join();
-    assert!(ben.hear(300) == said && cho.hear(300) == said);
+    assert!(ben.hear(said.len()) == said && cho.hear(said.len()) == said);
     cho.say(&["still working"]);
     assert_eq!(ana.hear(1), ["still working"]);
 }

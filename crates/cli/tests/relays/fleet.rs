@@ -2,10 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Ipv4Addr, TcpStream};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::GroupId;
@@ -22,6 +24,10 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) const FORGETFUL: &str = "[limits]\npage_cache_mib = 0\nrequest_kib_per_s = 999999
 [cluster]\nsnapshot_kib = 1\ntrim_delay_s = 0
 [archive]\nrecent_mib = 0\ncache_mib = 1\nkeeper_mib = 0\nseal_age_s = 1\n";
+
+/// Fleets take loopback addresses in turn, from a random place below those of the load harness.
+static NEXT_HOST: LazyLock<AtomicU32> =
+    LazyLock::new(|| AtomicU32::new(127 << 24 | rand::random_range(1 << 16..127 << 16)));
 
 pub(crate) struct Fleet {
     pub(crate) federation: Federation,
@@ -46,8 +52,8 @@ impl Fleet {
 
     /// Relays that take the regions in turn.
     pub(crate) fn init_in(count: usize, regions: usize, tables: &str) -> Self {
-        let [a, b, c] = [0; 3].map(|_| rand::random_range(1..255));
-        let (dir, host) = (TempDir::new().unwrap(), format!("127.{a}.{b}.{c}"));
+        let host = Ipv4Addr::from_bits(NEXT_HOST.fetch_add(1, Ordering::Relaxed));
+        let (dir, host) = (TempDir::new().unwrap(), host.to_string());
         let nodes = (0..count).map(|it| format!("--node={}", spec(it, regions, &host)));
         let init =
             Command::new(HAWSER).args(["init", "--name=test"]).arg(dir.path()).args(nodes).output();
@@ -210,7 +216,9 @@ impl Fleet {
     }
 
     pub(crate) fn metric(&self, node: usize, name: &str) -> u64 {
-        let (_, text) = self.get(node, "/metrics").unwrap();
+        // A node that is too busy to be visited says 503.
+        let page = || Some(self.get(node, "/metrics").unwrap()).filter(|(code, _)| *code != 503);
+        let (_, text) = eventually("the metrics", page);
         let prefix = format!("hawser_{name} ");
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }

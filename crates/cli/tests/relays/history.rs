@@ -97,18 +97,21 @@ fn a_stalled_archive_stops_the_log_from_growing_and_loses_nothing() {
         eventually("a broken disk", || fs::remove_dir(incoming(node)).ok());
     }
     let said = texts("line", 60, 50_000);
-    ana.post(&said[..10]);
+    ana.say(&said[..10]);
+    let is_refused = |notice: &Kind| match notice {
+        Kind::Record(_) => Some(false),
+        Kind::Refusal(it) if it.reason() == Reason::Overloaded => Some(true),
+        _ => None,
+    };
     // What is not yet committed is not counted, so go no faster than the log.
+    let mut refused = false;
     for (sent, text) in said.iter().enumerate().skip(10) {
-        if sent < 18 {
-            ana.say(&[text]);
-        } else {
-            ana.post(&[text]);
-            std::thread::sleep(std::time::Duration::from_millis(20));
-        }
+        ana.post(&[text]);
+        refused = refused || ana.ask(Ping {}, is_refused);
+        assert!(sent >= 18 || !refused, "refused with the backlog under its limit");
     }
-    let refusal = |it: &Kind| if let Kind::Refusal(it) = it { Some(it.reason()) } else { None };
-    eventually("a refusal", || (ana.ask(Ping {}, refusal) == Reason::Overloaded).then_some(()));
+    assert!(refused);
+    eventually("another refusal", || ana.ask(Ping {}, is_refused).then_some(()));
     let leader = fleet.leader(0, GROUP);
     assert!(fleet.metric(leader, "backlog_refusals_total") > 0);
     assert!(fleet.metric(leader, "archive_unstored_bytes") < 2 << 20);
