@@ -2,7 +2,8 @@
 //!
 //! Raft's own steps are coarse here: an election is one step, and so is copying a leader's log. Our
 //! rules are finer: each pledge is a step, and a cold start may be tried at any time, even beside a
-//! healthy leader. Any node may restart; one at a time may be emptied, rolled back or dead.
+//! healthy leader. Any node may restart; one at a time may be emptied, rolled back or dead. A node
+//! that is not complete is left without its vote, so a swap or a cold start may pass over any one.
 //!
 //! The model is written apart from the code. It checks the rules, and the simulator the code. To
 //! show that it can fail, three rules are also taken away in turn.
@@ -75,10 +76,10 @@ enum Action {
     DeclareDead(usize),
     Elect { candidate: usize, voter: usize },
     Replicate { leader: usize, follower: usize },
-    ChangeVoters(usize),
+    ChangeVoters { leader: usize, passed_over: Option<usize> },
     Summon(usize),
     Pledge { summoner: usize, node: usize },
-    TakeOver(usize),
+    TakeOver { summoner: usize, passed_over: Option<usize> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -92,6 +93,8 @@ enum Rule {
 struct Shard {
     max_term: u8,
     max_faults: u8,
+    /// Whether nodes may be slow to become complete.
+    incomplete: bool,
     without: Option<Rule>,
 }
 
@@ -197,9 +200,12 @@ impl Shard {
     }
 
     /// Leaves a joint membership, or enters one with the ids that have caught up.
-    fn change_voters(state: &mut State, at: usize) -> Option<()> {
+    fn change_voters(state: &mut State, at: usize, passed_over: Option<usize>) -> Option<()> {
         let leader = &mut state.nodes[at];
-        let Role::Leader(acks) = leader.role else { return None };
+        let Role::Leader(mut acks) = leader.role else { return None };
+        if let Some(node) = passed_over {
+            acks[node].take()?;
+        }
         let current =
             leader.membership(at).filter(|_| leader.disk.commit == leader.disk.log.len())?;
         let mut next = Membership { outgoing: None, cold: false, ..current };
@@ -235,11 +241,15 @@ impl Shard {
         Some(())
     }
 
-    fn take_over(&self, state: &mut State, at: usize) -> Option<()> {
-        let Role::Summoner(_, voters) = state.nodes[at].role else { return None };
+    fn take_over(&self, state: &mut State, at: usize, passed_over: Option<usize>) -> Option<()> {
+        let Role::Summoner(summoned, mut voters) = state.nodes[at].role else { return None };
         let missing =
             (0..NODES).filter(|n| voters[*n].is_none() && state.nodes[*n].role != Role::Dead);
         (missing.count() <= usize::from(!self.keeps(Rule::WaitForAll))).then_some(())?;
+        if let Some(node) = passed_over {
+            // The other two are a majority only if both have pledged.
+            voters.iter().all(Option::is_some).then(|| voters[node] = Some(summoned[node]))?;
+        }
         state.nodes[at].role = Role::Leader([None; NODES]);
         state.nodes[at].append(at, Membership { voters, outgoing: None, cold: true });
         Some(())
@@ -265,9 +275,13 @@ impl Model for Shard {
         use Action::*;
         let living = || (0..NODES).filter(|at| state.nodes[*at].role != Role::Dead);
         for at in living() {
-            let alone =
-                [Restart, BackUp, RollBack, Wipe, DeclareDead, ChangeVoters, Summon, TakeOver];
+            let alone = [Restart, BackUp, RollBack, Wipe, DeclareDead, Summon];
             actions.extend(alone.map(|action| action(at)));
+            let others = living().filter(|other| self.incomplete && *other != at);
+            for passed_over in others.map(Some).chain([None]) {
+                actions.push(ChangeVoters { leader: at, passed_over });
+                actions.push(TakeOver { summoner: at, passed_over });
+            }
             for other in living().filter(|other| *other != at) {
                 actions.push(Elect { candidate: at, voter: other });
                 actions.push(Replicate { leader: at, follower: other });
@@ -294,10 +308,14 @@ impl Model for Shard {
                 .map(|()| state.nodes[at].role = Role::Dead),
             Action::Elect { candidate, voter } => self.elect(state, candidate, voter),
             Action::Replicate { leader, follower } => Self::replicate(state, leader, follower),
-            Action::ChangeVoters(at) => Self::change_voters(state, at),
+            Action::ChangeVoters { leader, passed_over } => {
+                Self::change_voters(state, leader, passed_over)
+            }
             Action::Summon(at) => self.summon(state, at),
             Action::Pledge { summoner, node } => self.pledge(state, summoner, node),
-            Action::TakeOver(at) => self.take_over(state, at),
+            Action::TakeOver { summoner, passed_over } => {
+                self.take_over(state, summoner, passed_over)
+            }
         }?;
         // A backup that can no longer be used only multiplies the states.
         next.backup.take_if(|_| next.faults == self.max_faults);
@@ -332,14 +350,24 @@ fn check(shard: Shard) -> impl Checker<Shard> {
 
 #[test]
 fn the_rules_keep_every_committed_entry() {
-    check(Shard { max_term: 2, max_faults: 2, without: None }).assert_properties();
-    check(Shard { max_term: 3, max_faults: 1, without: None }).assert_properties();
+    check(Shard { max_term: 2, max_faults: 2, incomplete: true, without: None })
+        .assert_properties();
+    check(Shard { max_term: 3, max_faults: 1, incomplete: false, without: None })
+        .assert_properties();
+}
+
+#[test]
+#[ignore = "it takes minutes; `make soak` runs it"]
+fn soak_the_rules_with_incomplete_nodes_over_three_terms() {
+    check(Shard { max_term: 3, max_faults: 1, incomplete: true, without: None })
+        .assert_properties();
 }
 
 #[test]
 fn each_rule_is_needed() {
     for rule in [Rule::NewIdOnRestart, Rule::WaitForAll, Rule::BestLog] {
-        let checker = check(Shard { max_term: 3, max_faults: 1, without: Some(rule) });
+        let checker =
+            check(Shard { max_term: 3, max_faults: 1, incomplete: false, without: Some(rule) });
         println!("{:?}", checker.assert_any_discovery(SAFE).into_actions());
     }
 }
