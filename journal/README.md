@@ -36,6 +36,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Replicas compare logs before anyone stands](candidates-stand-in-turn.md)
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)
+- [A node is not ready, and has no vote, until it holds its share of history](ready-means-repaired.md)
 - [Devices connect elsewhere before a relay lets them go](devices-move-before-a-relay-goes.md)
 - [An operator proves itself with a certificate of its own](operators-have-a-certificate.md)
 

@@ -26,6 +26,5 @@ check of the archive taken out, both lose history for good. With it, both read e
 ## Later: ready is not whole
 
 The audit emptied two disks of five, waited for `/readyz`, and destroyed two other nodes. History was unreadable: the first two had rebuilt
-a third of their fragments. That is more than a minority damaged, but our guide invited it. Holding `/readyz` down until the repair ends would
-keep a sound gateway idle for hours, so there is `hawser admin wait` instead. Changing all three disks of three in turn loses nothing with
-it, and the same test fails when it waits for `/readyz`.
+a third of their fragments. That is more than a minority damaged, but our guide invited it. We added `hawser admin wait` and had the
+test wait for that. It was the wrong fix, and [has been replaced](ready-means-repaired.md).

@@ -61,6 +61,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} cannot fetch history for returning devices"
+      - alert: HawserHistoryLost
+        expr: hawser_archive_lost_fragments > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} lacks history that cannot be rebuilt"
       - alert: HawserNodeLagging
         expr: sum by (instance) (hawser_shard_lag) > 100000
         for: 5m
