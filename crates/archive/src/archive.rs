@@ -297,7 +297,10 @@ impl Archive {
                 if let Some(flaw) = flaw {
                     self.audit.unreadable(fragment, flaw, context);
                 }
-                self.scrub.checked(&fragment, context);
+                match self.debts.checked(&fragment) {
+                    true => self.debts.review(&self.audit, context),
+                    false => self.scrub.checked(&fragment, context),
+                }
             }
             Outcome::Listed { shard, bucket, result } => {
                 for fragment in self.audit.listed(shard, bucket, result, context) {

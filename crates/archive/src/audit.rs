@@ -31,7 +31,8 @@ struct ShardAudit {
     stale: BTreeSet<u64>,
     /// The bucket being listed.
     listing: Option<u64>,
-    /// The buckets that were stale when the last pass began, and have not been listed since.
+    /// The buckets that were stale when the last pass began, or in which a read has failed, and that
+    /// have not been listed since.
     pass: BTreeSet<u64>,
     /// The buckets below this one have been removed.
     swept: u64,
@@ -56,6 +57,11 @@ impl Audit {
         self.shards[shard.index()].lacking.values().flatten().copied()
     }
 
+    pub(crate) fn lacks(&self, SegmentId { shard, number }: SegmentId) -> bool {
+        let lacking = self.shards[shard.index()].lacking.get(&(number / BUCKET));
+        lacking.is_some_and(|it| it.contains(&number))
+    }
+
     /// The lacking segments from `first` on, less those that are beyond repair.
     pub(crate) fn repairable(
         &self,
@@ -73,9 +79,7 @@ impl Audit {
 
     /// Takes a leader's word that a fragment cannot be rebuilt, if this node does lack it.
     pub(crate) fn give_up(&mut self, fragment: Fragment, context: &Context) {
-        let SegmentId { shard, number } = fragment.segment;
-        let lacking = self.shards[shard.index()].lacking.get(&(number / BUCKET));
-        if lacking.is_some_and(|it| it.contains(&number))
+        if self.lacks(fragment.segment)
             && context.own_fragment(fragment.segment) == Some(fragment)
             && self.lost.insert(fragment.segment, fragment.generation).is_none()
         {
@@ -152,6 +156,7 @@ impl Audit {
             context.stats.fragments_damaged += 1;
         }
         self.touch(fragment.segment);
+        self.shards[fragment.segment.shard.index()].pass.insert(fragment.segment.number / BUCKET);
     }
 
     pub(crate) fn tick(&mut self, context: &mut Context) {

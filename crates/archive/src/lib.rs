@@ -44,6 +44,7 @@ mod gather;
 mod holder;
 mod ids;
 mod index;
+mod inspection;
 mod job;
 mod keeper;
 mod layout;

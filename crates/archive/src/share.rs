@@ -2,17 +2,19 @@
 //!
 //! What it owes is fixed by its [arrival](crate::arrival): a fragment of each segment that was
 //! sealed by then. Later segments come to it as to any running node, so load adds nothing to the
-//! debt. A segment is struck off when its fragment is found on the disk, when it expires, or when
-//! its leader finds it beyond repair.
+//! debt. Once the disk has been listed and [inspected](crate::inspection), a segment is struck off
+//! when its fragment is there, when it expires, or when its leader finds it beyond repair.
 
 use std::ops::Range;
 
-use crate::{audit::Audit, context::Context, ids::ShardId};
+use crate::{
+    audit::Audit, context::Context, fragment::Fragment, ids::ShardId, inspection::Inspection,
+};
 
 /// How a node's disk compares with what was stored before its process started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Share {
-    /// It has logs to apply or directories to list, and has found nothing lacking so far.
+    /// It has logs to apply or files to check, and knows of nothing lacking.
     Unknown,
     /// It lacks some fragments, which the leaders will rebuild.
     Lacking,
@@ -23,12 +25,13 @@ pub enum Share {
 pub(crate) struct Debts {
     /// For each shard, the segments not yet struck off. None until the arrival is applied.
     owed: Vec<Option<Range<u64>>>,
+    inspection: Option<Inspection>,
     share: Share,
 }
 
 impl Debts {
     pub(crate) fn new(shards: u16) -> Self {
-        Self { owed: vec![None; shards.into()], share: Share::Unknown }
+        Self { owed: vec![None; shards.into()], inspection: None, share: Share::Unknown }
     }
 
     pub(crate) fn share(&self) -> Share {
@@ -43,25 +46,36 @@ impl Debts {
         self.review(audit, context);
     }
 
-    /// Strikes off what the audit has found, oldest first.
-    pub(crate) fn review(&mut self, audit: &Audit, context: &Context) {
+    /// Returns whether the fragment was read for the inspection.
+    pub(crate) fn checked(&mut self, fragment: &Fragment) -> bool {
+        self.inspection.as_mut().is_some_and(|it| it.checked(fragment))
+    }
+
+    pub(crate) fn review(&mut self, audit: &Audit, context: &mut Context) {
         if self.share == Share::Held {
             return;
         }
-        let (mut paid, mut lacks) = (true, false);
-        for (shard, debt) in context.shard_ids().zip(&mut self.owed) {
-            let Some(debt) = debt.as_mut().filter(|_| audit.has_passed(shard)) else {
-                (paid, lacks) = (false, lacks || audit.lacking(shard).next().is_some());
-                continue;
-            };
+        let listed = context.shard_ids().all(|shard| audit.has_passed(shard));
+        if listed && self.inspection.is_none() {
+            let owed: Option<Vec<_>> = self.owed.iter().cloned().collect();
+            self.inspection = owed.map(|owed| Inspection::new(owed, context));
+        }
+        let inspected = self.inspection.as_mut().is_some_and(|it| it.advance(audit, context));
+        self.share = if listed && inspected && self.strike_off(audit, context) {
+            Share::Held
+        } else if context.shard_ids().any(|shard| audit.lacking(shard).next().is_some()) {
+            Share::Lacking
+        } else {
+            Share::Unknown
+        };
+    }
+
+    /// Goes oldest first. Returns whether nothing is left.
+    fn strike_off(&mut self, audit: &Audit, context: &Context) -> bool {
+        for (shard, debt) in context.shard_ids().zip(self.owed.iter_mut().flatten()) {
             let first = audit.repairable(shard, debt.start, context).next();
             debt.start = first.unwrap_or(debt.end).min(debt.end);
-            lacks |= !debt.is_empty();
         }
-        self.share = match (lacks, paid) {
-            (true, _) => Share::Lacking,
-            (false, true) => Share::Held,
-            (false, false) => Share::Unknown,
-        };
+        self.owed.iter().flatten().all(Range::is_empty)
     }
 }

@@ -19,6 +19,8 @@ fn await_share(
     within_s: u64,
     mut step: impl FnMut(&mut World),
 ) {
+    // This log would otherwise be trimmed past most arrivals at once, and each costs a second.
+    world.cluster.trims = false;
     let end = world.cluster.now + seconds(within_s);
     while !nodes.iter().all(|node| world.cluster.archive(*node).share() == Share::Held) {
         assert!(world.cluster.now < end, "{nodes:?} lack their share after {within_s} s");
@@ -49,11 +51,27 @@ fn any_minority_may_be_lost_the_moment_that_emptied_nodes_hold_their_share_again
 }
 
 #[test]
+fn a_disk_that_shows_damage_is_read_in_full_though_it_is_larger_than_a_sample() {
+    let (mut world, [leader, a, b, c, _]) = five(Config { seal_bytes: 1, ..uncached() }, 0, 6);
+    for _ in 0..600 {
+        world.chatter(SHARD, 3);
+        world.cluster.run_for(seconds(3) / 10);
+    }
+    world.store_all();
+    assert!(world.cluster.archive(leader).stats().segments > 512);
+    for node in [a, b] {
+        let disk = world.cluster.disks[&node].clone();
+        (0..200).for_each(|_| _ = disk.corrupt(world.cluster.rng.u64(..)));
+        world.swap_disk(node, disk);
+    }
+    await_share(&mut world, &[a, b], 9, |_| {});
+    world.check_minority_loss(&[leader, c]);
+}
+
+#[test]
 fn a_good_disk_needs_no_repair() {
     let (mut world, [_, node, ..]) = five(uncached(), 20, 1);
     let (repairs, disk) = (world.total(|it| it.repairs), world.cluster.disks[&node].clone());
-    // This log would otherwise be trimmed past the arrival at once, and the node would ask again.
-    world.cluster.trims = false;
     world.swap_disk(node, disk);
     await_share(&mut world, &[node], 1, |_| {});
     assert_eq!(world.total(|it| it.repairs), repairs);

@@ -86,8 +86,12 @@ fn wiping_every_node_in_turn_loses_nothing() {
     world.fill(5);
     for node in nodes(0..5) {
         world.swap_disk(node, SimDisk::default());
-        world.cluster.run_for(seconds(1));
-        assert!(world.total(|it| it.lacking_fragments) > 0);
+        let mut noticed = false;
+        for _ in 0..100 {
+            world.cluster.run_for(seconds(1) / 100);
+            noticed |= world.total(|it| it.lacking_fragments) > 0;
+        }
+        assert!(noticed);
         world.run_until("it is repaired", |world| world.total(|it| it.lacking_fragments) == 0);
     }
     world.check_minority_loss(&[]);

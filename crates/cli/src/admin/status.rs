@@ -40,7 +40,7 @@ pub(super) fn wait(console: &Console) -> Result<()> {
     let mut said = String::new();
     loop {
         let lacking = match look(console) {
-            Ok((_, view)) => lack(&view),
+            Ok((survey, view)) => lack(&survey, &view),
             Err(error) => Some(format!("{error:#}")),
         };
         let Some(lacking) = lacking else { break };
@@ -54,12 +54,17 @@ pub(super) fn wait(console: &Console) -> Result<()> {
 }
 
 /// What keeps the cluster from being whole, if anything.
-fn lack(view: &Status) -> Option<String> {
+fn lack(survey: &Survey, view: &Status) -> Option<String> {
+    // A peer's word may be of a process that has just ended, so the node's own counts too.
+    let is_behind = |name: &str| {
+        let mut views = survey.of(name).into_iter().chain([view]);
+        views.any(|view| !view.node(name).is_some_and(|node| node.current))
+    };
     let absent = view.nodes.iter().filter(|node| node.standing.is_member());
-    let absent = absent.filter(|node| !node.current || node.votes < view.shards.len());
+    let absent = absent.filter(|node| is_behind(&node.name) || node.votes < view.shards.len());
     let absent: Vec<_> = absent.map(|node| node.name.as_str()).collect();
     match view.history() {
-        _ if !absent.is_empty() => Some(format!("no vote from {}", absent.join(", "))),
+        _ if !absent.is_empty() => Some(format!("not caught up: {}", absent.join(", "))),
         Some(health) if health.settled => None,
         _ => Some("history does not yet outlast any minority".into()),
     }
