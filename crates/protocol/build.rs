@@ -5,7 +5,7 @@ use prost_types::field_descriptor_proto::Label;
 const FILES: [&str; 5] = ["identity", "group", "request", "notice", "payload"];
 const IDS: [&str; 2] = [".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
-const NEVER_OPTIONAL: [&str; 7] = [
+const NEVER_OPTIONAL: [&str; 8] = [
     ".hawser.v1.DeviceId",
     ".hawser.v1.GroupId",
     ".hawser.v1.Grant",
@@ -13,6 +13,7 @@ const NEVER_OPTIONAL: [&str; 7] = [
     ".hawser.v1.Shelf",
     ".hawser.v1.Warrants",
     ".hawser.v1.Post",
+    ".hawser.v1.Addition",
 ];
 /// These are also kept in relays' snapshots and devices' databases.
 const STORED: [&str; 8] =

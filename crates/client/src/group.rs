@@ -12,6 +12,7 @@ mod draft;
 mod feed;
 mod log;
 mod member;
+mod newcomers;
 mod offers;
 mod outbox;
 mod planted;

@@ -10,7 +10,8 @@ use crate::policy::POLICY_EXTENSION;
 use crate::statement::Statement;
 use crate::trust::Trust;
 use crate::wire::{
-    Certificate, Challenge, DeviceId, Federation, GroupId, Invitation, Message, Removal, Revocation,
+    Addition, Certificate, Challenge, DeviceId, Federation, GroupId, Invitation, Message, Removal,
+    Revocation,
 };
 
 /// One device, as it knows itself.
@@ -99,6 +100,19 @@ impl Identity {
         let mut removal = Removal { asker: self.device(), epoch, targets, signature: Bytes::new() };
         removal.signature = Statement::removal(group, &removal).sign(&self.key);
         removal
+    }
+
+    /// A request to add a device, which stands while this one's leaf has this encryption key.
+    pub fn addition(
+        &self,
+        group: GroupId,
+        epoch: u64,
+        device: DeviceId,
+        leaf_key: &[u8],
+    ) -> Addition {
+        let mut addition = Addition { asker: self.device(), epoch, device, ..Addition::default() };
+        addition.signature = Statement::addition(group, &addition, leaf_key).sign(&self.key);
+        addition
     }
 
     /// An invitation for another device of the same person.

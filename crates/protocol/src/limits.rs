@@ -66,6 +66,9 @@ pub const DEVICE_PROPOSALS: usize = 256;
 /// The most removals in an Ask.
 pub const ASK_REMOVALS: usize = 64;
 
+/// The most additions in an Ask, and that a relay keeps for one member of a group.
+pub const ASK_ADDITIONS: usize = 16;
+
 /// The most certificates in a Found.
 pub const FOUND_DEVICES: usize = 200;
 

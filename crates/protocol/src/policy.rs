@@ -37,7 +37,12 @@ impl Policy {
 
     /// Whether `person` may add a device of `owner`. Anyone may add their own.
     pub fn may_add(&self, person: &str, owner: &str) -> bool {
-        person == owner || self.allows(self.add(), person)
+        person == owner || self.may_add_others(person)
+    }
+
+    /// Whether this person may add anybody's device.
+    pub fn may_add_others(&self, person: &str) -> bool {
+        self.allows(self.add(), person)
     }
 
     /// Whether `person` may remove a device of `owner`. Anyone may remove their own.

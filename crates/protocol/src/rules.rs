@@ -10,8 +10,9 @@ use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit};
 
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
+use crate::statement::Statement;
 use crate::trust::Trust;
-use crate::wire::{Certificate, DeviceId, GroupId, Message, Policy, Reason, Warrants};
+use crate::wire::{Addition, Certificate, DeviceId, GroupId, Message, Policy, Reason, Warrants};
 
 /// What a commit does, in the product's terms. Each list is sorted.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -99,6 +100,22 @@ pub fn judge_warrants(
     };
     let (policy, going) = (Policy::of(group.extensions())?, going.iter().filter_map(owner));
     check_warrants(trust, group, &policy, warrants.clone(), going.collect())
+}
+
+/// Checks that a member which may add others asked for this under its present leaf, and that the
+/// device has no seat. The caller must know that it has had none since.
+pub fn judge_addition(group: &PublicGroup, addition: &Addition) -> Result<(), Denial> {
+    let (id, policy) = judge_group(group)?;
+    let is_sound = |member: &Member| {
+        let asker = Certificate::of(member);
+        policy.may_add_others(asker.person())
+            && Statement::addition(id, addition, member.encryption_key())
+                .is_signed_by(&asker.device_key, &addition.signature)
+    };
+    let stands = addition.epoch <= group.epoch().0
+        && group.member_by_id(addition.device.into()).is_none()
+        && group.member_by_id(addition.asker.into()).is_some_and(is_sound);
+    if stands { Ok(()) } else { Err(Reason::Forbidden.because("no member asks for this addition")) }
 }
 
 /// Checks a group that is new to the caller, and returns its id and policy.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hawser_mls::{Deferred, SignaturePublicKey, SigningKey};
 
-use crate::wire::{Certificate, Challenge, Grant, GroupId, Removal, Revocation};
+use crate::wire::{Addition, Certificate, Challenge, Grant, GroupId, Removal, Revocation};
 
 /// The bytes under a signature.
 pub(crate) struct Statement {
@@ -37,6 +37,15 @@ impl Statement {
             .fixed(&removal.asker.to_bytes())
             .number(removal.epoch);
         removal.targets.iter().fold(head, |statement, target| statement.fixed(&target.to_bytes()))
+    }
+
+    pub(crate) fn addition(group: GroupId, addition: &Addition, leaf_key: &[u8]) -> Self {
+        Self::new("hawser addition")
+            .fixed(&group.to_bytes())
+            .fixed(&addition.asker.to_bytes())
+            .number(addition.epoch)
+            .fixed(&addition.device.to_bytes())
+            .sized(leaf_key)
     }
 
     pub(crate) fn revocation(revocation: &Revocation) -> Self {

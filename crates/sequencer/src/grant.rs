@@ -8,4 +8,6 @@ pub(crate) struct Grant {
     pub(crate) remove: Vec<DeviceId>,
     pub(crate) repair: bool,
     pub(crate) reseat: bool,
+    /// Its holder may have good reason to give it back.
+    pub(crate) optional: bool,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::Notice;
+use hawser_protocol::wire::{Addition, Notice};
 use hawser_protocol::{About, DeviceId, GroupId};
 
 use crate::history::Stream;
@@ -62,4 +62,5 @@ pub(crate) enum Purpose {
     Tree { group: GroupId, epoch: u64 },
     Welcome { to: Origin, about: About, tree: Arc<Tree> },
     KeyPackage { to: Origin, about: About, device: DeviceId, number: u64 },
+    Addition { group: GroupId, addition: Addition, number: u64 },
 }

@@ -14,6 +14,8 @@ use crate::wish::WishId;
 #[derive(Debug, Default)]
 pub(super) struct Agenda<'a> {
     pub(super) rotate: bool,
+    /// An Addition must be taken back, which any commit by this device does.
+    pub(super) retract: bool,
     pub(super) add: BTreeMap<DeviceId, &'a KeyPackage>,
     /// A device that is leaving names itself.
     pub(super) remove: BTreeSet<DeviceId>,
@@ -45,7 +47,10 @@ impl<'a> Agenda<'a> {
     fn take_on(&mut self, me: DeviceId, wish: &'a Pending, claims: &'a Claims) -> bool {
         match &wish.aim {
             Aim::Add(targets) => match claims.packages(targets) {
-                Some(packages) => self.add.extend(packages),
+                Some(packages) => {
+                    self.add.extend(packages);
+                    self.retract |= targets.devices.iter().any(|device| claims.is_denied(device));
+                }
                 None => return false,
             },
             Aim::Remove(targets) => self.remove.extend(&targets.devices),
@@ -62,9 +67,10 @@ impl<'a> Agenda<'a> {
 
     /// What to ask for, removals apart.
     pub(super) fn need(&self) -> Need {
-        if self.policy.is_none() && self.add.is_empty() && !self.rotate {
+        let by_commit = self.policy.is_some() || self.retract;
+        if !by_commit && self.add.is_empty() && !self.rotate {
             Need::Nothing
-        } else if self.policy.is_some() || self.add.len() >= DEVICE_PROPOSALS || self.alone {
+        } else if by_commit || self.add.len() >= DEVICE_PROPOSALS || self.alone {
             Need::Turn
         } else {
             Need::Proposal

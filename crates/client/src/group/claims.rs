@@ -1,14 +1,20 @@
 //! Finding the devices that are to be added, and a key package for each.
 //!
 //! None of this is saved: after a crash the claims are made again, which only wastes packages.
+//!
+//! With a claim goes a signed Addition, by which another member can finish if this device goes
+//! away. Only a new leaf key takes that back, so a device that cannot be added is first *denied*,
+//! and its wish is refused once the key has been replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::KeyPackage;
-use hawser_protocol::DeviceId;
+use hawser_protocol::limits::ASK_ADDITIONS;
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Claim, Lookup};
+use hawser_protocol::wire::{Addition, Claim, Lookup};
+use hawser_protocol::{Denial, DeviceId};
 
+use super::member::Member;
 use super::wishes::{Targets, Wishes};
 use crate::context::Scope;
 use crate::repeat::Repeat;
@@ -30,6 +36,9 @@ pub(super) struct Claims {
     packages: BTreeMap<DeviceId, KeyPackage>,
     /// Devices of which an expired package has come.
     excused: BTreeSet<DeviceId>,
+    /// The first few claims' ids, and whether the relay has their Additions.
+    standing: BTreeMap<DeviceId, (u64, bool)>,
+    denied: BTreeMap<DeviceId, Denial>,
     /// Whether the open questions have been put on this connection.
     sent: bool,
     pub(super) repeat: Repeat,
@@ -49,7 +58,7 @@ impl Claims {
         }
         let asked: BTreeSet<&Question> = self.open.values().collect();
         let lacking = wishes.additions().flat_map(|Targets { devices, people }| {
-            let unclaimed = devices.iter().filter(|device| !self.packages.contains_key(device));
+            let unclaimed = devices.iter().filter(|device| !self.is_settled(device));
             let people = people.iter().cloned().map(Question::Devices);
             people.chain(unclaimed.copied().map(Question::Package))
         });
@@ -61,6 +70,11 @@ impl Claims {
         for question in fresh {
             let id = cx.device.chance.number();
             put(id, &question, cx);
+            if let Question::Package(device) = question
+                && (self.standing.len() < ASK_ADDITIONS || self.standing.contains_key(&device))
+            {
+                self.standing.insert(device, (id, false));
+            }
             self.open.insert(id, question);
         }
         if !self.open.is_empty() {
@@ -70,6 +84,43 @@ impl Claims {
 
     pub(super) fn rewind(&mut self) {
         self.sent = false;
+        self.standing.values_mut().for_each(|(_, told)| *told = false);
+    }
+
+    /// Signs the Additions that the relay should have, and has not.
+    pub(super) fn additions(
+        &mut self,
+        wishes: &Wishes,
+        member: &Member,
+        cx: &Scope,
+    ) -> Vec<Addition> {
+        let (identity, roster) = (&cx.device.identity, &member.roster);
+        self.standing.retain(|device, _| {
+            roster.policy().may_add_others(identity.person())
+                && !self.denied.contains_key(device)
+                && wishes.additions().any(|targets| targets.devices.contains(device))
+        });
+        let untold = self.standing.iter_mut().filter(|(_, (_, told))| !told);
+        let sign = |(device, (claim, told)): (&DeviceId, &mut (u64, bool))| {
+            *told = true;
+            let key = member.keys.own_member().encryption_key();
+            Addition { claim: *claim, ..identity.addition(cx.group, roster.epoch(), *device, key) }
+        };
+        untold.map(sign).collect()
+    }
+
+    pub(super) fn deny(&mut self, device: DeviceId, denial: Denial) {
+        self.denied.insert(device, denial);
+    }
+
+    pub(super) fn is_denied(&self, device: &DeviceId) -> bool {
+        self.denied.contains_key(device)
+    }
+
+    /// The leaf key has been replaced, which voids every Addition. Returns the devices that were denied.
+    pub(super) fn rekeyed(&mut self) -> BTreeMap<DeviceId, Denial> {
+        self.standing.values_mut().for_each(|(_, told)| *told = false);
+        std::mem::take(&mut self.denied)
     }
 
     pub(super) fn is_open(&self, id: u64) -> bool {
@@ -82,7 +133,9 @@ impl Claims {
     }
 
     pub(super) fn hold(&mut self, device: DeviceId, package: KeyPackage) {
-        self.packages.insert(device, package);
+        if !self.is_denied(&device) {
+            self.packages.insert(device, package);
+        }
     }
 
     /// Notes an expired package, and returns whether it is this device's first.
@@ -92,19 +145,27 @@ impl Claims {
 
     /// These devices' packages may have been used, so they must not be used again.
     pub(super) fn spend(&mut self, devices: &[DeviceId]) {
-        if !self.packages.is_empty() {
-            devices.iter().for_each(|device| drop(self.packages.remove(device)));
+        if !(self.packages.is_empty() && self.denied.is_empty()) {
+            for device in devices {
+                self.packages.remove(device);
+                self.denied.remove(device);
+            }
         }
     }
 
-    /// A package for each of the targets, once there is one for all.
+    /// A package for each of the targets that is not denied, once there is one for all.
     pub(super) fn packages<'a>(
         &'a self,
         targets: &'a Targets,
     ) -> Option<impl Iterator<Item = (DeviceId, &'a KeyPackage)>> {
         let held = |device: &DeviceId| Some((*device, self.packages.get(device)?));
-        let whole = targets.people.is_empty() && targets.devices.iter().all(|d| held(d).is_some());
+        let whole =
+            targets.people.is_empty() && targets.devices.iter().all(|it| self.is_settled(it));
         whole.then(|| targets.devices.iter().filter_map(held))
+    }
+
+    fn is_settled(&self, device: &DeviceId) -> bool {
+        self.packages.contains_key(device) || self.is_denied(device)
     }
 }
 

@@ -79,21 +79,24 @@ impl Member {
         let me = cx.device.id;
         let own =
             agenda.need() != Need::Nothing || agenda.remove.iter().any(|device| *device != me);
-        let asked = turn.repair || !turn.remove.is_empty() || !turn.proposals.is_empty();
+        let newcomers = self.memory.newcomers(turn, agenda, &self.roster, cx);
+        let newcomers: Vec<Proposal> = newcomers.into_values().map(Proposal::Add).collect();
+        let asked = turn.repair
+            || !(turn.remove.is_empty() && turn.proposals.is_empty() && newcomers.is_empty());
         if !(own || asked) || turn.remove.contains(&me) {
             return Err(Pass::Idle);
         }
         let basis = basis(agenda, Some(turn));
         if offers.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
             let cited = if agenda.alone { &[][..] } else { &turn.proposals };
-            let built = match self.build(name, agenda, turn, cited, cx) {
+            let built = match self.build(name, agenda, turn, cited, &newcomers, cx) {
                 // The engine leaves out what breaks MLS. Only now is the policy worth checking too.
                 Err(Pass::Failed(_)) if !cited.is_empty() => {
                     let (trust, public) = (&cx.device.trust, self.roster.public());
                     let fit =
                         |p: &&Bytes| judge_proposal(trust, public, p, cx.device.log_ms()).is_ok();
                     let cited: Vec<Bytes> = cited.iter().filter(fit).cloned().collect();
-                    self.build(name, agenda, turn, &cited, cx)
+                    self.build(name, agenda, turn, &cited, &newcomers, cx)
                 }
                 built => built,
             };
@@ -109,6 +112,7 @@ impl Member {
         agenda: &Agenda,
         turn: &Turn,
         cited: &[Bytes],
+        newcomers: &[Proposal],
         cx: &mut Scope,
     ) -> Result<Draft, Pass> {
         let mut going = agenda.remove.clone();
@@ -126,11 +130,12 @@ impl Member {
             warrants.removals.push(cx.device.identity.removal(cx.group, self.roster.epoch(), own));
         }
         let warrants = warrants.encode_to_vec();
+        let mut proposals: Vec<Proposal> =
+            additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
+        let needed = proposals.len();
+        proposals.extend_from_slice(newcomers);
         let request = CommitRequest {
-            proposals: additions
-                .chain(removals.map(|m| Proposal::Remove(m.leaf())))
-                .chain(policy)
-                .collect(),
+            proposals,
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
             authenticated_data: &warrants,
             skip_invalid_proposals: true,
@@ -144,7 +149,8 @@ impl Member {
         };
         let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
         let built = self.keys.commit(request, now, &device.trust, device.chance.rng());
-        let built = built.map_err(|error| Pass::Failed(error.into()))?;
+        let mut built = built.map_err(|error| Pass::Failed(error.into()))?;
+        built.refused.retain(|(at, _)| *at < needed);
         if let Some((_, error)) = built.refused.iter().find(|(at, _)| *at >= agenda.add.len()) {
             return Err(Pass::Failed((*error).into()));
         }

@@ -137,7 +137,11 @@ impl Group {
                     Ok(true) => {
                         member.roster = verdict.next.clone();
                         member.footing.window.advance(record.time_ms, verdict.closes_window);
+                        member.memory.note(change, epoch);
                         if change.updated.contains(&me) {
+                            for (device, denial) in self.claims.rekeyed() {
+                                self.wishes.give_up(device, &denial, cx);
+                            }
                             member.footing.last_resort = false;
                             member.footing.copied &= self.offers.copied;
                             member.rotated(cx.device.now_ms, cx);

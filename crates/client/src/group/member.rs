@@ -6,6 +6,7 @@ use hawser_protocol::wire::Reason;
 use hawser_protocol::{DeviceId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::newcomers::Memory;
 use super::outbox::{Outbox, REORDERING};
 use crate::context::Scope;
 use crate::event::{Entered, Failure, GroupEvent, Via};
@@ -24,6 +25,7 @@ pub(super) struct Member {
     pub(super) footing: Footing,
     /// When its leaf key is next to be replaced.
     pub(super) rotate_ms: Option<u64>,
+    pub(super) memory: Memory,
 }
 
 /// What is saved of a member beside its keys.
@@ -70,7 +72,8 @@ impl Member {
         footing: Footing,
         cx: &mut Scope,
     ) -> Self {
-        let mut member = Self { keys, roster, footing, rotate_ms: None };
+        let memory = Memory::since(roster.epoch());
+        let mut member = Self { keys, roster, footing, rotate_ms: None, memory };
         member.rotated(member.footing.rotated_ms, cx);
         member
     }

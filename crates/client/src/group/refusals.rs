@@ -15,6 +15,7 @@ use crate::context::Scope;
 use crate::directory;
 use crate::event::{Failure, GapCause, GroupEvent, Lie};
 use crate::roster::Roster;
+use crate::wish::WishId;
 
 /// A node that denies a seat may only be behind, but not for this many repeats.
 const DENIALS: u8 = 12;
@@ -31,7 +32,25 @@ impl Group {
             Ok(package) => self.claims.hold(device, package),
             // The device may have slept on the answer, so it claims once more.
             Err(denial) if denial.reason == Reason::Expired && self.claims.excuse(device) => {}
-            Err(denial) => self.wishes.give_up(device, &denial, cx),
+            Err(denial) => self.give_up(device, denial, cx),
+        }
+    }
+
+    /// Gives up adding a device, though not before any Addition for it has been taken back.
+    pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
+        let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.person());
+        self.claims.spend(&[device]);
+        if self.roster().is_some_and(may_sign) {
+            self.claims.deny(device, denial);
+        } else {
+            self.wishes.give_up(device, &denial, cx);
+        }
+    }
+
+    /// Something that carried these wishes was refused for good.
+    pub(super) fn strike(&mut self, carried: &[WishId], denial: &Denial, cx: &mut Scope) {
+        for device in self.wishes.strike(carried, denial, cx) {
+            self.give_up(device, denial.clone(), cx);
         }
     }
 
@@ -100,7 +119,7 @@ impl Group {
             // The relay sees a newer policy than the device does, or the wish would have ended.
             (Subject::Ask, true) if denial.reason != Reason::Forbidden => {
                 let carried = Agenda::new(cx.device.id, &self.wishes, &self.claims, false).removals;
-                self.wishes.strike(&carried, &denial, cx);
+                self.strike(&carried, &denial, cx);
             }
             // A Turn or a commit is on its way.
             _ if matches!(denial.reason, Reason::Queued | Reason::WrongEpoch) => {}
@@ -149,7 +168,7 @@ impl Group {
 
     fn question_refused(&mut self, id: u64, denial: Denial, cx: &mut Scope) {
         match (self.claims.answered(id), &self.standing) {
-            (Some(Question::Package(device)), _) => self.wishes.give_up(device, &denial, cx),
+            (Some(Question::Package(device)), _) => self.give_up(device, denial, cx),
             (Some(Question::Devices(person)), Standing::Member(member)) => {
                 self.wishes.resolve(&person, &Err(denial), &member.roster, cx);
             }
@@ -170,7 +189,7 @@ impl Group {
         }
         // Claiming again shows which device, if any, can no longer be added.
         self.claims = Claims::default();
-        self.wishes.strike(&upload.wishes, &denial, cx);
+        self.strike(&upload.wishes, &denial, cx);
         cx.device.put_off(refusal, &mut self.turns.repeat);
     }
 }

@@ -5,7 +5,7 @@
 
 use hawser_mls::{Error, Violation};
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Ask, Need, Propose, Turn};
+use hawser_protocol::wire::{Addition, Ask, Need, Propose, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
@@ -42,20 +42,26 @@ impl Turns {
     }
 
     /// Asks, unless the relay has been asked for just this.
-    fn ask(&mut self, need: Need, agenda: &Agenda, epoch: u64, cx: &mut Scope) {
-        if need == Need::Nothing && agenda.remove.is_empty() {
-            return self.next_epoch();
-        }
-        if self.asked.as_ref().is_none_or(|asked| (asked.0, &asked.1) != (need, &agenda.removals)) {
+    fn ask(
+        &mut self,
+        need: Need,
+        agenda: &Agenda,
+        additions: Vec<Addition>,
+        epoch: u64,
+        cx: &mut Scope,
+    ) {
+        let idle = need == Need::Nothing && agenda.remove.is_empty();
+        let asked = self.asked.as_ref().is_some_and(|it| (it.0, &it.1) == (need, &agenda.removals));
+        if !(idle || asked) || !additions.is_empty() {
             let targets: Vec<_> = agenda.remove.iter().copied().collect();
             let removal =
                 (!targets.is_empty()).then(|| cx.device.identity.removal(cx.group, epoch, targets));
             let (removals, unreadable) = (Vec::from_iter(removal), agenda.unreadable.unwrap_or(0));
-            let ask = Ask { group: cx.group, need: need.into(), removals, unreadable };
+            let ask = Ask { group: cx.group, need: need.into(), removals, unreadable, additions };
             cx.device.outlet.request(ask.into());
             self.asked = Some((need, agenda.removals.clone()));
         }
-        cx.device.arm(&mut self.repeat);
+        if idle { self.next_epoch() } else { cx.device.arm(&mut self.repeat) }
     }
 
     /// Takes the invitations for this epoch, and drops those for earlier ones.
@@ -82,6 +88,7 @@ impl Group {
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.footing.copied && self.outbox.first().is_some());
+        let additions = self.claims.additions(&self.wishes, member, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         agenda.remove.extend(member.revoked(cx));
         if let Some(turn) = turn {
@@ -106,7 +113,7 @@ impl Group {
                 Err(Pass::Failed(denial)) => {
                     let carried = agenda.wishes;
                     pass(cx);
-                    self.wishes.strike(&carried, &denial, cx);
+                    self.strike(&carried, &denial, cx);
                     return self.advance(cx);
                 }
             }
@@ -122,7 +129,7 @@ impl Group {
                 .request(Propose { group: cx.group, epoch, proposals: Vec::new() }.into());
             self.turns.rewind();
         }
-        self.turns.ask(agenda.need(), &agenda, epoch, cx);
+        self.turns.ask(agenda.need(), &agenda, additions, epoch, cx);
     }
 
     /// Declines every invitation, as a device that is in doubt must. All that it may do is leave.
@@ -134,7 +141,13 @@ impl Group {
         }
         let leaving = self.wishes.pending.iter().any(|wish| matches!(wish.aim, Aim::Leave));
         let remove = leaving.then_some(cx.device.id).into_iter().collect();
-        self.turns.ask(Need::Nothing, &Agenda { remove, ..Agenda::default() }, epoch, cx);
+        self.turns.ask(
+            Need::Nothing,
+            &Agenda { remove, ..Agenda::default() },
+            Vec::new(),
+            epoch,
+            cx,
+        );
     }
 
     /// Gives up adding these devices, and answers the same invitation again.
@@ -148,10 +161,11 @@ impl Group {
                 cx.alarm(self.feed.cursor, Lie::WrongKeyPackage { device });
             }
             // The time may have been set since the claim. Claiming once more puts that right.
-            if !(matches!(error, Error::Invalid(Lifetime)) && self.claims.excuse(device)) {
-                self.wishes.give_up(device, &error.into(), cx);
+            if matches!(error, Error::Invalid(Lifetime)) && self.claims.excuse(device) {
+                self.claims.spend(&[device]);
+            } else {
+                self.give_up(device, error.into(), cx);
             }
-            self.claims.spend(&[device]);
         }
         self.advance(cx);
     }
@@ -177,7 +191,7 @@ impl Group {
             }
         }
         let agenda = Agenda { unreadable: *unreadable, ..Agenda::default() };
-        self.turns.ask(Need::Rejoin, &agenda, roster.epoch(), cx);
+        self.turns.ask(Need::Rejoin, &agenda, Vec::new(), roster.epoch(), cx);
     }
 }
 

@@ -18,7 +18,8 @@ use crate::wish::{Outcome, Wish, WishId};
 
 /// The most wishes that wait in one group.
 const WISHES: usize = 4096;
-/// A wish is refused once this many commits that carried it were.
+/// A wish is refused once this many commits that carried it were. An addition then has as many more
+/// in which to take back what it has signed.
 const STRIKES: u8 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -200,15 +201,28 @@ impl Wishes {
         }
     }
 
-    /// Something that carried these wishes was refused for good.
-    pub(super) fn strike(&mut self, carried: &[WishId], denial: &Denial, cx: &mut Scope) {
+    /// Something that carried these wishes was refused for good. Returns the devices to give up.
+    pub(super) fn strike(
+        &mut self,
+        carried: &[WishId],
+        denial: &Denial,
+        cx: &mut Scope,
+    ) -> Vec<DeviceId> {
+        let mut hopeless = Vec::new();
         let is_out = |wish: &mut Pending| {
             wish.strikes += u8::from(carried.contains(&wish.id));
-            wish.strikes >= STRIKES
+            match &wish.aim {
+                Aim::Add(targets) if (STRIKES..2 * STRIKES).contains(&wish.strikes) => {
+                    hopeless.extend(&targets.devices);
+                    false
+                }
+                _ => wish.strikes >= STRIKES,
+            }
         };
         for wish in self.pending.extract_if(.., is_out) {
             wish.end(Outcome::Refused(denial.clone()), cx);
         }
+        hopeless
     }
 }
 

@@ -1,11 +1,13 @@
 //! A leader's own state for one group. None of it is replicated: losing it costs a retry.
 
+mod additions;
 mod bench;
 mod moves;
 mod queue;
 mod recovery;
 mod removals;
 mod repair;
+mod search;
 mod turns;
 
 use std::sync::Arc;
@@ -13,9 +15,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{Reason, Turn};
+use hawser_protocol::wire::{Addition, Certificate, Reason, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
+use self::additions::Additions;
 pub(crate) use self::moves::{Move, Task};
 use self::queue::CROWD;
 use self::recovery::Recovery;
@@ -43,6 +46,7 @@ pub(crate) struct Desk {
     pub(crate) tip: Group,
     pub(crate) turns: Turns,
     pub(crate) removals: Removals,
+    pub(crate) additions: Additions,
     pub(crate) repair: Repair,
     pub(crate) recovery: Recovery,
     /// The epoch that is proposed, but not yet committed.
@@ -69,6 +73,7 @@ impl Desk {
             tip,
             turns,
             removals,
+            additions: Additions::default(),
             repair,
             proposed: None,
             alarm: None,
@@ -82,8 +87,8 @@ impl Desk {
         self.turns.under_way(urgent, now)
     }
 
-    /// What to start, when nothing is under way: removals first, then other changes, then repair,
-    /// and last whatever a device on the bench wants.
+    /// What to start, when nothing is under way: removals first, then other changes, then abandoned
+    /// additions, then repair, and last whatever a device on the bench wants.
     pub(crate) fn next(&mut self, tree: &Tree, now: Instant) -> Move {
         if self.tip.departure.devices.len() == tree.public.member_count() {
             // Everyone has left, so the group is over.
@@ -97,13 +102,30 @@ impl Desk {
             return next;
         }
         let next = match going.is_empty() {
-            true => self.repair.next(tree, |device| !self.turns.is_benched(device, now), now),
+            true => self.chore(tree, now),
             false => self.removals.search(now),
         };
         match next {
-            Move::Wait(_) => self.turns.spare(!going.is_empty()).unwrap_or(next),
+            Move::Wait(_) => {
+                self.turns.spare(!going.is_empty()).unwrap_or(next.waking_by(self.additions.due()))
+            }
             _ => next,
         }
+    }
+
+    /// What can be done for a group in which nobody is waiting to commit.
+    fn chore(&mut self, tree: &Tree, now: Instant) -> Move {
+        let reliable = |device| !self.turns.is_benched(device, now);
+        let able = |device, it: &Addition| reliable(device) && can_add(device, it, &self.tip, tree);
+        match self.additions.next(able, now) {
+            Move::Wait(until) => self.repair.next(tree, reliable, now).waking_by(until),
+            next => next,
+        }
+    }
+
+    /// The additions that are no longer left to their askers, as those have gone quiet.
+    pub(crate) fn abandoned_additions(&mut self, now: Instant) -> Vec<Addition> {
+        self.additions.abandoned(|asker| self.turns.is_waiting(asker), now)
     }
 
     /// Leases the current epoch to a device.
@@ -118,7 +140,8 @@ impl Desk {
     ) -> Turn {
         let mut turn = Turn { group, epoch: self.tip.epoch(), ..Turn::default() };
         match task {
-            Task::Change => {
+            Task::Change | Task::Add => {
+                turn.newcomers = self.additions.hand(|it| can_add(holder, it, &self.tip, tree));
                 turn.proposals = self.turns.hand_proposals(holder);
                 turn.remove = self.removals.targets(&self.tip);
                 turn.warrants = self.removals.warrants(&self.tip);
@@ -135,7 +158,7 @@ impl Desk {
             + RESEAT_OPERATIONS * turn.reseat.len();
         let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
         let (remove, reseat) = (turn.remove.clone(), task == Task::Reseat);
-        let grant = Grant { remove, repair: turn.repair, reseat };
+        let grant = Grant { remove, repair: turn.repair, reseat, optional: task == Task::Add };
         turn.lease_ms = self.turns.lease(holder, grant, usual, now).as_millis() as u32;
         turn
     }
@@ -156,6 +179,7 @@ impl Desk {
     /// Takes one node's sample of online members.
     pub(crate) fn note_present(&mut self, present: &[Origin], now: Instant) {
         self.repair.note_present(present);
+        self.additions.note_present(present);
         let going = self.removals.targets(&self.tip);
         if !going.is_empty() {
             let staying = present.iter().filter(|origin| {
@@ -203,6 +227,7 @@ impl Desk {
         let Proposed { tree, change, repair_bytes } = self.proposed.take()?;
         self.removals.prune(&self.tip, state);
         if let Some(change) = &change {
+            self.additions.prune(change);
             self.recovery.committed(change, &self.tip, tree.public.member_count(), wall_ms);
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
@@ -230,4 +255,12 @@ impl Desk {
         }
         Some(tree)
     }
+}
+
+/// Whether a member can make another's addition: it may add others, and has had its seat since.
+fn can_add(device: DeviceId, addition: &Addition, group: &Group, tree: &Tree) -> bool {
+    let may_add = |member| group.policy.may_add_others(Certificate::of(member).person());
+    device != addition.asker
+        && group.seat(device).is_ok_and(|seat| seat.epoch <= addition.epoch)
+        && tree.public.member_by_id(device.into()).is_some_and(may_add)
 }

@@ -15,11 +15,23 @@ pub(crate) enum Move {
     Invite(Origin, Task),
 }
 
+impl Move {
+    /// The same, but that a wait ends by this time, if one is given.
+    pub(super) fn waking_by(self, time: Option<Instant>) -> Self {
+        match self {
+            Self::Wait(until) => Self::Wait(until.into_iter().chain(time).min()),
+            other => other,
+        }
+    }
+}
+
 /// What a turn is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Task {
     /// Whatever the holder and the others have asked for.
     Change,
+    /// The same, for a holder that has asked for nothing, and is wanted only for additions.
+    Add,
     Rejoin,
     Repair,
     Reseat,

@@ -7,21 +7,17 @@ use hawser_protocol::wire::{Reason, Removal, Warrants};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::moves::Move;
+use super::search::Search;
 use crate::state::{Group, State};
 
 /// A removal that no member has committed in this time is logged, which halts the group.
 const GRACE: Duration = Duration::from_millis(1500);
-/// How long the nodes have to name a member that is online.
-const SEARCH: Duration = Duration::from_millis(300);
-/// The longest time between searches, for a group whose members all stay away.
-const SEARCH_GAP: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Removals {
     /// Each with when it came, the earliest first.
     waiting: Vec<(Removal, Instant)>,
-    /// When the search for a committer began, and when it is next to be repeated.
-    search: Option<(Instant, Instant)>,
+    search: Search,
 }
 
 impl Removals {
@@ -46,7 +42,7 @@ impl Removals {
 
     /// Drops those that a commit has carried out, or left without authority.
     pub(crate) fn prune(&mut self, group: &Group, state: &State) {
-        self.search = None;
+        self.search = Search::default();
         self.waiting.retain(|(removal, _)| {
             group.targets(removal).next().is_some() && check_removal(removal, group, state).is_ok()
         });
@@ -54,18 +50,13 @@ impl Removals {
 
     /// Whether they have waited too long for a committer, and must be logged.
     pub(crate) fn are_overdue(&self, now: Instant) -> bool {
-        let unanswered = self.search.is_some_and(|(began, _)| now >= began + SEARCH);
+        let unanswered = self.search.is_unanswered(now);
         self.since().is_some_and(|since| unanswered || now >= since + GRACE)
     }
 
     /// Looks for a committer, less and less often.
     pub(crate) fn search(&mut self, now: Instant) -> Move {
-        let (began, next) = self.search.get_or_insert((now, now));
-        if now < *next {
-            return Move::Wait(Some(*next));
-        }
-        *next = now + ((now - *began) / 4).clamp(SEARCH, SEARCH_GAP);
-        Move::Canvass { until: *next }
+        self.search.next(now)
     }
 
     pub(crate) fn is_asker(&self, device: DeviceId) -> bool {

@@ -118,8 +118,15 @@ impl Turns {
         self.volunteers.retain(|volunteer| volunteer.device != device);
         if matches!(self.phase, Phase::Leased { holder, .. } if holder == device) {
             self.phase = Phase::Open;
-            self.bench.send(device, now);
+            if !self.grants.iter().any(|(holder, grant)| *holder == device && grant.optional) {
+                self.bench.send(device, now);
+            }
         }
+    }
+
+    /// Whether a device is in the queue.
+    pub(crate) fn is_waiting(&self, device: DeviceId) -> bool {
+        self.queue.iter().any(|waiter| waiter.origin.device == device)
     }
 
     /// Whether somebody has been invited to reseat the group in this epoch.
@@ -223,7 +230,7 @@ impl Turns {
             (Some((_, grant)), _) => grant.clone(),
             (None, Phase::Open) if quiet && self.queue.iter().next().is_none() => Grant::default(),
             (None, _) => {
-                if !self.queue.iter().any(|waiter| waiter.origin.device == origin.device) {
+                if !self.is_waiting(origin.device) {
                     self.ask(origin, Need::Turn, now);
                 }
                 return None;

@@ -1,5 +1,6 @@
 //! The sequencer itself: its inputs, and which part handles each.
 
+mod additions;
 mod commits;
 mod devices;
 mod entries;
@@ -228,6 +229,10 @@ impl Sequencer {
             }
             Purpose::KeyPackage { to, about, device, number } => {
                 self.give_key_package(to, about, device, item(number));
+            }
+            Purpose::Addition { group, addition, number } => {
+                self.supply_addition(group, &addition, item(number));
+                self.schedule(group);
             }
             Purpose::Tree { group, epoch } => self.load_read(group, epoch, items),
         }

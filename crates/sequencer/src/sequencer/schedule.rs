@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_protocol::limits::{ASK_REMOVALS, DEVICE_PROPOSALS, KEY_PACKAGE_BYTES};
-use hawser_protocol::wire::{Ask, Collect, Need, Propose, Reason, Removal, Warrants, record::Body};
+use hawser_protocol::limits::{ASK_ADDITIONS, ASK_REMOVALS, DEVICE_PROPOSALS, KEY_PACKAGE_BYTES};
+use hawser_protocol::wire::{
+    Addition, Ask, Collect, Need, Propose, Reason, Removal, Warrants, record::Body,
+};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
@@ -15,6 +17,7 @@ use crate::trees::Tree;
 
 /// The least time before the end of a group is logged again.
 const RESTATE: Duration = Duration::from_secs(5);
+const SIGNATURE_BYTES: usize = 64;
 
 impl Sequencer {
     /// Takes one node's answer to an [`Output::Canvass`].
@@ -29,6 +32,9 @@ impl Sequencer {
     pub(super) fn ask(&mut self, origin: Origin, ask: Ask) -> Result<(), Denial> {
         if ask.removals.len() > ASK_REMOVALS {
             return Err(Reason::TooLarge.because(format!("the limit is {ASK_REMOVALS} removals")));
+        }
+        if ask.additions.len() > ASK_ADDITIONS {
+            return Err(Reason::TooLarge.because(format!("the limit is {ASK_ADDITIONS} additions")));
         }
         let (group, need, Now { instant: now, wall_ms }) = (ask.group, ask.need(), self.now);
         let reporter = self.state.device(origin.device).filter(|_| ask.unreadable > 0);
@@ -46,9 +52,17 @@ impl Sequencer {
         let need = if outcome.is_ok() { need } else { Need::Nothing };
         desk.turns.ask(origin, need, now);
         match (ask.removals.is_empty(), need) {
-            (true, Need::Nothing) => desk.turns.pass(origin.device, now),
+            (true, Need::Nothing) if ask.additions.is_empty() => {
+                desk.turns.pass(origin.device, now)
+            }
             (true, _) | (false, Need::Rejoin) => {}
             (false, _) => desk.turns.volunteer(origin),
+        }
+        // They are judged only if they come to be needed, but their size must be bounded now.
+        let own =
+            |it: &Addition| it.asker == origin.device && it.signature.len() == SIGNATURE_BYTES;
+        for addition in ask.additions.into_iter().filter(own) {
+            desk.additions.add(addition, now);
         }
         // One bad removal must not hold up the rest.
         for removal in ask.removals {
@@ -169,6 +183,7 @@ impl Sequencer {
             let warrants = desk.removals.take();
             self.depart(group, warrants);
         }
+        self.adopt_additions(group, tree)?;
         let desk = self.desk(group)?;
         match desk.next(tree, now) {
             Move::Wait(until) => self.set_alarm(group, until),

@@ -1,0 +1,76 @@
+//! Adding the devices that another member asked for before it went away.
+//!
+//! An Addition outlives its epoch, so a relay could offer it again once its device has been added
+//! and removed. A member therefore acts on one only if it remembers every removal since.
+
+use std::collections::BTreeMap;
+
+use hawser_mls::KeyPackage;
+use hawser_protocol::DeviceId;
+use hawser_protocol::rules::judge_addition;
+use hawser_protocol::wire::{Addition, Certificate, Newcomer, Turn};
+
+use super::agenda::Agenda;
+use crate::context::Scope;
+use crate::event::Change;
+use crate::roster::Roster;
+
+/// How many removals are remembered.
+const REMEMBERED: usize = 16;
+
+/// The latest removals. They are not saved, as forgetting only leaves an addition to others.
+pub(super) struct Memory {
+    /// It holds every removal by a commit that ended this epoch or a later one, and the policy is
+    /// as it was then.
+    since: u64,
+    /// Each with the epoch that its removal began.
+    removed: Vec<(u64, DeviceId)>,
+}
+
+impl Memory {
+    pub(super) fn since(epoch: u64) -> Self {
+        Self { since: epoch, removed: Vec::new() }
+    }
+
+    /// Notes the commit that began `epoch`.
+    pub(super) fn note(&mut self, change: &Change, epoch: u64) {
+        if change.policy.is_some() || change.removed.len() > REMEMBERED {
+            return *self = Self::since(epoch);
+        }
+        let surplus = (self.removed.len() + change.removed.len()).saturating_sub(REMEMBERED);
+        self.since = self.removed.drain(..surplus).next_back().map_or(self.since, |it| it.0);
+        self.removed.extend(change.removed.iter().map(|device| (epoch, *device)));
+    }
+
+    /// The key packages of those of a Turn's newcomers that this device may and should add.
+    pub(super) fn newcomers(
+        &self,
+        turn: &Turn,
+        agenda: &Agenda,
+        roster: &Roster,
+        cx: &Scope,
+    ) -> BTreeMap<DeviceId, KeyPackage> {
+        let may_add = roster.policy().may_add_others(cx.device.identity.person());
+        if !may_add || agenda.alone || agenda.policy.is_some() {
+            return BTreeMap::new();
+        }
+        let fit = |Newcomer { addition, key_package }: &Newcomer| {
+            let Addition { asker, device, .. } = *addition;
+            let going = turn.remove.contains(&asker) || agenda.remove.contains(&asker);
+            let wanted = !agenda.add.contains_key(&device) && !cx.device.revoked.contains(&device);
+            if going || !wanted || !self.is_current(addition) {
+                return None;
+            }
+            judge_addition(roster.public(), addition).ok()?;
+            let package = KeyPackage::from_bytes(key_package).ok()?;
+            let owner = Certificate::parse(package.leaf_node.credential().to_vec().into()).ok()?;
+            (owner.device() == device).then_some((device, package))
+        };
+        turn.newcomers.iter().filter_map(fit).collect()
+    }
+
+    /// Whether it is sure that neither a removal of the device nor a new policy has come since.
+    fn is_current(&self, &Addition { epoch, device, .. }: &Addition) -> bool {
+        self.since <= epoch && !self.removed.iter().any(|it| it.0 > epoch && it.1 == device)
+    }
+}

@@ -1,0 +1,184 @@
+//! An addition outlasts its asker's connection, and nothing else.
+
+use hawser_client::{Outcome, Status, Wish, WishId};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Addition, Newcomer, Policy, Reason, Turn, Who, request::Kind};
+
+use crate::world::World;
+
+fn with_outsider(members: usize, policy: Policy) -> (World, GroupId, usize) {
+    let mut world = World::new(1);
+    let group = world.form_group(members, policy);
+    let outsider = world.enrol("outsider");
+    world.settle();
+    (world, group, outsider)
+}
+
+/// The asker goes offline when its first requests have arrived, and before any answer has.
+fn ask_and_vanish(world: &mut World, asker: usize, group: GroupId, phone: usize) -> WishId {
+    let wish = world.wish(asker, group, Wish::Add(vec![world.id(phone)]));
+    world.run(30);
+    world.go_offline(asker);
+    wish
+}
+
+/// The last Addition that was sent, with a sound key package for its device.
+fn overheard(world: &World, phone: usize) -> Newcomer {
+    let mut requests = world.requests.iter().rev();
+    let addition = requests.clone().find_map(|(_, request)| match &request.kind {
+        Some(Kind::Ask(ask)) => ask.additions.first().cloned(),
+        _ => None,
+    });
+    let key_package = requests.find_map(|(from, request)| match &request.kind {
+        Some(Kind::Stock(stock)) if *from == phone && !stock.last_resort.is_empty() => {
+            Some(stock.last_resort.clone())
+        }
+        _ => None,
+    });
+    Newcomer { addition: addition.unwrap(), key_package: key_package.unwrap() }
+}
+
+/// Whether a member seats anyone, when a lying relay gives it a turn with this newcomer.
+fn is_fooled(world: &mut World, phone: usize, group: GroupId, newcomer: &Newcomer) -> bool {
+    let count = |world: &World| world.view(phone, group).members().len();
+    let (before, newcomer) = (count(world), newcomer.clone());
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(hawser_protocol::wire::notice::Kind::Turn(turn)) = &mut notice.kind {
+            *turn = Turn { newcomers: vec![newcomer.clone()], ..turn.clone() };
+        }
+        vec![notice]
+    });
+    assert!(matches!(world.grant(phone, group, Wish::Rotate), Outcome::Done { .. }));
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    count(world) > before
+}
+
+/// Phone 0 has asked to add the outsider, and gone. Only the test has heard it.
+fn withheld(members: usize, policy: Policy) -> (World, GroupId, usize, Newcomer) {
+    let (mut world, group, outsider) = with_outsider(members, policy);
+    ask_and_vanish(&mut world, 0, group, outsider);
+    world.relay.fail_over();
+    let newcomer = overheard(&world, outsider);
+    (world, group, outsider, newcomer)
+}
+
+fn admins(people: &[&str]) -> Policy {
+    let admins = people.iter().map(|person| person.to_string()).collect();
+    Policy { add: Who::Admins.into(), admins, ..Policy::default() }
+}
+
+#[test]
+fn another_member_makes_an_addition_whose_asker_has_gone() {
+    let (mut world, group, outsider) = with_outsider(3, Policy::default());
+    let wish = ask_and_vanish(&mut world, 0, group, outsider);
+    world.run(1500);
+    assert_eq!(world.view(outsider, group).status(), Status::Member);
+    world.send(outsider, group, "here");
+    world.verify(group);
+    assert_eq!(world.phones[0].outcome(group, wish), Some(&Outcome::Done { epoch: 2 }));
+    assert_eq!(world.phones[0].heard(group), ["here"]);
+}
+
+#[test]
+fn it_is_made_with_the_one_time_package_that_the_asker_claimed() {
+    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    ask_and_vanish(&mut world, 0, group, outsider);
+    world.run(1500);
+    let stocked = world.requests.iter().find_map(|(from, request)| match &request.kind {
+        Some(Kind::Stock(stock)) if *from == outsider => stock.one_time.first(),
+        _ => None,
+    });
+    let leaf = world.view(outsider, group).keys().unwrap().own_member().encryption_key().to_vec();
+    assert!(stocked.unwrap().windows(leaf.len()).any(|bytes| bytes == leaf));
+}
+
+#[test]
+fn in_an_empty_room_it_waits_for_the_next_member_that_may_add() {
+    let (mut world, group, outsider) = with_outsider(3, admins(&["p0", "p1"]));
+    world.go_offline(1);
+    ask_and_vanish(&mut world, 0, group, outsider);
+    world.run(20_000);
+    assert_eq!(world.view(2, group).epoch(), Some(1));
+    world.go_online(1);
+    world.run(6000);
+    assert_eq!(world.view(outsider, group).status(), Status::Member);
+    world.verify(group);
+}
+
+#[test]
+fn an_asker_that_stays_makes_its_own_addition_and_nobody_else_is_troubled() {
+    let (mut world, group, outsider) = with_outsider(3, Policy::default());
+    let before = world.requests.len();
+    world.grant(1, group, Wish::Add(vec![world.id(outsider)]));
+    world.run(5000);
+    let changes = world.requests[before..].iter();
+    let mut changes =
+        changes.filter(|it| matches!(it.1.kind, Some(Kind::Ask(_) | Kind::Commit(_))));
+    assert!(changes.all(|(phone, _)| *phone == 1));
+    assert_eq!(world.view(0, group).epoch(), Some(2));
+}
+
+#[test]
+fn an_addition_is_believed_only_as_it_was_signed_and_only_by_one_that_may_add() {
+    let (mut world, group, _, newcomer) = withheld(3, admins(&["p0", "p1"]));
+    let spy = world.enrol("spy");
+    world.settle();
+    let key_package = overheard(&world, spy).key_package;
+    let swapped = Newcomer { key_package, ..newcomer.clone() };
+    let addition = Addition { device: world.id(spy), ..newcomer.addition.clone() };
+    let altered = Newcomer { addition, ..swapped.clone() };
+    assert!(!is_fooled(&mut world, 1, group, &swapped));
+    assert!(!is_fooled(&mut world, 1, group, &altered));
+    assert!(!is_fooled(&mut world, 2, group, &newcomer));
+    assert!(is_fooled(&mut world, 1, group, &newcomer), "as a control, the true one is made");
+}
+
+#[test]
+fn an_old_addition_does_not_bring_back_a_device_that_was_removed() {
+    for others_removed in [0, 15, 16] {
+        let (mut world, group, outsider, newcomer) =
+            withheld(3 + others_removed, Policy::default());
+        assert!(is_fooled(&mut world, 1, group, &newcomer));
+        world.grant(1, group, Wish::Remove(vec![world.id(outsider)]));
+        for phone in 3..3 + others_removed {
+            world.grant(1, group, Wish::Remove(vec![world.id(phone)]));
+        }
+        let late = world.enrol("late");
+        world.settle();
+        world.grant(1, group, Wish::Add(vec![world.id(late)]));
+        world.crash(2);
+        for phone in [1, 2, late] {
+            assert!(!is_fooled(&mut world, phone, group, &newcomer), "phone {phone}");
+        }
+    }
+}
+
+#[test]
+fn an_addition_ends_with_its_askers_seat_and_with_the_policy() {
+    let (mut world, group, _, newcomer) = withheld(2, Policy::default());
+    world.grant(1, group, Wish::Remove(vec![world.id(0)]));
+    assert!(!is_fooled(&mut world, 1, group, &newcomer));
+    world.grant(1, group, Wish::Add(vec![world.id(0)]));
+    assert!(!is_fooled(&mut world, 1, group, &newcomer));
+
+    let (mut world, group, _, newcomer) = withheld(2, admins(&["p0", "p1"]));
+    world.grant(1, group, Wish::SetPolicy(admins(&["p1"])));
+    world.grant(1, group, Wish::SetPolicy(admins(&["p0", "p1"])));
+    assert!(!is_fooled(&mut world, 1, group, &newcomer));
+}
+
+#[test]
+fn an_addition_that_was_reported_as_refused_is_never_made() {
+    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    world.intercept = Box::new(|request| {
+        let denial = Reason::NoKeyPackage.because("it has published none");
+        matches!(request.kind, Some(Kind::Claim(_))).then(|| vec![request.about().refuse(denial)])
+    });
+    let outcome = world.grant(0, group, Wish::Add(vec![world.id(outsider)]));
+    assert!(matches!(outcome, Outcome::Refused(denial) if denial.reason == Reason::NoKeyPackage));
+    world.go_offline(0);
+    world.run(5000);
+    assert_eq!(world.view(1, group).members().len(), 2);
+    let newcomer = overheard(&world, outsider);
+    assert!(!is_fooled(&mut world, 1, group, &newcomer));
+}

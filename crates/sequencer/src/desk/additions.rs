@@ -1,0 +1,154 @@
+//! Additions that have been asked for, in case their askers go away before committing them.
+//!
+//! Nearly all are dropped unread, when the asker's own commit comes. One whose asker has gone quiet
+//! is given the key package that the asker claimed, and rides on the next turn, whoever holds it.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hawser_protocol::DeviceId;
+use hawser_protocol::limits::ASK_ADDITIONS;
+use hawser_protocol::rules::Change;
+use hawser_protocol::wire::{Addition, Newcomer};
+
+use super::moves::{Move, Task};
+use super::search::Search;
+use crate::origin::Origin;
+
+/// How long an asker has to claim the key package and ask for a turn.
+const GRACE: Duration = Duration::from_secs(1);
+/// After this long, or this many turns that did not make it, an addition is left to its asker.
+const LIFETIME: Duration = Duration::from_secs(10 * 60);
+const TURNS: u8 = 8;
+/// The most that one group keeps.
+const KEPT: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Additions {
+    kept: Vec<Kept>,
+    search: Search,
+    /// Members that the search has found, and that have not had a turn since.
+    present: Vec<Origin>,
+}
+
+struct Kept {
+    addition: Addition,
+    stage: Stage,
+    until: Instant,
+    turns: u8,
+}
+
+enum Stage {
+    /// Left to its asker until this time.
+    Asked(Instant),
+    Fetching,
+    /// With its key package.
+    Ready(Bytes),
+}
+
+impl Additions {
+    /// Keeps one, in place of any earlier request by its asker for that device.
+    pub(crate) fn add(&mut self, mut addition: Addition, now: Instant) {
+        self.forget(&addition);
+        let own = self.kept.iter().filter(|it| it.addition.asker == addition.asker).count();
+        if own < ASK_ADDITIONS && self.kept.len() < KEPT {
+            // It could otherwise keep a large frame alive.
+            addition.signature = Bytes::copy_from_slice(&addition.signature);
+            let (stage, until) = (Stage::Asked(now + GRACE), now + LIFETIME);
+            self.kept.push(Kept { addition, stage, until, turns: 0 });
+        }
+    }
+
+    pub(crate) fn forget(&mut self, Addition { asker, device, .. }: &Addition) {
+        self.kept.retain(|it| (it.addition.asker, it.addition.device) != (*asker, *device));
+    }
+
+    /// Those whose askers have gone quiet. Each must then be [supplied](Self::supply) or forgotten.
+    pub(crate) fn abandoned(
+        &mut self,
+        is_waiting: impl Fn(DeviceId) -> bool,
+        now: Instant,
+    ) -> Vec<Addition> {
+        self.kept.retain(|it| now < it.until && it.turns < TURNS);
+        let mut abandoned = Vec::new();
+        for Kept { addition, stage, .. } in &mut self.kept {
+            match stage {
+                Stage::Asked(due) if now < *due => {}
+                Stage::Asked(due) if is_waiting(addition.asker) => *due = now + GRACE,
+                Stage::Asked(_) => {
+                    *stage = Stage::Fetching;
+                    abandoned.push(addition.clone());
+                }
+                Stage::Fetching | Stage::Ready(_) => {}
+            }
+        }
+        abandoned
+    }
+
+    pub(crate) fn supply(&mut self, addition: &Addition, key_package: Bytes) {
+        if let Some(kept) = self.kept.iter_mut().find(|it| it.addition == *addition) {
+            kept.stage = Stage::Ready(key_package);
+            self.search = Search::default();
+        }
+    }
+
+    /// When the next asker's time is up.
+    pub(super) fn due(&self) -> Option<Instant> {
+        let due = |it: &Kept| if let Stage::Asked(due) = it.stage { Some(due) } else { None };
+        self.kept.iter().filter_map(due).min()
+    }
+
+    pub(super) fn note_present(&mut self, present: &[Origin]) {
+        if self.ready().next().is_some() {
+            self.present.extend_from_slice(present);
+        }
+    }
+
+    /// What to do about those that are ready, when nobody is waiting to commit.
+    pub(super) fn next(
+        &mut self,
+        can_make: impl Fn(DeviceId, &Addition) -> bool,
+        now: Instant,
+    ) -> Move {
+        let mut present = std::mem::take(&mut self.present);
+        if self.ready().next().is_none() {
+            return Move::Wait(None);
+        }
+        present.retain(|origin| self.ready().any(|it| can_make(origin.device, it)));
+        let holder = present.pop();
+        self.present = present;
+        holder.map_or_else(|| self.search.next(now), |it| Move::Invite(it, Task::Add))
+    }
+
+    /// Those that are ready and `suit` a turn, which they are then taken to have had.
+    pub(super) fn hand(&mut self, suit: impl Fn(&Addition) -> bool) -> Vec<Newcomer> {
+        let mut newcomers = Vec::new();
+        for Kept { addition, stage, turns, .. } in &mut self.kept {
+            if let Stage::Ready(key_package) = stage
+                && suit(addition)
+            {
+                *turns += 1;
+                let (addition, key_package) = (addition.clone(), key_package.clone());
+                newcomers.push(Newcomer { addition, key_package });
+            }
+        }
+        newcomers
+    }
+
+    /// Drops those that a commit has carried out, or made void.
+    pub(super) fn prune(&mut self, change: &Change) {
+        let is_in = |list: &[DeviceId], device| list.binary_search(&device).is_ok();
+        self.kept.retain(|&Kept { addition: Addition { asker, device, .. }, .. }| {
+            let rekeyed = asker == change.committer
+                || [&change.updated, &change.reseated].iter().any(|list| is_in(list, asker));
+            !(rekeyed
+                || change.policy.is_some()
+                || is_in(&change.removed, asker)
+                || is_in(&change.added, device))
+        });
+    }
+
+    fn ready(&self) -> impl Iterator<Item = &Addition> {
+        self.kept.iter().filter(|it| matches!(it.stage, Stage::Ready(_))).map(|it| &it.addition)
+    }
+}

@@ -1,0 +1,53 @@
+//! Getting the additions whose askers have gone quiet ready for another member's turn.
+
+use bytes::Bytes;
+use hawser_protocol::rules::judge_addition;
+use hawser_protocol::wire::Addition;
+use hawser_protocol::{Denial, GroupId};
+
+use super::Sequencer;
+use crate::history::Stream;
+use crate::output::{Output, Purpose, Ticket};
+use crate::trees::Tree;
+
+impl Sequencer {
+    /// Judges each addition that has been abandoned, and looks for its key package.
+    pub(super) fn adopt_additions(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
+        let now = self.now;
+        for addition in self.desk(group)?.abandoned_additions(now.instant) {
+            let Addition { asker, device, claim, .. } = addition;
+            if judge_addition(&tree.public, &addition).is_err() {
+                self.desk(group)?.additions.forget(&addition);
+                continue;
+            }
+            let claimed = self.state.device(device).map(|it| it.claimed(asker, claim, now.wall_ms));
+            match claimed.flatten() {
+                Some(number) => self.out.push_back(Output::Read {
+                    ticket: Ticket(Purpose::Addition { group, addition, number }),
+                    shard: self.state.layout.device_shard(device),
+                    stream: Stream::KeyPackages(device),
+                    from: number,
+                }),
+                None => self.supply_addition(group, &addition, None),
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives an addition the one-time package that its asker claimed, or else the last resort. So it
+    /// takes none from the shelf, and nobody can use up another's share.
+    pub(super) fn supply_addition(
+        &mut self,
+        group: GroupId,
+        addition: &Addition,
+        one_time: Option<Bytes>,
+    ) {
+        let Ok((desk, state)) = self.desk_and_state(group) else { return };
+        let device = state.active(addition.device).ok();
+        let package = device.map(|device| one_time.unwrap_or_else(|| device.last_resort.clone()));
+        match package.filter(|package| !package.is_empty()) {
+            Some(package) => desk.additions.supply(addition, package),
+            None => desk.additions.forget(addition),
+        }
+    }
+}
