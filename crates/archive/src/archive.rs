@@ -2,7 +2,7 @@
 
 mod blobs;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 
@@ -218,7 +218,20 @@ impl Archive {
     /// Reads a stream's records numbered `from` and up, as far as this node has applied them.
     /// A page holds at most `max_bytes` of data, unless its only record is larger.
     pub fn read(&mut self, shard: ShardId, stream: Stream, from: u64, max_bytes: usize) -> Read {
-        let query = Query { shard, stream, span: Span::From { number: from, max_bytes } };
+        self.read_through(shard, stream, from..=u64::MAX, max_bytes)
+    }
+
+    /// The same, for a reader that needs no record after these. It may be given some, but none
+    /// is fetched for their sake.
+    pub fn read_through(
+        &mut self,
+        shard: ShardId,
+        stream: Stream,
+        numbers: RangeInclusive<u64>,
+        max_bytes: usize,
+    ) -> Read {
+        let (number, through) = numbers.into_inner();
+        let query = Query { shard, stream, span: Span::From { number, through, max_bytes } };
         self.reads.start(query, &mut self.fetches, &mut self.context)
     }
 

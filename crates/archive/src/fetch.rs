@@ -2,7 +2,8 @@
 //!
 //! A try asks the region's keeper; or the holders of the plain rows, and if one fails, as many others
 //! as decoding needs. Only bytes that match the extent's checksum leave here. Everyone who wants
-//! the same extent shares one fetch, and the bytes in flight are bounded.
+//! the same extent shares one fetch, and the bytes in flight are bounded. Fetches that must wait do so
+//! in two queues, which take turns, so that a Welcome is not behind everybody's month of messages.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -27,8 +28,8 @@ const TRIES: u32 = 4;
 /// The wait after the first failed try. It doubles.
 const BACKOFF: Duration = Duration::from_millis(250);
 
-/// A small fetch counts as this large, which bounds the number in flight.
-const LEAST_COST: usize = 16 << 10;
+/// The most fetches in flight, however small.
+const AT_ONCE: usize = 4096;
 
 /// Copying and checking this much takes less time than handing it to a worker.
 const INLINE_BYTES: u32 = 64 << 10;
@@ -45,12 +46,23 @@ pub(crate) enum Failure {
 #[derive(Default)]
 pub(crate) struct Fetches {
     fetches: BTreeMap<Extent, Fetch>,
-    queued: VecDeque<Extent>,
+    /// By [`Errand`], and which of them gave the last fetch.
+    queued: [VecDeque<Extent>; 2],
+    turn: usize,
+    admitted: usize,
     admitted_bytes: usize,
     /// For each transfer: its fetch, band and position.
     transfers: BTreeMap<u64, (Extent, usize, u16)>,
     resting: BTreeMap<Extent, Duration>,
     ended: VecDeque<(Extent, Result<Bytes, Failure>)>,
+}
+
+/// What a fetch is part of.
+#[derive(Clone, Copy)]
+pub(crate) enum Errand {
+    /// A read that needs only a few.
+    Short,
+    Long,
 }
 
 #[derive(Default)]
@@ -81,15 +93,11 @@ struct Search {
     silent: usize,
 }
 
-fn cost(extent: &Extent) -> usize {
-    LEAST_COST.max(extent.length as usize)
-}
-
 impl Fetches {
     /// Makes sure that [`Self::poll`] will give this extent.
-    pub(crate) fn want(&mut self, extent: Extent) {
+    pub(crate) fn want(&mut self, extent: Extent, errand: Errand) {
         self.fetches.entry(extent).or_insert_with(|| {
-            self.queued.push_back(extent);
+            self.queued[errand as usize].push_back(extent);
             Fetch::default()
         });
     }
@@ -100,15 +108,25 @@ impl Fetches {
         context: &mut Context,
     ) -> Option<(Extent, Result<Bytes, Failure>)> {
         while self.admitted_bytes < context.config.fetch_bytes.max(1)
-            && let Some(extent) = self.queued.pop_front()
+            && self.admitted < AT_ONCE
+            && let Some(extent) = self.dequeue()
         {
-            self.admitted_bytes += cost(&extent);
+            self.admitted += 1;
+            self.admitted_bytes += extent.length as usize;
             self.begin(extent, context);
         }
         let (extent, bytes) = self.ended.pop_front()?;
         self.fetches.remove(&extent);
-        self.admitted_bytes -= cost(&extent);
+        self.admitted -= 1;
+        self.admitted_bytes -= extent.length as usize;
         Some((extent, bytes))
+    }
+
+    fn dequeue(&mut self) -> Option<Extent> {
+        (0..2).find_map(|_| {
+            self.turn ^= 1;
+            self.queued[self.turn].pop_front()
+        })
     }
 
     pub(crate) fn tick(&mut self, context: &mut Context) {

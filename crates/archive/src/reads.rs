@@ -8,12 +8,15 @@ use crate::{
     cache::Cache,
     config::Config,
     context::Context,
-    fetch::Fetches,
+    fetch::{Errand, Fetches},
     ids::Extent,
     output::Output,
     page::{Page, Read, Ticket, Unavailable},
     walk::{self, Query},
 };
+
+/// A read that needs no more fetches than this is a short one.
+const FEW: usize = 8;
 
 pub(crate) struct Reads {
     cache: Cache<Extent>,
@@ -131,10 +134,11 @@ impl Reads {
         fetches: &mut Fetches,
     ) {
         read.awaited = needs.len();
+        let errand = if needs.len() <= FEW { Errand::Short } else { Errand::Long };
         self.pending.insert(ticket, read);
         for extent in needs {
             self.waiters.entry(extent).or_default().push(ticket);
-            fetches.want(extent);
+            fetches.want(extent, errand);
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     config::Config,
     context::Context,
     control::Control,
-    fetch::{Failure, Fetches},
+    fetch::{Errand, Failure, Fetches},
     format,
     fragment::{Content, Fragment},
     ids::{Extent, NodeId, SegmentId, ShardId},
@@ -302,7 +302,7 @@ impl Steward {
             let mut placement = Placement::new(segment, purpose, manifest);
             match context.segment(segment).map(|(_, bytes)| bytes.clone()) {
                 Some(bytes) => placement.fetched(bytes, context),
-                None => fetches.want(content.whole(segment)),
+                None => fetches.want(content.whole(segment), Errand::Long),
             }
             self.placements.insert(segment, placement);
         }

@@ -25,7 +25,7 @@ pub(crate) struct Query {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Span {
-    From { number: u64, max_bytes: usize },
+    From { number: u64, through: u64, max_bytes: usize },
     Last { at_most: u64 },
 }
 
@@ -38,8 +38,8 @@ pub(crate) fn walk(
     let floor = shard.catalog().floor();
     let mut walk = Walk { query, shard, floor, load, page: Page::default(), needs: Vec::new() };
     match query.span {
-        Span::From { number, max_bytes } => {
-            walk.forward(&mut Budget { from: number, bytes: max_bytes, runs: MAX_RUNS });
+        Span::From { number, through, max_bytes } => {
+            walk.forward(&mut Budget { from: number, through, bytes: max_bytes, runs: MAX_RUNS });
         }
         Span::Last { at_most } => walk.last(at_most),
     }
@@ -60,9 +60,10 @@ struct Walk<'a> {
     needs: Vec<Extent>,
 }
 
-/// Where a forward walk starts, and how much more it may take.
+/// Where a forward walk starts and may end, and how much more it may take.
 struct Budget {
     from: u64,
+    through: u64,
     bytes: usize,
     runs: usize,
 }
@@ -93,7 +94,7 @@ impl Walk<'_> {
                 continue;
             }
             let begun = !(self.page.records.is_empty() && self.needs.is_empty());
-            if begun && (budget.bytes == 0 || budget.runs == 0) {
+            if begun && (budget.bytes == 0 || budget.runs == 0 || pointer.first > budget.through) {
                 return Err(Full);
             }
             match self.load(&pointer) {

@@ -1,5 +1,6 @@
 //! What the sequencer asks of its node.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,8 +24,8 @@ pub enum Output {
     Publish(Published),
     /// Tell a device, wherever it is connected. Losing this costs only a retry.
     Notify { to: Origin, notice: Box<Notice> },
-    /// Read a stream from this number on, and answer with `handle_read`, whatever happens.
-    Read { ticket: Ticket, shard: ShardId, stream: Stream, from: u64 },
+    /// Read these items of a stream, and answer with `handle_read`, whatever happens.
+    Read { ticket: Ticket, shard: ShardId, stream: Stream, numbers: RangeInclusive<u64> },
     /// Run this off the node's thread, and answer with `handle_done`.
     Job(Job),
     /// Ask every node, this one included, for a sample of the devices that are following this

@@ -86,8 +86,12 @@ impl Host {
                 assert!(items.last_key_value().is_none_or(|(last, _)| *last < number));
                 items.insert(number, (time_ms, bytes));
             }
-            Output::Read { ticket, stream, from, .. } => {
-                let items = self.history.get(&stream).into_iter().flat_map(|it| it.range(from..));
+            Output::Read { ticket, stream, numbers, .. } => {
+                let items = self
+                    .history
+                    .get(&stream)
+                    .into_iter()
+                    .flat_map(|it| it.range(numbers.start()..));
                 let page = items.map(|(number, (_, bytes))| (*number, bytes.clone()));
                 self.sequencer.handle_read(self.now, ticket, page.take(self.page_items).collect());
             }

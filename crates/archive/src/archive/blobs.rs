@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::Archive;
 use crate::{
     blob::{Blob, BlobName},
+    fetch::Errand,
     fragment::Content,
     ids::{Extent, SegmentId, ShardId},
     output::Output,
@@ -39,7 +40,7 @@ impl Archive {
         match self.stored(shard, name).last() {
             Some((segment, _, content)) => {
                 self.blob_reads.insert(content.whole(segment), name);
-                self.fetches.want(content.whole(segment));
+                self.fetches.want(content.whole(segment), Errand::Long);
             }
             None => self.context.outbox.push(Output::BlobRead { name, result: Err(Unavailable) }),
         }

@@ -122,3 +122,45 @@ fn a_record_over_the_limit_has_a_page_to_itself() {
     let question = Question { ask: Ask::From { number: 0, max_bytes: 10 }, ..from_start(0) };
     assert_eq!(world.answer(&question).unwrap().records.len(), 1);
 }
+
+/// Stream 0 has one record of 300 bytes in each of 100 segments, and stream 2 has one in all.
+/// A node has 4 KiB in flight at most.
+fn scattered(seed: u64) -> World {
+    let mut world =
+        World::new(5, 1, Config { seal_bytes: 1, fetch_bytes: 4096, ..uncached() }, seed);
+    for n in [0; 100].into_iter().chain([2]) {
+        world.append(SHARD, &[(stream(n), 300)]);
+        world.cluster.run_for(seconds(1) / 3);
+    }
+    world.store_all();
+    world
+}
+
+#[test]
+fn small_runs_are_fetched_side_by_side_however_little_may_be_in_flight() {
+    let mut world = scattered(11);
+    let Read::Pending(ticket) = world.ask(&from_start(0)) else { panic!("nothing is cached") };
+    world.cluster.run_for(seconds(2));
+    assert_eq!(world.collect(&from_start(0), ticket).unwrap().unwrap().records.len(), 100);
+}
+
+#[test]
+fn a_short_read_does_not_wait_for_a_long_one() {
+    let mut world = scattered(12);
+    world.ask(&from_start(0));
+    while world.total(fetches) < 20 {
+        world.cluster.run_for(seconds(1) / 100);
+    }
+    world.answer(&from_start(2)).unwrap();
+    assert!(world.total(fetches) < 70, "{}", world.total(fetches));
+}
+
+#[test]
+fn nothing_is_fetched_beyond_the_last_record_that_is_needed() {
+    let mut world = scattered(13);
+    let read = world.cluster.archive(NodeId(0)).read_through(SHARD, stream(0), 0..=4, 1 << 20);
+    let Read::Pending(ticket) = read else { panic!("nothing is cached") };
+    world.cluster.run_for(seconds(2));
+    assert_eq!(world.collect(&from_start(0), ticket).unwrap().unwrap().records.len(), 5);
+    assert_eq!(world.total(fetches), 5 + 1, "their runs, and the index page");
+}

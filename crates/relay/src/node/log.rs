@@ -86,8 +86,8 @@ impl Node {
                     }
                 }
                 Output::Notify { to, notice } => self.notify(to, *notice),
-                Output::Read { ticket, shard, stream, from } => {
-                    self.read(shard, stream, from, Reader::Sequencer(ticket));
+                Output::Read { ticket, shard, stream, numbers } => {
+                    self.read(shard, stream, numbers, Reader::Sequencer(ticket));
                 }
                 Output::Job(job) => {
                     self.stats.sequencing_jobs += 1;

@@ -200,7 +200,7 @@ impl Node {
             Command::Read { gateway, group, from } => {
                 let shard = self.settings.layout.group_shard(group);
                 let reader = Reader::Gateway { gateway, group, from };
-                self.read(shard, Stream::Records(group), from, reader);
+                self.read(shard, Stream::Records(group), from..=u64::MAX, reader);
             }
             Command::Present { asker, group, callers } => {
                 _ = self.send(NodeId(asker as u16), Datagram::Present(group, callers));

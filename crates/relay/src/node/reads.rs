@@ -1,5 +1,7 @@
 //! Answering what gateways and the sequencer ask about the past.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use hawser_archive::{Read, ShardId, Unavailable};
 use hawser_protocol::GroupId;
@@ -38,13 +40,19 @@ impl Node {
         }
     }
 
-    pub(super) fn read(&mut self, shard: u16, stream: Stream, from: u64, reader: Reader) {
+    pub(super) fn read(
+        &mut self,
+        shard: u16,
+        stream: Stream,
+        numbers: RangeInclusive<u64>,
+        reader: Reader,
+    ) {
         let max_bytes = match stream {
             Stream::Records(_) => PAGE_BYTES,
             Stream::Epochs(_) => REPLAY_BYTES,
             Stream::Welcomes(_) | Stream::Checkpoints(_) | Stream::KeyPackages(_) => 1,
         };
-        match self.archive.read(ShardId(shard), archived(stream), from, max_bytes) {
+        match self.archive.read_through(ShardId(shard), archived(stream), numbers, max_bytes) {
             Read::Ready(page) => self.answer_read(reader, Ok(page)),
             Read::Pending(ticket) => drop(self.readers.insert(ticket, reader)),
         }

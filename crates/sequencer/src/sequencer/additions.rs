@@ -26,7 +26,7 @@ impl Sequencer {
                     ticket: Ticket(Purpose::Addition { group, addition, number }),
                     shard: self.state.layout.device_shard(device),
                     stream: Stream::KeyPackages(device),
-                    from: number,
+                    numbers: number..=number,
                 }),
                 None => self.supply_addition(group, &addition, None),
             }

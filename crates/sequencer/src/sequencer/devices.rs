@@ -183,7 +183,7 @@ impl Sequencer {
                     ticket: Ticket(Purpose::KeyPackage { to, about, device, number }),
                     shard: self.state.layout.device_shard(device),
                     stream: Stream::KeyPackages(device),
-                    from: number,
+                    numbers: number..=number,
                 });
             }
         }

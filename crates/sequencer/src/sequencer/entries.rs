@@ -38,7 +38,7 @@ impl Sequencer {
         self.out.push_back(Output::Read {
             shard: self.state.layout.group_shard(about.group),
             stream: Stream::Welcomes(about.group),
-            from: tree.epoch(),
+            numbers: tree.epoch()..=tree.epoch(),
             ticket: Ticket(Purpose::Welcome { to, about, tree }),
         });
     }

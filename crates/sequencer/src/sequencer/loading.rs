@@ -76,17 +76,19 @@ impl Sequencer {
     /// Reads what the load still lacks, or replays it.
     fn load_on(&mut self, group: GroupId, epoch: u64) {
         let Some(load) = self.loads.get_mut(&(group, epoch)) else { return };
-        let (stream, from) = match load.base.take_if(|_| load.reached == epoch) {
+        let (stream, numbers) = match load.base.take_if(|_| load.reached == epoch) {
             Some(base) => {
                 let commits = std::mem::take(&mut load.commits);
                 return self.start(Work::Replay { group, epoch, base, commits });
             }
-            None if load.base.is_none() => (Stream::Checkpoints(group), load.checkpoint),
-            None => (Stream::Epochs(group), load.reached + 1),
+            None if load.base.is_none() => {
+                (Stream::Checkpoints(group), load.checkpoint..=load.checkpoint)
+            }
+            None => (Stream::Epochs(group), load.reached + 1..=epoch),
         };
         let shard = self.state.layout.group_shard(group);
         let ticket = Ticket(Purpose::Tree { group, epoch });
-        self.out.push_back(Output::Read { ticket, shard, stream, from });
+        self.out.push_back(Output::Read { ticket, shard, stream, numbers });
     }
 
     pub(super) fn load_read(&mut self, group: GroupId, epoch: u64, items: Vec<(u64, Bytes)>) {
