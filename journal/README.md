@@ -18,6 +18,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The gate runs before the append, on the leader's own tip](gate-before-append.md)
 - [The gate takes messages from the last few epochs](a-short-window.md)
 - [A removal is a signed request, not an MLS proposal](removals-are-warrants.md)
+- [An addition outlasts its asker's connection](additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](offline-authority.md)
 - [Every client speaks protobuf over WebSocket over TLS](one-protocol-for-every-client.md)
 - [Public trees live in history, not in the replicated state](trees-in-history.md)

@@ -61,9 +61,6 @@ No seed forked a log. The first 15,000 destroyed no record on the relay either, 
 ## Still open
 An idle phone that no living relay has answered still waits up to 24 s at each closed port, after two minutes of outage.
 
-One seed in 15,000, and later one in 120,000, did not drain in 90 s. With 1 KiB segments and 4 KiB fetched at a time, each seat that a returning device
-entered took 12 s or more. It was still making progress, and the cause has not been confirmed.
-
 ## Where the simulator was wrong
 Its first rules failed runs that were right, and were changed:
 - The last member was refused a leave, for a stated reason. It can leave now, and that allowance is gone.
@@ -105,6 +102,8 @@ before the device entered a later seat, and one that the device was offered is e
 - **Another cold start waited for ever** (55610871101609 on `6dcc5b5`). A node that was being removed held a shard's best log, so all waited for
   it to summon them. An emptied node knew that it was removed, had no log to show that it still voted, and so kept no link to it. Reports
   now name such nodes, and whoever hears one links to them until it is up to date.
+- **A returning device took 12 s for each seat** (818300700 on `c43c1a5`). Its node fetched one small run at a time, in one queue, and
+  most were not needed. [Three changes](streams-are-trees-in-the-archive.md#when-fetches-have-to-queue) took that drain from 100 s to 11.
 
 ## Wrong guesses
 - I blamed the silent links on a round trip measured across a jump of days. The estimate was capped all along.

@@ -40,3 +40,20 @@ it runs in the background. Streams for each device are not in these figures: abo
 So the cost is one small fetch for each segment *in which the group spoke*, about 128 side by side. If "a few
 reads" must mean a few disk reads for hundreds of scattered messages, this misses it. The way there is to
 gather a quiet stream's small runs into a later segment.
+
+## When fetches have to queue
+
+Simulator seed 818300700 did not drain in 90 s. We had blamed reads that walk one segment after another, and meant to prefetch. A log of
+each fetch showed that the walks did ask for up to 68 runs at once, and that the time went elsewhere:
+
+| Cause | Change | The seed's drain, with that alone |
+|---|---|---|
+| | None | 100 s |
+| Each fetch counted as 16 KiB, to bound their number. With room for 4 KiB they went singly, at 125 ms each. | Bytes and number have a limit each. The defaults behave as before. | 19.5 s |
+| To replay a few commits, a read fetched every later one too, up to 128 runs. | A read says where it may stop. | 66 s |
+| A Welcome's one fetch waited 8 s behind other readers' hundred. | Reads of up to 8 fetches have a queue of their own, and the two take turns. | 89 s |
+| | All three | 11 s |
+
+These are virtual seconds, on `c43c1a5` with the changes switched on as the faults end, so that each run drains the same history. The
+last two apply at any size. With the first two in place the third gained nothing here (11.25 s against 11.0); it is for a node whose 4,096 fetches are all
+in use. A reader whose seat has ended still has a whole page fetched, as pages are shared.

@@ -43,6 +43,7 @@ fn every_promise_holds_under_every_fault() {
         "recovery: a segment is coded afresh",
         "recovery: a segment is repaired",
         "recovery: a snapshot comes from a peer",
+        "recovery: an addition is handed to another member",
         "recovery: the dead are declared, to release a cold start",
         "relay: a reader falls behind",
         "run: records found expired at the end",

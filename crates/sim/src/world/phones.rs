@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use hawser_client::{Batch, Config, Device, Event};
 use hawser_mls::rand_core::SeedableRng;
+use hawser_protocol::Terms;
 use hawser_protocol::wire::{Invitation, Message, RelayFrame, notice::Kind};
-use hawser_protocol::{GroupId, Terms};
 use rand_chacha::ChaCha20Rng;
 
 use super::{Alarm, PhoneStep, World};
@@ -149,7 +148,18 @@ impl World {
             }
             PhoneStep::Frame(link, frame) => {
                 let Some(link) = self.links.get(&link) else { return Ok(()) };
-                phone.diary.offers.extend(seats_offered(&frame));
+                let notices = RelayFrame::decode(frame.clone()).expect("a gateway made it").notices;
+                for notice in notices.into_iter().filter_map(|notice| notice.kind) {
+                    match notice {
+                        Kind::Seat(seat) => {
+                            _ = phone.diary.offers.insert((seat.group, seat.record))
+                        }
+                        Kind::Turn(turn) if !turn.newcomers.is_empty() => {
+                            self.coverage.hit("recovery: an addition is handed to another member");
+                        }
+                        _ => {}
+                    }
+                }
                 phone.device.handle_frame(link.id, frame, now_ms);
             }
             PhoneStep::Reset(link) => {
@@ -207,12 +217,4 @@ impl World {
     fn phone_ms(&self, phone: usize) -> u64 {
         self.true_ms().saturating_add_signed(self.phones[phone].clock_ms)
     }
-}
-
-fn seats_offered(frame: &Bytes) -> impl Iterator<Item = (GroupId, u64)> {
-    let notices = RelayFrame::decode(frame.clone()).expect("a gateway made it").notices;
-    notices.into_iter().filter_map(|notice| match notice.kind? {
-        Kind::Seat(seat) => Some((seat.group, seat.record)),
-        _ => None,
-    })
 }
