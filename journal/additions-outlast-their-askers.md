@@ -36,6 +36,9 @@ An old Removal can only shut someone out. An old Addition could let someone in, 
   a refusal. A failed addition thus costs a commit.
 - **Empty a device's shelf through other members,** which a hostile member could too if holders claimed for themselves. They are given the package that the asker claimed.
 
+The simulator caught what that brought, before it shipped. An asker came back with its Claim unanswered, after the device had been added and removed,
+and repeated the Claim for a second wish. It got the spent package, and the Welcome would not open. A commit that adds a device now ends any open Claim for it.
+
 ## Measured
 
 That seed now stalls for 2.6 s. [reliability.md](../docs/reliability.md#under-load-on-one-machine) has the other runs.

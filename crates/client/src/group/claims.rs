@@ -14,10 +14,10 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Addition, Claim, Lookup};
 use hawser_protocol::{Denial, DeviceId};
 
-use super::member::Member;
 use super::wishes::{Targets, Wishes};
 use crate::context::Scope;
 use crate::repeat::Repeat;
+use crate::roster::Roster;
 
 /// The most questions that are unanswered at once.
 const OPEN: usize = 128;
@@ -91,25 +91,29 @@ impl Claims {
     pub(super) fn additions(
         &mut self,
         wishes: &Wishes,
-        member: &Member,
+        roster: &Roster,
+        keys: &hawser_mls::Group,
         cx: &Scope,
     ) -> Vec<Addition> {
-        let (identity, roster) = (&cx.device.identity, &member.roster);
+        let identity = &cx.device.identity;
         self.standing.retain(|device, _| {
             roster.policy().may_add_others(identity.person())
-                && !self.denied.contains_key(device)
                 && wishes.additions().any(|targets| targets.devices.contains(device))
         });
         let untold = self.standing.iter_mut().filter(|(_, (_, told))| !told);
         let sign = |(device, (claim, told)): (&DeviceId, &mut (u64, bool))| {
             *told = true;
-            let key = member.keys.own_member().encryption_key();
-            Addition { claim: *claim, ..identity.addition(cx.group, roster.epoch(), *device, key) }
+            let leaf_key = keys.own_member().encryption_key();
+            Addition {
+                claim: *claim,
+                ..identity.addition(cx.group, roster.epoch(), *device, leaf_key)
+            }
         };
         untold.map(sign).collect()
     }
 
     pub(super) fn deny(&mut self, device: DeviceId, denial: Denial) {
+        self.spend(&[device]);
         self.denied.insert(device, denial);
     }
 
@@ -133,9 +137,7 @@ impl Claims {
     }
 
     pub(super) fn hold(&mut self, device: DeviceId, package: KeyPackage) {
-        if !self.is_denied(&device) {
-            self.packages.insert(device, package);
-        }
+        self.packages.insert(device, package);
     }
 
     /// Notes an expired package, and returns whether it is this device's first.
@@ -143,13 +145,14 @@ impl Claims {
         self.excused.insert(device)
     }
 
-    /// These devices' packages may have been used, so they must not be used again.
+    /// These devices' packages may have been used, so they must not be used again. That goes for
+    /// one that has not come yet, as the relay may have given it to another member with an Addition.
     pub(super) fn spend(&mut self, devices: &[DeviceId]) {
-        if !(self.packages.is_empty() && self.denied.is_empty()) {
-            for device in devices {
-                self.packages.remove(device);
-                self.denied.remove(device);
-            }
+        self.open.retain(|_, it| !matches!(it, Question::Package(of) if devices.contains(of)));
+        for device in devices {
+            self.packages.remove(device);
+            self.standing.remove(device);
+            self.denied.remove(device);
         }
     }
 

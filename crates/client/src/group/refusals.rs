@@ -39,10 +39,10 @@ impl Group {
     /// Gives up adding a device, though not before any Addition for it has been taken back.
     pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
         let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.person());
-        self.claims.spend(&[device]);
         if self.roster().is_some_and(may_sign) {
             self.claims.deny(device, denial);
         } else {
+            self.claims.spend(&[device]);
             self.wishes.give_up(device, &denial, cx);
         }
     }

@@ -88,7 +88,7 @@ impl Group {
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.footing.copied && self.outbox.first().is_some());
-        let additions = self.claims.additions(&self.wishes, member, cx);
+        let additions = self.claims.additions(&self.wishes, &member.roster, &member.keys, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         agenda.remove.extend(member.revoked(cx));
         if let Some(turn) = turn {

@@ -1,6 +1,6 @@
 //! An addition outlasts its asker's connection, and nothing else.
 
-use hawser_client::{Outcome, Status, Wish, WishId};
+use hawser_client::{GroupEvent, Outcome, Status, Wish, WishId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Addition, Newcomer, Policy, Reason, Turn, Who, request::Kind};
 
@@ -181,4 +181,20 @@ fn an_addition_that_was_reported_as_refused_is_never_made() {
     assert_eq!(world.view(1, group).members().len(), 2);
     let newcomer = overheard(&world, outsider);
     assert!(!is_fooled(&mut world, 1, group, &newcomer));
+}
+
+#[test]
+fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_wish() {
+    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    let device = world.id(outsider);
+    ask_and_vanish(&mut world, 0, group, outsider);
+    world.run(1500);
+    world.grant(1, group, Wish::Remove(vec![device]));
+    world.wish(0, group, Wish::Add(vec![device]));
+    world.go_online(0);
+    world.settle();
+    world.send(1, group, "again");
+    world.verify(group);
+    assert_eq!(world.phones[outsider].heard(group), ["again"]);
+    assert!(!world.phones[outsider].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
 }
