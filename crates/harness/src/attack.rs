@@ -21,6 +21,9 @@ use crate::cast::Names;
 
 /// For each crowd, besides one leaver and one removed member of each named group.
 const UNNAMED_VICTIMS: usize = 8;
+/// In a named group up to this size, each request has a victim. A message that races one removal
+/// may miss every other.
+const SMALL_GROUP: usize = 50;
 /// Later commits are tried until this many decryptions have failed, which takes about a second.
 const GUESSES: usize = 20_000;
 
@@ -69,8 +72,9 @@ pub(crate) fn recruit(plan: &Plan, part: Part, names: &Names) -> HashMap<DeviceI
         let stays = |member: &&DeviceId| {
             ours.contains(&member.0) && plan.seated(**member, number, plan.start(), plan.limit())
         };
+        let is_small = group.name.is_some() && group.founders.len() <= SMALL_GROUP;
         if (group.name.is_some() || unnamed < UNNAMED_VICTIMS)
-            && cases.insert((number, request.change.kind() as u8))
+            && (cases.insert((number, request.change.kind() as u8)) || is_small)
             && let Some(&witness) = group.founders.iter().find(stays)
         {
             unnamed += usize::from(group.name.is_none());
