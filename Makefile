@@ -20,11 +20,37 @@ web: setup
 setup:
 	@scripts/setup
 
+# Tests of real processes mostly wait, so a large machine runs the rest beside them, at a priority
+# that cannot starve them. A small one takes the lanes in turn.
+LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 4 || echo 1)
+TEST_LANES := lane-runs lane-relays lane-cores lane-browser lane-lint
+.PHONY: test-build $(TEST_LANES)
+# Every lane selects all crates, as fewer would be built again with other features. Cargo must not
+# take the number of lanes for its own limit.
+CARGO_TEST := MAKEFLAGS= cargo test --workspace --locked --features planted-bugs
+SUITES := $(notdir $(basename $(wildcard crates/*/tests/*.rs)) \
+	$(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs)))
+
 ## test: formatting, lints and every test
 test: setup
-	$(MAKE) -j2 lint web
-	cargo test --workspace --locked --features planted-bugs
+	@$(MAKE) -j$(LANES) $(if $(filter-out 1,$(LANES)),$(if $(filter output-sync,$(.FEATURES)),-O)) $(TEST_LANES)
+
+test-build:
+	$(CARGO_TEST) --no-run --lib --bins --tests --examples
+
+lane-runs lane-relays: lane-%: test-build
+	$(CARGO_TEST) --test $*
+
+lane-cores: test-build
+	nice -n 19 env $(CARGO_TEST) --lib --bins $(addprefix --test=,$(filter-out runs relays,$(SUITES)))
+	nice -n 19 env $(CARGO_TEST) --doc
+
+lane-browser: web lane-relays
 	@$(BROWSER_TESTS)
+
+# Clippy locks the build directory, so it lets the other lanes start first.
+lane-lint: lane-relays
+	@MAKEFLAGS= nice -n 19 $(MAKE) lint
 
 ## test-web: only the web app's tests, in Chromium against real relays
 test-web: web
