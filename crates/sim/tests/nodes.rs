@@ -46,33 +46,47 @@ fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
     Node::new(now, settings, hardware.boot(config).unwrap(), 1 + (u64::from(id) << 32))
 }
 
-/// The node's disk takes its log, but never finishes a snapshot.
+/// The node's disk takes its log, but finishes a snapshot only when it is told to.
 #[test]
-fn snapshots_do_not_pile_up_behind_a_slow_disk() {
+fn snapshots_do_not_pile_up_behind_a_slow_disk_and_the_next_needs_no_new_entry() {
     let mut hardware = Hardware::new(1, |_, _| Duration::ZERO);
     let mut now = Now { instant: hardware.now(), wall_ms: 1 << 40 };
     let mut node = boot(&mut hardware, 0, 1, now);
-    let (files, mut snapshots) = (hawser_archive::SimDisk::default(), 0);
-
-    // Each hour's sweep calls for a snapshot.
-    for _ in 0..1000 {
-        now.instant += Duration::from_millis(100);
-        now.wall_ms += 3_600_000;
-        node.cluster_mut().handle_timeout(now.instant);
-        node.handle_time(now);
-        node.advance().unwrap();
-        while let Some(job) = node.poll_job() {
-            node.handle_done(job.run(&files));
-        }
-        while let Some(job) = node.cluster_mut().poll_job(now.instant) {
-            match job {
-                Job::Write(_) => node.cluster_mut().handle_done(now.instant, Done::Written),
-                _ => snapshots += 1,
+    let files = hawser_archive::SimDisk::default();
+    let mut run = |node: &mut Node, steps, step_ms| {
+        let mut snapshots = Vec::new();
+        for _ in 0..steps {
+            now.instant += Duration::from_millis(100);
+            now.wall_ms += step_ms;
+            node.cluster_mut().handle_timeout(now.instant);
+            node.handle_time(now);
+            node.advance().unwrap();
+            while let Some(job) = node.poll_job() {
+                node.handle_done(job.run(&files));
+            }
+            while let Some(job) = node.cluster_mut().poll_job(now.instant) {
+                match job {
+                    Job::Write(_) => node.cluster_mut().handle_done(now.instant, Done::Written),
+                    Job::SaveSnapshot { shard, index, .. } => {
+                        snapshots.push(Done::SnapshotSaved { shard, index });
+                    }
+                    Job::DropSnapshots { .. } => {}
+                    Job::LoadSnapshot { .. } => unreachable!("it has no peer"),
+                }
             }
         }
-    }
+        (snapshots, now.instant)
+    };
+
+    // Each hour's sweep calls for a snapshot.
+    let (mut snapshots, _) = run(&mut node, 1000, 3_600_000);
     assert!(node.stats().entries > 10, "{:?}", node.stats());
-    assert_eq!(snapshots, 1);
+    assert_eq!(snapshots.len(), 1);
+
+    let ((more, instant), entries) = (run(&mut node, 50, 100), node.stats().entries);
+    assert!(more.is_empty());
+    node.cluster_mut().handle_done(instant, snapshots.remove(0));
+    assert_eq!((run(&mut node, 10, 100).0.len(), node.stats().entries), (1, entries));
 }
 
 /// Such a leader waits for its log to be idle, so the marks of lookups must not keep it busy.

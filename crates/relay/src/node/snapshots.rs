@@ -15,6 +15,8 @@ use crate::link::Update;
 /// How far one shard is towards its next snapshot.
 #[derive(Default)]
 pub(super) struct Schedule {
+    /// The last entry that was applied since a restore.
+    applied: Option<u64>,
     /// Bytes applied since the last capture.
     log_bytes: usize,
     /// The size of the last snapshot. Saving one for less log than that would not pay.
@@ -38,8 +40,15 @@ impl Node {
 
     /// Counts an entry whose outputs have all been acted on, and captures the shard if it is time.
     pub(super) fn consider_snapshot(&mut self, shard: u16, index: u64, entry_bytes: usize) {
-        self.shards[usize::from(shard)].snapshots.log_bytes += entry_bytes;
+        let schedule = &mut self.shards[usize::from(shard)].snapshots;
+        schedule.applied = Some(index);
+        schedule.log_bytes += entry_bytes;
+        self.capture_if_due(shard);
+    }
+
+    fn capture_if_due(&mut self, shard: u16) {
         if self.snapshot_is_due(shard)
+            && let Some(index) = self.shards[usize::from(shard)].snapshots.applied
             && let Some(archive) = self.archive.capture(ShardId(shard))
         {
             let capture = Capture { index, sequencer: self.sequencer.snapshot(shard), archive };
@@ -50,8 +59,10 @@ impl Node {
         }
     }
 
-    /// Brings on the seal that an overdue snapshot is waiting for.
+    /// Captures a shard that fell quiet while its last snapshot was being saved, or brings on the
+    /// seal that this must wait for.
     pub(super) fn hasten_snapshot(&mut self, shard: u16) {
+        self.capture_if_due(shard);
         if self.snapshot_is_due(shard) {
             self.archive.seal_soon(ShardId(shard));
         }
