@@ -22,8 +22,8 @@ setup:
 
 # Tests of real processes mostly wait, so a large machine runs the rest beside them, at a priority
 # that cannot starve them. A small one takes the lanes in turn.
-LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 4 || echo 1)
-TEST_LANES := lane-runs lane-relays lane-cores lane-browser lane-lint
+LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 6 || echo 1)
+TEST_LANES := lane-runs lane-relays lane-cluster lane-rest lane-browser lane-lint
 .PHONY: test-build $(TEST_LANES)
 # Every lane selects all crates, as fewer would be built again with other features. Cargo must not
 # take the number of lanes for its own limit.
@@ -41,8 +41,11 @@ test-build:
 lane-runs lane-relays: lane-%: test-build
 	$(CARGO_TEST) --test $*
 
-lane-cores: test-build
-	nice -n 19 env $(CARGO_TEST) --lib --bins $(addprefix --test=,$(filter-out runs relays,$(SUITES)))
+lane-cluster: test-build
+	nice -n 19 env $(CARGO_TEST) --test cluster
+
+lane-rest: test-build
+	nice -n 19 env $(CARGO_TEST) --lib --bins $(addprefix --test=,$(filter-out runs relays cluster,$(SUITES)))
 	nice -n 19 env $(CARGO_TEST) --doc
 
 lane-browser: web lane-relays
