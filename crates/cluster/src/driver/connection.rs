@@ -34,6 +34,11 @@ impl Connection {
         &self.tls
     }
 
+    /// Whether the other machine has answered at all.
+    pub(super) fn is_connected(&self) -> bool {
+        self.socket.peer_addr().is_ok()
+    }
+
     pub(super) fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         let length = (frame.len() as u32).to_le_bytes();
         let parts = [IoSlice::new(&length), IoSlice::new(frame)];

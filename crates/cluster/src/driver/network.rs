@@ -234,6 +234,13 @@ impl Network {
         let stale: Vec<_> =
             self.links.iter().filter(|(_, it)| is_stale(it)).map(|(t, _)| *t).collect();
         for token in stale {
+            if let Some(Link { connection, route: Some((node, Lane::Log)), up: false, .. }) =
+                self.links.get(&token)
+            {
+                // Without TCP the fault is the network's, and with it the peer's.
+                let tcp = connection.is_connected();
+                tracing::warn!(peer = node.0, tcp, "a peer has not answered, and is dialled again");
+            }
             self.close(token, &ErrorKind::TimedOut.into(), cluster, now);
         }
     }

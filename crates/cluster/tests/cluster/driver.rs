@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -51,6 +51,23 @@ fn each_node_in_turn_restarts_and_then_all_at_once() {
     (0..3).for_each(|node| rack.stop(node));
     (0..3).for_each(|node| rack.start(node));
     rack.write("after the power cut");
+    rack.settle();
+}
+
+#[test]
+fn dials_that_are_never_answered_are_made_again_and_founding_follows() {
+    let mut rack = Rack::new(3);
+    let (mute, mut held) = (TcpListener::bind(rack.address(2)).unwrap(), Vec::new());
+    mute.set_nonblocking(true).unwrap();
+    (0..2).for_each(|node| rack.start(node));
+    // Each of two nodes dials two lanes.
+    rack.run_until("all four have been dialled again", |_| {
+        held.extend(mute.accept());
+        held.len() >= 8
+    });
+    drop(mute);
+    rack.start(2);
+    rack.write("founded");
     rack.settle();
 }
 
