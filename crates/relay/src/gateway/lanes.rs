@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 
-/// A class of output. A transport serves all of the first before a share of each of the others.
+/// A class of output. A transport serves all of the first two before a share of each of the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
+    /// Sessions that have not yet been told where their groups stand. Each write answers the last,
+    /// so nothing would gather while one waited.
+    Greeting,
     /// Sessions with a few fresh bytes to send.
     Live,
     /// Sessions with much to send that is fresh, such as a large commit or an Entry.
@@ -15,14 +18,14 @@ pub enum Lane {
 
 impl Lane {
     /// Every lane, the most urgent first.
-    pub const ALL: [Self; 3] = [Self::Live, Self::Bulk, Self::Backlog];
+    pub const ALL: [Self; 4] = [Self::Greeting, Self::Live, Self::Bulk, Self::Backlog];
 }
 
 /// A first-come queue of session slots for each lane. A slot keeps its place in one lane while it
 /// is served in another, so the caller checks that a slot it pops still belongs there.
 #[derive(Debug, Default)]
 pub(super) struct Lanes {
-    queues: [VecDeque<u32>; 3],
+    queues: [VecDeque<u32>; Lane::ALL.len()],
     /// For each slot, a bit for each lane that it is in.
     queued: Vec<u8>,
 }

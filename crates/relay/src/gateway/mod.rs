@@ -189,7 +189,7 @@ impl Gateway {
                 self.feed.refill(session, &mut self.stats);
             }
             if !session.outbox.is_empty() {
-                session.held = true;
+                session.lend();
                 return Some(session.id);
             }
         }

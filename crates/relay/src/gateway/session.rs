@@ -78,6 +78,8 @@ pub(super) struct Session {
     credit: i64,
     /// The outbox holds something other than history.
     fresh: bool,
+    /// It has not been lent out since it was open, with every cursor located.
+    new: bool,
 }
 
 impl Session {
@@ -95,6 +97,7 @@ impl Session {
             reading: 0,
             credit: 0,
             fresh: false,
+            new: true,
         }
     }
 
@@ -152,14 +155,21 @@ impl Session {
         self.credit -= self.outbox.push_record(record.clone()) as i64;
     }
 
+    pub(super) fn lend(&mut self) {
+        let locating = |it: &Subscription| it.progress == Progress::Locating;
+        self.new = self.new && (!self.is_open() || self.subscriptions.iter().any(locating));
+        self.held = true;
+    }
+
     /// The lane in which the session should next be served, if it needs to be.
     pub(super) fn lane(&self) -> Option<Lane> {
         match (self.held, self.outbox.is_empty(), self.fresh) {
             (true, ..) => None,
             (_, true, _) => self.wants_history().then_some(Lane::Backlog),
             (_, _, false) => Some(Lane::Backlog),
-            _ if self.outbox.weight() <= LIVE_BYTES => Some(Lane::Live),
-            _ => Some(Lane::Bulk),
+            _ if self.outbox.weight() > LIVE_BYTES => Some(Lane::Bulk),
+            _ if self.new => Some(Lane::Greeting),
+            _ => Some(Lane::Live),
         }
     }
 

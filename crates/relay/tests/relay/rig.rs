@@ -77,7 +77,7 @@ impl Rig {
 
     pub(crate) fn open(&mut self) -> (SessionId, Challenge) {
         let id = self.gateway.open(self.now);
-        self.write(Lane::Live, usize::MAX);
+        self.write(Lane::Greeting, usize::MAX);
         match self.take(id).remove(0).kind {
             Some(Kind::Challenge(challenge)) => (id, challenge),
             other => panic!("{other:?} is not a challenge"),

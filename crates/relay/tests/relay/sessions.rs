@@ -211,7 +211,7 @@ fn revocation_cuts_off_one_device_and_losing_the_cluster_cuts_off_all() {
     rig.updates.push_back(Update::Serving(false));
     assert_dismissed(&mut rig, other.session, Subject::Connection, Unavailable);
     let late = rig.gateway.open(rig.now);
-    rig.write(Lane::Live, 1);
+    rig.write(Lane::Greeting, 1);
     assert!(matches!(&rig.take(late)[..], [only] if matches!(only.kind, Some(Kind::Refusal(_)))));
 }
 

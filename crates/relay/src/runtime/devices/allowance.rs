@@ -2,11 +2,15 @@
 //!
 //! Each lane has a share, live traffic the largest. What one leaves goes to the most urgent that
 //! can use it. Only a lane's own writes are charged to it, so nothing else can starve it.
+//!
+//! Greetings are neither charged nor held. Their handshakes are what fills the link in a storm of
+//! them, and so cut the limit. If they also spent it, little would be left for catching up.
 
 use std::time::{Duration, Instant};
 
 use crate::gateway::Lane;
 
+/// For live traffic, large frames and catching up.
 const SHARES: [f64; 3] = [0.7, 0.15, 0.15];
 /// What a lane may save up, and so the largest burst; and how far it may be overdrawn.
 const SAVED: Duration = Duration::from_millis(8);
@@ -40,18 +44,28 @@ impl Allowance {
     }
 
     pub(super) fn allows(&self, lane: Lane) -> bool {
-        self.limited.is_none() || self.left[lane as usize] > 0.0
+        self.limited.is_none() || account(lane).is_none_or(|it| self.left[it] > 0.0)
     }
 
     pub(super) fn spend_on_write(&mut self, lane: Lane, bytes: usize) {
+        let Some(account) = account(lane) else { return };
         let cost = 1 + (bytes / BYTES) as u64;
-        self.left[lane as usize] -= cost as f64;
+        self.left[account] -= cost as f64;
         self.spent += cost;
     }
 
     /// All that has ever been spent.
     pub(super) fn spent(&self) -> u64 {
         self.spent
+    }
+}
+
+fn account(lane: Lane) -> Option<usize> {
+    match lane {
+        Lane::Greeting => None,
+        Lane::Live => Some(0),
+        Lane::Bulk => Some(1),
+        Lane::Backlog => Some(2),
     }
 }
 
@@ -76,7 +90,7 @@ mod tests {
 
     #[test]
     fn live_traffic_comes_first_starves_nothing_and_wastes_nothing() {
-        assert_eq!(shares(Lane::ALL), [70, 15, 15]);
+        assert_eq!(shares([Lane::Live, Lane::Bulk, Lane::Backlog]), [70, 15, 15]);
         assert_eq!(shares([Lane::Live, Lane::Backlog]), [85, 15]);
         assert_eq!(shares([Lane::Backlog]), [100]);
     }

@@ -82,6 +82,7 @@ pub(in crate::runtime) struct Server {
     unread: [VecDeque<usize>; 3],
     partial_bytes: [usize; 2],
     closed: usize,
+    mail: Vec<GatewayMail>,
     commands: Vec<Command>,
     input: Vec<u8>,
     output: Vec<u8>,
@@ -110,6 +111,7 @@ impl Server {
             unread,
             partial_bytes,
             closed,
+            mail: Vec::new(),
             commands,
             input,
             output,
@@ -120,52 +122,60 @@ impl Server {
     /// Serves devices until the relay stops.
     pub(in crate::runtime) fn run(mut self, shared: &Shared) -> io::Result<()> {
         let post = &shared.gateways[self.index];
-        let (mut events, mut mail) = (Events::with_capacity(1024), Vec::new());
+        let mut events = Events::with_capacity(1024);
         let mut began = Instant::now();
         while !shared.is_stopped() {
             self.wait(&post.mailbox, &mut events, began)?;
             let now = now();
             began = now.instant;
-            let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
-            self.allowance.top_up(began, limit);
-
-            for event in events.iter().filter(|event| event.token() != WAKER) {
-                self.handle_event(now, event);
-            }
-            self.read_queued(now, Intake::Live, Duration::MAX);
-            self.send_commands(now, shared);
-
-            post.mailbox.collect(&mut mail);
-            let mut applied = None;
-            for mail in mail.drain(..) {
-                match mail {
-                    GatewayMail::Update(update) => self.gateway.handle_update(now, update),
-                    GatewayMail::Records(at, run) => {
-                        applied.get_or_insert(at);
-                        run.iter().for_each(|it| self.gateway.publish(now, it))
-                    }
-                    GatewayMail::Connection(socket, place) => self.open(now, socket, place),
-                }
-            }
-            self.write_lane(now, Lane::Live, Duration::MAX);
-            applied.inspect(|at| post.note_lag(at.elapsed()));
-
-            // The shares grow with the round, so that heavy live traffic starves nothing.
-            let share = SHARE.max(began.elapsed() / 4);
-            self.write_lane(now, Lane::Bulk, 2 * share);
-            self.read_queued(now, Intake::Bulk, share);
-            self.write_lane(now, Lane::Backlog, share);
-            self.read_queued(now, Intake::Strangers, share);
-            post.spent.store(self.allowance.spent(), Relaxed);
-
-            if self.gateway.deadline() <= now.instant {
-                self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
-                post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
-            }
-            self.send_commands(now, shared);
-            post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
+            self.round(now, &events, shared);
         }
         Ok(())
+    }
+
+    fn round(&mut self, now: Now, events: &Events, shared: &Shared) {
+        let (post, began) = (&shared.gateways[self.index], Instant::now());
+        let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
+        self.allowance.top_up(now.instant, limit);
+
+        for event in events.iter().filter(|event| event.token() != WAKER) {
+            self.handle_event(now, event);
+        }
+        self.read_queued(now, Intake::Live, Duration::MAX);
+        self.send_commands(now, shared);
+
+        let mut mail = std::mem::take(&mut self.mail);
+        post.mailbox.collect(&mut mail);
+        let mut applied = None;
+        for mail in mail.drain(..) {
+            match mail {
+                GatewayMail::Update(update) => self.gateway.handle_update(now, update),
+                GatewayMail::Records(at, run) => {
+                    applied.get_or_insert(at);
+                    run.iter().for_each(|it| self.gateway.publish(now, it))
+                }
+                GatewayMail::Connection(socket, place) => self.open(now, socket, place),
+            }
+        }
+        self.mail = mail;
+        self.write_lane(now, Lane::Greeting, Duration::MAX);
+        self.write_lane(now, Lane::Live, Duration::MAX);
+        applied.inspect(|at| post.note_lag(at.elapsed()));
+
+        // The shares grow with the round, so that heavy live traffic starves nothing.
+        let share = SHARE.max(began.elapsed() / 4);
+        self.write_lane(now, Lane::Bulk, 2 * share);
+        self.read_queued(now, Intake::Bulk, share);
+        self.write_lane(now, Lane::Backlog, share);
+        self.read_queued(now, Intake::Strangers, share);
+        post.spent.store(self.allowance.spent(), Relaxed);
+
+        if self.gateway.deadline() <= now.instant {
+            self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
+            post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
+        }
+        self.send_commands(now, shared);
+        post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
     }
 
     /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
@@ -338,3 +348,6 @@ impl Server {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

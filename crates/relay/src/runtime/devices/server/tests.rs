@@ -1,0 +1,138 @@
+//! A server on real sockets, turned by hand while its clock stands still.
+
+use std::net::{TcpListener, TcpStream};
+
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::{
+    DeviceFrame, Federation, Follow, Hello, Message, Ready, RelayFrame, notice::Kind,
+};
+use hawser_protocol::{Authority, GroupId, Identity, PATH, Terms, VERSION};
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::server::ResolvesServerCertUsingSni;
+use tungstenite::handshake::HandshakeError;
+use tungstenite::{Error, WebSocket};
+
+use super::*;
+use crate::config::Web;
+use crate::gateway::{Limits, Settings};
+use crate::link::{Access, Content, Page, Position, Update};
+use crate::runtime::lobby::Lobby;
+use crate::runtime::shared::NodeMail;
+
+const GROUP: GroupId = GroupId::from_bytes([1; 16]);
+
+struct Bench {
+    server: Server,
+    shared: Shared,
+    now: Now,
+    authority: Authority,
+    /// Only so that a failure ends.
+    patience: Instant,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let (authority, now) = (Authority::new(SigningKey::from_seed(&[7; 32])), now());
+        let (trust, limits) = (authority.trust(), Limits::default());
+        let settings = Settings { index: 0, node: "one".into(), trust, connections: 100, limits };
+        let mut gateway = Gateway::new(now, settings, [0; 32]);
+        gateway.handle_update(now, Update::Serving(true));
+        let tls = ServerConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+        let site = Site::load(&Web { plain: true, ..Web::default() }).unwrap();
+        let (poll, mailbox) = poll().unwrap();
+        let server = Server::new(0, gateway, poll, tls.into(), site.into());
+        let shared = Shared::new(Mailbox::new(|| ()), vec![mailbox]);
+        Self { server, shared, now, authority, patience: now.instant + Duration::from_secs(60) }
+    }
+
+    /// One round, and the answers of a node whose only group has one record.
+    fn turn(&mut self) {
+        assert!(Instant::now() < self.patience, "the device is still waiting");
+        let (mut events, mut mail) = (Events::with_capacity(64), Vec::new());
+        self.server.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        self.server.round(self.now, &events, &self.shared);
+        self.shared.node.collect(&mut mail);
+        let answers = mail.into_iter().map(|mail| match mail {
+            NodeMail::Command(Command::Request(caller, _)) => {
+                Update::Notify(caller, Box::new(Ready::default().into()))
+            }
+            NodeMail::Command(Command::Locate { caller, cursors, .. }) => {
+                let position = Position { cursor: cursors[0], head: 1, access: Access::Open };
+                Update::Position(caller.session, position)
+            }
+            _ => {
+                let content = Content::Records(vec![Default::default()]);
+                Update::Page(0, Page { group: GROUP, from: 0, content })
+            }
+        });
+        self.shared.gateways[0].mailbox.post(answers.map(GatewayMail::Update));
+    }
+
+    fn read(&mut self, socket: &mut WebSocket<TcpStream>) -> Kind {
+        loop {
+            self.turn();
+            match socket.read() {
+                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => {}
+                frame => {
+                    let frame = RelayFrame::decode(frame.unwrap().into_data()).unwrap();
+                    return frame.notices.into_iter().next().unwrap().kind.unwrap();
+                }
+            }
+        }
+    }
+
+    /// Takes a new device as far as the Head of its group.
+    fn greet(&mut self, seed: u8, next: u64) -> WebSocket<TcpStream> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (far, address) = listener.accept().unwrap();
+        for socket in [&near, &far] {
+            socket.set_nonblocking(true).and(socket.set_nodelay(true)).unwrap();
+        }
+        self.server.open(self.now, far, Lobby::new(2).enter(address.ip(), 2).unwrap());
+        let mut opening = tungstenite::client(format!("ws://one{PATH}"), near);
+        while let Err(HandshakeError::Interrupted(rest)) = opening {
+            self.turn();
+            opening = rest.handshake();
+        }
+        let mut socket = opening.unwrap().0;
+
+        let Kind::Challenge(challenge) = self.read(&mut socket) else { panic!("no Challenge") };
+        let federation =
+            Federation { authority_key: self.authority.public_key(), ..Default::default() };
+        let terms = Terms { person: "ana".into(), enrol_by_ms: 0, valid_until_ms: u64::MAX >> 8 };
+        let invitation = self.authority.invite(federation, terms, &mut rand::rng()).unwrap();
+        let who = Identity::enrol(&invitation, SigningKey::from_seed(&[seed; 32])).unwrap();
+        let hello = Hello {
+            version: VERSION,
+            certificate: who.encoded().clone(),
+            proof: who.prove(&challenge),
+            cursors: vec![Follow { group: GROUP, next }],
+            credit: 1 << 20,
+            ..Hello::default()
+        };
+        socket.send(DeviceFrame { requests: vec![hello.into()] }.encode_to_vec().into()).unwrap();
+        assert!(matches!(self.read(&mut socket), Kind::Ready(_)));
+        assert!(matches!(self.read(&mut socket), Kind::Head(_)));
+        socket
+    }
+}
+
+#[test]
+fn a_storm_of_handshakes_on_a_full_link_takes_nothing_from_catching_up() {
+    let mut bench = Bench::new();
+    bench.shared.set_write_limit(Some(1000.0));
+    bench.turn();
+    // That earns one write, and the clock then stops.
+    bench.now.instant += Duration::from_millis(1);
+    let _storm: Vec<_> = (0..20).map(|seed| bench.greet(seed, 1)).collect();
+    assert_eq!(bench.server.allowance.spent(), 0);
+
+    let mut behind = bench.greet(20, 0);
+    assert!(matches!(bench.read(&mut behind), Kind::Record(_)));
+    assert!(!bench.server.allowance.allows(Lane::Backlog), "the limit was in force");
+}
