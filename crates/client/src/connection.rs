@@ -29,6 +29,8 @@ const SCATTER_MS: u64 = 500;
 const ABROAD_MS: u64 = 30_000;
 /// The devices of a relay that is about to go spread their moves over this long.
 const MOVE_MS: u64 = 1000;
+/// No relay can make a device dial on its advice more often than this.
+const REFERRAL_MS: u64 = 10_000;
 /// Requests are packed into a frame until it is this large.
 const FRAME_BYTES: usize = 64 << 10;
 
@@ -86,6 +88,8 @@ pub(crate) struct Connection {
     stall: Option<Stall>,
     /// When to try for a better relay: one in the device's own region, or in service.
     homing_ms: Option<u64>,
+    /// No referral is followed before this.
+    staying_until_ms: u64,
     links_made: u32,
     actions: VecDeque<Action>,
 }
@@ -103,6 +107,7 @@ impl Connection {
             search: None,
             stall: None,
             homing_ms: None,
+            staying_until_ms: 0,
             links_made: 0,
             actions: VecDeque::new(),
         }
@@ -201,6 +206,21 @@ impl Connection {
 
     pub(crate) fn resumed(&mut self) {
         self.stall = None;
+    }
+
+    /// The current link's relay names a better one. A device whose user is waiting stays.
+    pub(crate) fn referred(&mut self, name: &str, now_ms: u64) {
+        let Some(index) = self.federation.relays.iter().position(|it| it.name == name) else {
+            return;
+        };
+        let (relays, routes) = (&self.federation.relays, &self.routes);
+        let calm = self.search.is_none() && self.dials.is_empty() && !self.pulse.is_urgent();
+        let near = |own: usize| own != index && relays[own].region == relays[index].region;
+        let sound = !relays[index].retired && !routes.is_shunned(index, now_ms);
+        if calm && sound && self.relay().is_some_and(near) && self.staying_until_ms <= now_ms {
+            self.staying_until_ms = now_ms + REFERRAL_MS;
+            self.dial(Some(index), now_ms);
+        }
     }
 
     /// Gives up a link that has misbehaved, or taken too long.

@@ -30,7 +30,8 @@ envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit)
 envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong),
     Head(Head), Gap(Gap), Seat(Seat), Entry(Entry), Collect(Collect), Turn(Turn), Shelf(Shelf),
     Claimed(Claimed), Found(Found), Revoked(Revoked), Retry(Retry), Refusal(Refusal),
-    Relays(Relays), Stalled(Stalled), Resumed(Resumed), Receipt(Receipt), Slice(Slice));
+    Relays(Relays), Stalled(Stalled), Resumed(Resumed), Receipt(Receipt), Slice(Slice),
+    Referral(Referral));
 
 /// Writes what must precede an encoded [`Record`] of this length to make it a [`RelayFrame`].
 ///

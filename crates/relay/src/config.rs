@@ -98,6 +98,7 @@ table!(Threads, "The `[threads]` table.":
 
 table!(Cluster, "The `[cluster]` table.":
     may_found: bool = true,
+    balance: bool = true,
     nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
     pulse_ms: u32 = 5,
     longest_pulse_ms: u32 = 40,

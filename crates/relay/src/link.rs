@@ -100,6 +100,15 @@ pub enum Update {
     Revoked(DeviceId),
     /// The relays that devices should use.
     Relays(Arc<[Relay]>),
+    /// Advise some devices to move.
+    Refer {
+        /// The gateway whose devices they are.
+        gateway: u8,
+        /// The name of the relay to move to.
+        relay: String,
+        /// How many.
+        count: usize,
+    },
     /// The node takes no more devices, but keeps those that it has while they find another.
     Parting,
     /// The node is out of touch. It takes no more devices, and gives those that it has only new
@@ -118,7 +127,7 @@ impl Update {
             Self::Notify(Caller { session, .. }, _) | Self::Position(session, _) => {
                 Some(session.gateway())
             }
-            Self::Page(gateway, _) => Some(*gateway),
+            Self::Page(gateway, _) | Self::Refer { gateway, .. } => Some(*gateway),
             Self::Publish(_)
             | Self::Canvass { .. }
             | Self::Revoked(_)

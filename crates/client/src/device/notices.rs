@@ -107,6 +107,7 @@ impl Device {
                 self.cx.outlet.event(Event::Stalled(false));
                 self.retry();
             }
+            Kind::Referral(referral) => self.connection.referred(&referral.relay, self.cx.now_ms),
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
             Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),

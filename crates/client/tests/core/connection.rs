@@ -344,3 +344,36 @@ fn closed_and_retired_relays_do_not_keep_an_idle_device_from_the_one_that_is_bac
         assert!(world.phones[0].device.relay().is_some(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_device_follows_a_referral_within_its_region_and_misses_nothing() {
+    let (mut world, group) = pair(1, 0);
+    let first = world.phones[0].device.relay().unwrap();
+    let mut refer = |node, then_ms| {
+        world.refer(0, node);
+        for _ in 0..then_ms / 50 {
+            world.send(1, group, "still there?");
+            world.run(50);
+        }
+        world.phones[0].device.relay().unwrap()
+    };
+    assert_eq!(refer(5, 1000), first, "that one is abroad");
+    assert_eq!(refer((first + 1) % 3, 1000), (first + 1) % 3);
+    assert_eq!(refer(first, 10_000), (first + 1) % 3, "it has only just moved");
+    assert_eq!(refer(first, 1000), first);
+    world.verify(group);
+}
+
+#[test]
+fn a_referral_to_a_relay_that_does_not_serve_costs_nothing() {
+    for health in [Health::Dead, Health::Silent, Health::CutOff] {
+        let (mut world, group) = pair(1, 0);
+        let first = world.phones[0].device.relay().unwrap();
+        world.set_health((first + 1) % 3, health);
+        world.refer(0, (first + 1) % 3);
+        world.run(100);
+        assert!(wait_ms(&mut world, group) <= 40);
+        world.run(10_000);
+        assert_eq!((world.phones[0].device.relay(), world.sockets(0)), (Some(first), 1));
+    }
+}

@@ -93,6 +93,8 @@ pub struct Gateway {
     meters: HashMap<DeviceId, Meter>,
     /// The same for its files, so that they cannot use up what its messages need.
     file_meters: HashMap<DeviceId, Meter>,
+    /// The slot that was last advised to move.
+    last_referred: usize,
     admission: Admission,
     feed: Feed,
     lanes: Lanes,
@@ -116,6 +118,7 @@ impl Gateway {
             proven: 0,
             meters: HashMap::default(),
             file_meters: HashMap::default(),
+            last_referred: 0,
             admission: Admission::new(now.instant, &settings.limits),
             feed: Feed::new(settings.limits.page_cache_mib << 20),
             lanes: Lanes::default(),

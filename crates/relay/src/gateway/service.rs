@@ -5,7 +5,7 @@
 //! or a device, and serves no history and no files.
 
 use hawser_protocol::Denial;
-use hawser_protocol::wire::{Reason, Resumed, Stalled, request::Kind};
+use hawser_protocol::wire::{Reason, Referral, Resumed, Stalled, request::Kind};
 use hawser_sequencer::Now;
 
 use super::Gateway;
@@ -63,6 +63,18 @@ impl Gateway {
                 Service::Stalled { told: true } => self.tell(now, id, Resumed {}.into()),
                 _ => self.schedule(now, id),
             }
+        }
+    }
+
+    /// Advises the next few that are not catching up to move. Each is asked before any is again.
+    pub(super) fn refer(&mut self, now: Now, relay: String, count: usize) {
+        let (slots, last) = (self.sessions.slots(), self.last_referred);
+        let turns = (1..=slots).map(|step| (last + step) % slots);
+        let settled = |slot| self.sessions.at(slot).filter(|it| it.is_settled()).map(|it| it.id);
+        for id in turns.filter_map(settled).take(count).collect::<Vec<_>>() {
+            self.last_referred = id.slot();
+            self.stats.referrals += 1;
+            self.tell(now, id, Referral { relay: relay.clone() }.into());
         }
     }
 

@@ -109,6 +109,10 @@ impl Session {
         matches!(self.phase, Phase::Open)
     }
 
+    pub(super) fn is_settled(&self) -> bool {
+        self.is_open() && !self.new && self.behind.is_empty() && self.reading == 0
+    }
+
     pub(super) fn touch(&mut self, now: Instant) {
         if self.is_open() {
             self.since = now;

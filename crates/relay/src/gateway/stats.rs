@@ -19,6 +19,8 @@ pub struct Stats {
     pub throttled: u64,
     /// Counter: connections that the gateway ended.
     pub dismissals: u64,
+    /// Counter: devices advised to move to another relay.
+    pub referrals: u64,
     /// Counter: records queued as they were published.
     pub live_deliveries: u64,
     /// Counter: records queued from history.

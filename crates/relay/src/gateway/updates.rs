@@ -41,6 +41,7 @@ impl Gateway {
                 }
             }
             Update::Relays(relays) => self.announce(now, &relays),
+            Update::Refer { relay, count, .. } => self.refer(now, relay, count),
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
             Update::Resumed => self.resume(now),

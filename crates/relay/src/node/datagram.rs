@@ -6,6 +6,7 @@ use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::wire::{Message, Notice, Request, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
+use super::balance::Report;
 use crate::link::{Caller, SessionId};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -23,6 +24,8 @@ pub(crate) enum Datagram {
         shard: u16,
         mark: u64,
     },
+    /// To the other nodes of a region.
+    Report(Report),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +53,12 @@ impl Datagram {
                 out.put_u16(*shard);
                 out.put_u64(*mark);
             }
+            Self::Report(Report { devices, lag_ms, welcomes }) => {
+                out.put_u8(7);
+                out.put_u32(*devices);
+                out.put_u32(*lag_ms);
+                out.put_u8((*welcomes).into());
+            }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload = matches!(self, Self::Request(_, Request { kind: Some(Kind::Upload(_)) }));
@@ -75,6 +84,11 @@ impl Datagram {
                 shard: bytes.try_get_u16().map_err(|_| Unreadable)?,
                 mark: bytes.try_get_u64().map_err(|_| Unreadable)?,
             },
+            7 => Self::Report(Report {
+                devices: bytes.try_get_u32().map_err(|_| Unreadable)?,
+                lag_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
+                welcomes: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
+            }),
             _ => return Err(Unreadable),
         })
     }
@@ -120,6 +134,7 @@ mod tests {
             Datagram::Request(caller, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::Canvass(group),
+            Datagram::Report(Report { devices: 9, lag_ms: 4, welcomes: true }),
             Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),

@@ -1,5 +1,6 @@
 //! One node without its I/O: the cluster, the sequencer and the archive, wired together.
 
+mod balance;
 mod capture;
 pub(crate) mod datagram;
 mod error;
@@ -11,6 +12,7 @@ mod members;
 mod operator;
 mod pulse;
 mod reads;
+mod referrals;
 mod routing;
 mod service;
 mod settings;
@@ -26,6 +28,8 @@ use hawser_cluster::{Cluster, Event, NodeId, ShardId};
 use hawser_protocol::wire::Relay;
 use hawser_sequencer::{CANVASS_SAMPLE, Now, Sequencer, Stream};
 
+use self::balance::Balance;
+pub use self::balance::Load;
 use self::datagram::Datagram;
 pub use self::error::NodeError;
 pub use self::files::FileLimits;
@@ -89,6 +93,9 @@ pub struct Node {
     logged: Now,
     pulse: Pulse,
     gateway_lag: Duration,
+    balance: Balance,
+    /// The gateway that last made referrals.
+    referrer: u8,
     next_tick: Instant,
     updates: VecDeque<Update>,
     /// `None` until somebody asks for them.
@@ -116,6 +123,8 @@ impl Node {
             logged: Now { wall_ms: 0, ..now },
             pulse: Pulse::new(now, settings.pulse_ms.clone()),
             gateway_lag: Duration::ZERO,
+            balance: Balance::default(),
+            referrer: 0,
             next_tick: now.instant,
             updates: VecDeque::new(),
             unpublished: None,
@@ -336,6 +345,7 @@ impl Node {
                 self.sequencer.handle_present(self.now, group, &origins);
             }
             Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
+            Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
             Ok(Datagram::Archive(bytes)) => {
                 if let Err(error) = self.archive.handle_datagram(archive_id(from), bytes) {
                     tracing::warn!(peer = from.0, %error);
@@ -359,6 +369,7 @@ impl Node {
         }
         self.forget_idle_transfers();
         self.complete_changes();
+        self.review_balance();
     }
 }
 

@@ -7,6 +7,8 @@ pub struct Stats {
     pub sequencing_jobs: u64,
     /// Gauge: the period of the pulse.
     pub pulse_ms: u64,
+    /// Gauge: how long the last devices to be sent a record have lately waited here.
+    pub delivery_lag_ms: u64,
     /// Counter: log entries applied.
     pub entries: u64,
     /// Counter: committed entries that broke their group's rules. Any is a bug.

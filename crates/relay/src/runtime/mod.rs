@@ -75,7 +75,10 @@ impl Relay {
         let workers = Workers::start(config.workers(), disk, &mut threads)?;
         let node = Node::new(now(), config.node(), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
-        threads.spawn("node", move |shared| ordering::run(node, driver, workers, rest, shared))?;
+        let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
+        threads.spawn("node", move |shared| {
+            ordering::run(node, driver, workers, rest, balanced, shared)
+        })?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let gateway = Gateway::new(now(), config.gateway(index), rand::random());
             let server =

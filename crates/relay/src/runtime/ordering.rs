@@ -12,7 +12,7 @@ use super::governor::Governor;
 use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
 use crate::link::Update;
-use crate::node::{Node, PARTING};
+use crate::node::{Load, Node, PARTING};
 
 /// A node that is leaving stays this long, for its devices to hear of it, and at most that long.
 const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(5)];
@@ -21,6 +21,7 @@ const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(
 const BRISK: Duration = Duration::from_millis(5);
 
 /// Runs the node until it has left the cluster, or fails.
+/// If its devices are `balanced` with other nodes', that is the most that it may have.
 ///
 /// Being woken costs more than most rounds do. So on a longer pulse rounds begin up to `rest`
 /// apart, unless the node itself has something due, and the frames of one pulse tend to share one.
@@ -29,6 +30,7 @@ pub(super) fn run(
     mut driver: Driver,
     workers: Workers,
     rest: Duration,
+    balanced: Option<usize>,
     shared: &Shared,
 ) -> Result<(), RelayError> {
     let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
@@ -79,6 +81,10 @@ pub(super) fn run(
         let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let delay = node.cluster().egress_delay();
         shared.set_write_limit(governor.review(began, delay, spent, connections));
+        if let Some(limit) = balanced {
+            let lag = shared.take_worst_lag() + delay;
+            node.handle_load(Load { devices: connections, limit, lag });
+        }
     }
     Ok(())
 }

@@ -59,6 +59,8 @@ pub(super) struct GatewayPost {
     pub(super) spent: AtomicU64,
     /// How long its rounds have lately ended after the oldest record that they wrote was applied.
     lag_us: AtomicU64,
+    /// The longest that a record has waited there, its allowance included, since the node looked.
+    pub(super) worst_lag_us: AtomicU64,
     figures: Mutex<Figures>,
 }
 
@@ -77,6 +79,7 @@ impl Shared {
             connections: 0.into(),
             spent: 0.into(),
             lag_us: 0.into(),
+            worst_lag_us: 0.into(),
             figures: Mutex::default(),
         };
         Self {
@@ -102,6 +105,12 @@ impl Shared {
     /// That of the slowest gateway.
     pub(super) fn gateway_lag(&self) -> Duration {
         let lags_us = self.gateways.iter().map(|it| it.lag_us.load(Ordering::Relaxed));
+        Duration::from_micros(lags_us.max().unwrap_or(0))
+    }
+
+    /// The longest that a record has waited in any gateway, since the last call.
+    pub(super) fn take_worst_lag(&self) -> Duration {
+        let lags_us = self.gateways.iter().map(|it| it.worst_lag_us.swap(0, Ordering::Relaxed));
         Duration::from_micros(lags_us.max().unwrap_or(0))
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::Reason::{self, *};
 use hawser_protocol::wire::{
-    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Ping, Pong, Removal,
-    Resumed, Retry, Stalled, Subject, notice::Kind,
+    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Ping, Pong, Referral,
+    Removal, Resumed, Retry, Stalled, Subject, notice::Kind,
 };
 use hawser_protocol::{About, Authority, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
@@ -264,4 +264,18 @@ fn a_stall_that_goes_unmentioned_costs_no_write_and_still_resumes_history() {
     rig.updates.push_back(Update::Resumed);
     rig.settle();
     assert_eq!((rig.take(idle), rig.numbers(behind)), (vec![], vec![0]));
+}
+
+#[test]
+fn referrals_go_round_the_greeted_devices() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let (stranger, _) = rig.open();
+    let devices = [(); 3].map(|()| greeted(&mut rig).session);
+    let mut refer = |count| {
+        rig.updates.push_back(Update::Refer { gateway: 0, relay: "two".into(), count });
+        rig.settle();
+        assert_eq!(rig.take(stranger), []);
+        devices.map(|id| rig.take(id) == [Referral { relay: "two".into() }.into()])
+    };
+    assert_eq!([2, 2, 9].map(&mut refer), [[true, true, false], [true, false, true], [true; 3]]);
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hawser_client::{Action, Device, Event, GroupEvent, LinkId};
 use hawser_protocol::About;
 use hawser_protocol::wire::{
-    DeviceFrame, Message, Reason, RelayFrame, Resumed, Stalled, Subject, request::Kind,
+    DeviceFrame, Message, Reason, Referral, RelayFrame, Resumed, Stalled, Subject, request::Kind,
 };
 
 use super::World;
@@ -60,6 +60,16 @@ impl World {
                 (Health::Stalled(_), Health::Up) => self.relay.tell(session, Resumed {}),
                 _ => {}
             }
+        }
+        self.flush();
+    }
+
+    /// Has a phone's relay advise it to move to this node.
+    pub(crate) fn refer(&mut self, index: usize, node: usize) {
+        let relay = self.federation.relays[node].name.clone();
+        let open = self.links.iter().filter(|(_, link)| link.phone == index);
+        for session in open.map(|(session, _)| *session).collect::<Vec<_>>() {
+            self.relay.tell(session, Referral { relay: relay.clone() });
         }
         self.flush();
     }

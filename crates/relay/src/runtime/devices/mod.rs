@@ -3,6 +3,7 @@
 mod allowance;
 mod channel;
 mod connection;
+mod lag;
 mod server;
 mod site;
 pub(crate) mod upgrade;

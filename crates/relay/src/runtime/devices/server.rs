@@ -18,6 +18,7 @@ use rustls::{ServerConfig, ServerConnection};
 
 use super::allowance::Allowance;
 use super::connection::Connection;
+use super::lag::Lag;
 use super::site::Site;
 use crate::gateway::{Gateway, Lane};
 use crate::link::Command;
@@ -76,6 +77,7 @@ pub(in crate::runtime) struct Server {
     /// The last wait was so short that the next round should gather more.
     hurried: bool,
     allowance: Allowance,
+    lag: Lag,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
     /// For each [`Intake`], the slots with something to read.
@@ -107,6 +109,7 @@ impl Server {
             site,
             hurried: false,
             allowance: Allowance::default(),
+            lag: Lag::default(),
             slots,
             unread,
             partial_bytes,
@@ -159,8 +162,13 @@ impl Server {
         }
         self.mail = mail;
         self.write_lane(now, Lane::Greeting, Duration::MAX);
+        let waiting = self.gateway.waiting(Lane::Live);
+        applied.inspect(|at| self.lag.queued(*at, waiting));
         self.write_lane(now, Lane::Live, Duration::MAX);
         applied.inspect(|at| post.note_lag(at.elapsed()));
+        let left = self.gateway.waiting(Lane::Live);
+        let lag = self.lag.wrote(Instant::now(), waiting.saturating_sub(left), left);
+        post.worst_lag_us.fetch_max(lag.as_micros() as u64, Relaxed);
 
         // The shares grow with the round, so that heavy live traffic starves nothing.
         let share = SHARE.max(began.elapsed() / 4);
