@@ -16,6 +16,7 @@ mod lobby;
 mod mailbox;
 mod ordering;
 mod shared;
+mod starvation;
 mod threads;
 mod tls;
 mod workers;

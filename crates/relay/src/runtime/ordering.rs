@@ -10,6 +10,7 @@ use super::backlog::Backlog;
 use super::error::RelayError;
 use super::governor::Governor;
 use super::shared::{GatewayMail, NodeMail, Shared, now};
+use super::starvation::Starvation;
 use super::workers::Workers;
 use crate::link::Update;
 use crate::node::{Load, Node, PARTING};
@@ -36,7 +37,7 @@ pub(super) fn run(
     let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut governor, mut leaving_since) = (Governor::default(), None);
-    let mut began = Instant::now();
+    let (mut began, mut starvation) = (Instant::now(), Starvation::default());
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
         driver.flush(node.cluster_mut());
@@ -80,7 +81,8 @@ pub(super) fn run(
         let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();
         let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let delay = node.cluster().egress_delay();
-        shared.set_write_limit(governor.review(began, delay, spent, connections));
+        let queued = delay.saturating_sub(4 * starvation.usual_wait(began));
+        shared.set_write_limit(governor.review(began, queued, spent, connections));
         if let Some(limit) = balanced {
             let lag = shared.take_worst_lag() + delay;
             node.handle_load(Load { devices: connections, limit, lag });
