@@ -5,6 +5,9 @@
 //! one packet. So a full link slows deliveries evenly, and carries more of them.
 //!
 //! The unit is one small write. There is no limit until the link is found to be crowded.
+//!
+//! A [starved](super::starvation) processor delays beacons too, but only now and then. So on such a
+//! machine, only a queue that stands counts.
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +18,10 @@ const REVIEW: Duration = Duration::from_millis(100);
 const LEAST_FOR_EACH: f64 = 1.5;
 /// and the node this many.
 const LEAST: f64 = 10_000.0;
+/// A thread that usually waits this long for a processor sometimes waits for milliseconds.
+const STARVED: Duration = Duration::from_micros(50);
+/// A queue stands once this many reviews in a row have found it.
+const STANDING: u32 = 3;
 const CUT: f64 = 0.92;
 /// A limit that binds creeps up at first, and then ever faster while no crowding is found.
 const CREEP: f64 = 0.001;
@@ -31,10 +38,18 @@ pub(super) struct Governor {
     rate: f64,
     /// Reviews since one found crowding, if any has lately.
     clear: Option<u32>,
+    /// How many in a row have found a queue.
+    queued: u32,
+    starved: bool,
     cut: Option<Instant>,
 }
 
 impl Governor {
+    /// Takes the time for which a thread here has lately waited for a processor.
+    pub(super) fn set_usual_wait(&mut self, wait: Duration) {
+        self.starved = wait >= STARVED;
+    }
+
     /// Takes the delay on the way out, and all that gateways have ever spent. Gives their limit.
     pub(super) fn review(
         &mut self,
@@ -51,7 +66,8 @@ impl Governor {
         let rate = (spent - before) as f64 / (now - then).as_secs_f64();
         self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
         let clear = self.clear.map(|reviews| reviews + 1).filter(|reviews| *reviews < REMEMBERED);
-        if delay >= CROWDED {
+        self.queued = if delay >= CROWDED { self.queued.saturating_add(1) } else { 0 };
+        if self.queued >= if self.starved { STANDING } else { 1 } {
             // One bad reading may be chance, and a cut takes a review or two to show.
             let sure = self.limit.is_some() || clear.is_some_and(|reviews| reviews <= 5);
             if sure && self.cut.is_none_or(|at| now >= at + 2 * REVIEW) {
@@ -95,6 +111,21 @@ mod tests {
         let near = |limit: &Option<f64>| limit.is_some_and(|it| (33_000.0..60_000.0).contains(&it));
         assert!(limits[40..400].iter().all(near), "{limits:?}");
         assert_eq!(limits[899], None);
+    }
+
+    #[test]
+    fn a_starved_machine_is_limited_only_by_a_queue_that_stands() {
+        let is_limited = |usual_wait, delays_ms: [u64; 5]| {
+            let (mut governor, start) = (Governor::default(), Instant::now());
+            governor.set_usual_wait(usual_wait);
+            (0..100).zip(delays_ms.into_iter().cycle()).any(|(review, delay_ms)| {
+                let (now, delay) = (start + REVIEW * review, Duration::from_millis(delay_ms));
+                governor.review(now, delay, 2000 * u64::from(review), 5000).is_some()
+            })
+        };
+        assert!(is_limited(Duration::ZERO, [0, 9, 1, 40, 6]));
+        assert!(!is_limited(STARVED, [0, 9, 1, 40, 6]));
+        assert!(is_limited(STARVED, [9; 5]));
     }
 
     #[test]

@@ -81,8 +81,8 @@ pub(super) fn run(
         let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();
         let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let delay = node.cluster().egress_delay();
-        let queued = delay.saturating_sub(4 * starvation.usual_wait(began));
-        shared.set_write_limit(governor.review(began, queued, spent, connections));
+        governor.set_usual_wait(starvation.usual_wait(began));
+        shared.set_write_limit(governor.review(began, delay, spent, connections));
         if let Some(limit) = balanced {
             let lag = shared.take_worst_lag() + delay;
             node.handle_load(Load { devices: connections, limit, lag });

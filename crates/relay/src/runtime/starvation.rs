@@ -1,7 +1,7 @@
 //! How long this thread waits for a processor, once it is ready to run.
 //!
-//! On a starved machine every beacon is late by some of those waits, though the link is empty.
-//! Linux counts them for each thread. Elsewhere there seem to be none.
+//! On a starved machine a beacon is now and then late, though the link has room.
+//! Linux counts the waits for each thread. Elsewhere there seem to be none.
 
 use std::time::{Duration, Instant};
 
