@@ -23,7 +23,8 @@ const REVIEWS: usize = 5;
 const WARY: Duration = Duration::from_secs(30);
 /// A relay is much fuller than another if it has a quarter more devices, and this many besides.
 const FEW: u32 = 64;
-/// At each review, the most that a relay loses or is sent, as a share of the region's mean.
+/// At each review, the most that a relay loses or is sent, as a share of its devices or of the
+/// region's mean.
 const FOR_SLOWNESS: f64 = 0.02;
 const FOR_FULLNESS: f64 = 0.005;
 /// A report is out of date after this long.
@@ -104,10 +105,11 @@ impl Balance {
         self.others.retain(|_, (at, _)| now < *at + FRESH);
         let all: Vec<_> = self.others.values().map(|(_, it)| *it).chain([own]).collect();
         let mean = all.iter().map(|it| f64::from(it.devices)).sum::<f64>() / all.len() as f64;
+        let scale = mean.min(own.devices.into());
         let takers = all.iter().filter(|it| own.pace_to(**it).is_some()).count();
         let referral = |(node, (_, other)): (&NodeId, &(Instant, Report))| {
             let givers = all.iter().filter(|it| it.pace_to(*other).is_some()).count();
-            self.owed += own.pace_to(*other)? * mean / takers.max(givers) as f64;
+            self.owed += own.pace_to(*other)? * scale / takers.max(givers) as f64;
             let count = self.owed as usize;
             self.owed = self.owed.fract();
             (count > 0).then_some((*node, count))

@@ -19,7 +19,7 @@ const LEAST_FOR_EACH: f64 = 1.5;
 /// and the node this many.
 const LEAST: f64 = 10_000.0;
 /// A thread that usually waits this long for a processor sometimes waits for milliseconds.
-const STARVED: Duration = Duration::from_micros(50);
+const STARVED: Duration = Duration::from_micros(150);
 /// A queue stands once this many reviews in a row have found it.
 const STANDING: u32 = 3;
 const CUT: f64 = 0.92;
