@@ -11,7 +11,8 @@ use crate::origin::Origin;
 
 /// Folding blanks the tree while turns mend it, so fewer than this take turns.
 pub(super) const CROWD: usize = 6;
-/// A removal may have to wait for a whole fold, so one takes a third of a crowd, within these bounds.
+/// A removal may have to wait for a whole fold, so one takes a third of a crowd, within these
+/// bounds. That is of the crowd at its largest, or the folds would shrink as their paths grow dearer.
 const FOLDED_DEVICES: RangeInclusive<usize> = 100..=400;
 const FOLDED_BYTES: usize = 2 << 20;
 /// Each fold costs every member a dear path, so a crowd is left to gather for this long, or until
@@ -39,9 +40,13 @@ enum Part {
     Handed(Vec<Bytes>),
 }
 
-/// The longest-waiting first.
 #[derive(Default)]
-pub(super) struct Queue(Vec<Waiter>);
+pub(super) struct Queue {
+    /// The longest-waiting first.
+    waiters: Vec<Waiter>,
+    /// The largest that the present crowd has been.
+    peak: usize,
+}
 
 impl Queue {
     /// Notes what a device needs. It keeps its place if it has one.
@@ -52,7 +57,13 @@ impl Queue {
             (Some(waiter), Need::Proposal) if waiter.need == Need::Turn => waiter.origin = origin,
             (Some(waiter), _) => (waiter.origin, waiter.need) = (origin, need),
             (None, _) => {
-                self.0.push(Waiter { origin, need, since: now, part: Part::None, slighted: false });
+                self.waiters.push(Waiter {
+                    origin,
+                    need,
+                    since: now,
+                    part: Part::None,
+                    slighted: false,
+                });
             }
         }
     }
@@ -66,20 +77,20 @@ impl Queue {
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Waiter> + Clone {
-        self.0.iter()
+        self.waiters.iter()
     }
 
     pub(super) fn retain(&mut self, stays: impl Fn(DeviceId) -> bool) {
-        self.0.retain(|waiter| stays(waiter.origin.device));
+        self.waiters.retain(|waiter| stays(waiter.origin.device));
     }
 
     pub(super) fn has_crowd(&self) -> bool {
-        self.0.iter().filter(|waiter| waiter.is_foldable()).count() >= CROWD
+        self.waiters.iter().filter(|waiter| waiter.is_foldable()).count() >= CROWD
     }
 
     /// Whether the crowd has stopped growing, or has been left to for long enough.
     pub(super) fn has_gathered(&self, now: Instant) -> bool {
-        let mut since = self.0.iter().filter(|waiter| waiter.is_foldable()).map(|w| w.since);
+        let mut since = self.waiters.iter().filter(|waiter| waiter.is_foldable()).map(|w| w.since);
         since.clone().next().is_some_and(|first| now >= first + GATHERING)
             || since.next_back().is_some_and(|last| now >= last + LULL)
     }
@@ -90,11 +101,13 @@ impl Queue {
     /// Their updates blank only that subtree, and the path of whichever commits them gives it a new
     /// root. So later folds pay nothing for this one, where scattered ones would each pay for all.
     pub(super) fn invite_crowd(&mut self, leaf: impl Fn(DeviceId) -> u32) -> Vec<Origin> {
-        let mut crowd: Vec<_> = self.0.iter_mut().filter(|waiter| waiter.is_foldable()).collect();
+        let mut crowd: Vec<_> =
+            self.waiters.iter_mut().filter(|waiter| waiter.is_foldable()).collect();
         let first = crowd.first().map_or(0, |waiter| leaf(waiter.origin.device));
         let level = |waiter: &Waiter| (leaf(waiter.origin.device) ^ first).checked_ilog2();
         crowd.sort_by_cached_key(|waiter| level(waiter));
-        let most = (crowd.len() / 3).clamp(*FOLDED_DEVICES.start(), *FOLDED_DEVICES.end());
+        self.peak = self.peak.max(crowd.len());
+        let most = (self.peak / 3).clamp(*FOLDED_DEVICES.start(), *FOLDED_DEVICES.end());
         if let Some(too_high) = crowd.get(most).map(|waiter| level(waiter)) {
             let below = crowd.partition_point(|waiter| level(waiter) < too_high);
             crowd.truncate(below.max(CROWD));
@@ -108,18 +121,18 @@ impl Queue {
 
     /// How many of the invited have not answered.
     pub(super) fn silent(&self) -> usize {
-        self.0.iter().filter(|waiter| waiter.part == Part::Invited).count()
+        self.waiters.iter().filter(|waiter| waiter.part == Part::Invited).count()
     }
 
     /// Those that are only slow will ask again.
     pub(super) fn drop_silent(&mut self) {
-        self.0.retain(|waiter| waiter.part != Part::Invited);
+        self.waiters.retain(|waiter| waiter.part != Part::Invited);
     }
 
     /// The others' proposals, for this device to fold in.
     pub(super) fn hand_proposals(&mut self, holder: DeviceId) -> Vec<Bytes> {
         let (mut handed, mut bytes) = (Vec::new(), 0);
-        for waiter in self.0.iter_mut().filter(|waiter| waiter.origin.device != holder) {
+        for waiter in self.waiters.iter_mut().filter(|waiter| waiter.origin.device != holder) {
             if let Part::Proposed(proposals) | Part::Handed(proposals) = &mut waiter.part {
                 bytes += proposals.iter().map(Bytes::len).sum::<usize>();
                 if bytes > FOLDED_BYTES {
@@ -139,18 +152,21 @@ impl Queue {
     /// crowd would take too long over that, so it is first folded once more.
     pub(super) fn end_epoch(&mut self) -> bool {
         let is_left_out = |waiter: &Waiter| matches!(waiter.part, Part::Handed(_));
-        let crowd = self.0.iter().filter(|waiter| is_left_out(waiter)).count() >= CROWD;
-        for waiter in &mut self.0 {
+        let crowd = self.waiters.iter().filter(|waiter| is_left_out(waiter)).count() >= CROWD;
+        for waiter in &mut self.waiters {
             if is_left_out(waiter) && (std::mem::replace(&mut waiter.slighted, true) || !crowd) {
                 waiter.need = Need::Turn;
             }
             waiter.part = Part::None;
         }
+        if !self.has_crowd() {
+            self.peak = 0;
+        }
         crowd
     }
 
     fn waiter(&mut self, device: DeviceId) -> Option<&mut Waiter> {
-        self.0.iter_mut().find(|waiter| waiter.origin.device == device)
+        self.waiters.iter_mut().find(|waiter| waiter.origin.device == device)
     }
 }
 
