@@ -62,6 +62,8 @@ pub struct Device {
     /// The groups that need something from the relay, and those in which the user is waiting.
     unsettled: BTreeSet<GroupId>,
     errands: BTreeSet<GroupId>,
+    /// Whether the user is waiting to hear from a relay at all.
+    expectant: bool,
     /// Whether a frame is partly transferred.
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
@@ -143,6 +145,7 @@ impl Device {
             stirred: Vec::new(),
             unsettled: BTreeSet::new(),
             errands: BTreeSet::new(),
+            expectant: false,
             mid_frame: false,
             repeats_held: false,
             debt_bytes: 0,
@@ -295,7 +298,7 @@ impl Device {
     }
 
     fn wait(&self) -> Wait {
-        if !self.errands.is_empty() || self.directory.is_waiting() {
+        if self.expectant || !self.errands.is_empty() || self.directory.is_waiting() {
             Wait::Errand
         } else if self.cx.connected && !(self.unsettled.is_empty() && self.downloads.is_empty()) {
             Wait::Download

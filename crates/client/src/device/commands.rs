@@ -113,6 +113,15 @@ impl Device {
         id
     }
 
+    /// The user is waiting for something that the device has not heard of, such as a seat. Until a
+    /// relay next speaks, a silent one is noticed and left as briskly as if a message were waiting.
+    /// An app should call this when it is opened.
+    pub fn expect_news(&mut self, now_ms: u64) {
+        self.set_time(now_ms);
+        self.expectant = true;
+        self.hurry();
+    }
+
     /// Ends one of this person's devices for good, and has it removed from all its groups. It
     /// ends in [`Revoked`](crate::Event::Revoked).
     pub fn revoke(&mut self, device: DeviceId, now_ms: u64) {

@@ -33,6 +33,7 @@ impl Device {
         if self.connection.is_current(link) {
             self.debt_bytes += bytes as u64;
             self.connection.heard(self.cx.now_ms);
+            self.expectant &= !self.cx.connected;
             self.mid_frame = false;
             if std::mem::take(&mut self.repeats_held) {
                 self.repeat_requests();

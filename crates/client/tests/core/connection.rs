@@ -182,6 +182,20 @@ fn an_idle_device_pings_rarely_and_still_notices_silence() {
 }
 
 #[test]
+fn an_idle_device_whose_user_expects_news_leaves_a_silent_node_at_once_and_then_rests() {
+    let (mut world, _) = pair(1, 0);
+    world.run(5000);
+    let node = world.phones[0].device.relay().unwrap();
+    world.set_health(node, Health::Silent);
+    world.phones[0].device.expect_news(world.now_ms);
+    world.run(1200);
+    assert!(world.phones[0].device.relay().is_some_and(|other| other != node));
+    let pings = world.phones[0].pings;
+    world.run(15_000);
+    assert_eq!(world.phones[0].pings, pings);
+}
+
+#[test]
 fn dials_back_off_while_every_node_is_down() {
     let (mut world, group) = pair(1, 0);
     (0..9).for_each(|node| world.set_health(node, Health::Dead));

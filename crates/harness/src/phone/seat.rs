@@ -115,6 +115,10 @@ impl Seat {
         None
     }
 
+    pub(super) fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     pub(super) fn has_errands(&self) -> bool {
         !(self.held.is_empty() && self.sends.is_empty() && self.wishes.is_empty())
     }
