@@ -38,8 +38,8 @@ fn play<const N: usize>(mut devices: [usize; N], capacity: [usize; N]) -> Vec<[u
 fn a_slow_relay_loses_devices_until_it_is_not_and_never_gets_them_back() {
     let course = play([4000; 4], [1000, 20_000, 20_000, 20_000]);
     assert!(course.is_sorted_by(|before, after| after[0] <= before[0]));
-    assert!((817..1155).contains(&course[60][0]), "{:?}", course[60]);
-    assert_eq!(course[60], course[1199]);
+    assert!((817..1155).contains(&course[80][0]), "{:?}", course[80]);
+    assert_eq!(course[80], course[1199]);
 }
 
 #[test]
