@@ -38,6 +38,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)
 - [A node is not ready, and has no vote, until it holds its share of history](ready-means-repaired.md)
+- [A repair lasts as long as it makes progress, and a holder that cannot look says nothing](repair-under-strain.md)
 - [Devices connect elsewhere before a relay lets them go](devices-move-before-a-relay-goes.md)
 - [An operator proves itself with a certificate of its own](operators-have-a-certificate.md)
 

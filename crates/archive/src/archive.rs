@@ -248,7 +248,7 @@ impl Archive {
         let context = &mut self.context;
         let (message, payload) = Message::decode(datagram, context.shards.len())?;
         match message {
-            Message::Get(piece) => match self.steward.supply(&piece) {
+            Message::Get(piece) => match self.steward.supply(from, &piece, context.now) {
                 Some(bytes) => {
                     context.outbox.send_datagram(from, Message::Got(piece).encode(bytes))
                 }

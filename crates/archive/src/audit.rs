@@ -155,8 +155,13 @@ impl Audit {
             tracing::warn!(path = fragment.path(), "a fragment is damaged, and will be rebuilt");
             context.stats.fragments_damaged += 1;
         }
-        self.touch(fragment.segment);
-        self.shards[fragment.segment.shard.index()].pass.insert(fragment.segment.number / BUCKET);
+        // What is known to be lacking is asked for without end, and must not keep a pass from ending.
+        if !self.lacks(fragment.segment) {
+            self.touch(fragment.segment);
+            self.shards[fragment.segment.shard.index()]
+                .pass
+                .insert(fragment.segment.number / BUCKET);
+        }
     }
 
     pub(crate) fn tick(&mut self, context: &mut Context) {

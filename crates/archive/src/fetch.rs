@@ -215,6 +215,7 @@ impl Fetches {
                     node: holders[usize::from(position)],
                     fragment: gathered.template.at(position),
                     range: band.columns.clone(),
+                    bulk: false,
                     patience: 2 + fetch.failures / 2,
                 };
                 let id = context.transfers.start(request, &mut context.outbox);

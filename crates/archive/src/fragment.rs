@@ -51,15 +51,19 @@ pub(crate) enum Flaw {
     /// It could not be opened. Listing its bucket will tell whether it exists.
     Missing,
     Damaged,
+    /// The process ran out of descriptors or memory, which says nothing against the file.
+    Starved,
 }
 
 impl From<io::Error> for Flaw {
     fn from(error: io::Error) -> Self {
-        // Running out of descriptors (ENFILE, EMFILE) or of memory says nothing against the file.
-        let starved = matches!(error.raw_os_error(), Some(23 | 24));
-        let blameless =
-            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::OutOfMemory);
-        if starved || blameless { Self::Missing } else { Self::Damaged }
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::Missing,
+            io::ErrorKind::OutOfMemory => Self::Starved,
+            // ENFILE and EMFILE.
+            _ if matches!(error.raw_os_error(), Some(23 | 24)) => Self::Starved,
+            _ => Self::Damaged,
+        }
     }
 }
 

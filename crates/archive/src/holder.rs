@@ -15,7 +15,7 @@ use crate::{
     message::{Message, Piece},
     output::{Fault, Output},
     stamp::Stamp,
-    transfer::Request,
+    transfer::{PIECE_BYTES, Request},
 };
 
 /// Each queue here is this long at most. A request beyond it is dropped, and comes again.
@@ -23,6 +23,7 @@ const MAX_QUEUED: usize = 4096;
 
 /// Timeouts in a row before a pull is given up.
 const PATIENCE: u32 = 3;
+const BULK_PATIENCE: u32 = 2;
 
 /// A leader, and the stamp on its latest request.
 type Asker = (NodeId, Stamp);
@@ -61,7 +62,10 @@ impl Holder {
             *asker = Some(leader);
         } else if supplied {
             let range = 0..fragment.width() as u32;
-            let request = Request { node: leader.0, fragment, range, patience: PATIENCE };
+            let is_repair = context.own_fragment(fragment.segment) == Some(fragment);
+            let bulk = is_repair && range.end > PIECE_BYTES;
+            let patience = if bulk { BULK_PATIENCE } else { PATIENCE };
+            let request = Request { node: leader.0, fragment, range, patience, bulk };
             self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);
             self.busy.insert(fragment, Some(leader));
         } else if self.early.len() < MAX_QUEUED {
@@ -135,8 +139,10 @@ impl Holder {
         }
     }
 
-    pub(crate) fn served(&mut self, to: NodeId, datagram: Bytes, context: &mut Context) {
+    pub(crate) fn served(&mut self, to: NodeId, datagram: Option<Bytes>, context: &mut Context) {
         self.serving -= 1;
-        context.outbox.send_datagram(to, datagram);
+        if let Some(datagram) = datagram {
+            context.outbox.send_datagram(to, datagram);
+        }
     }
 }

@@ -73,7 +73,7 @@ pub(crate) enum Outcome {
     },
     Served {
         to: NodeId,
-        datagram: Bytes,
+        datagram: Option<Bytes>,
         unreadable: Option<(Fragment, Flaw)>,
     },
     Assembled {
@@ -113,8 +113,12 @@ impl Job {
             }
             Work::Serve { to, piece } => {
                 let (datagram, unreadable) = match read(disk, &piece.fragment, piece.range()) {
-                    Ok(bytes) => (Message::Got(piece).encode(&bytes), None),
-                    Err(flaw) => (Message::Absent(piece).encode(&[]), Some((piece.fragment, flaw))),
+                    Ok(bytes) => (Some(Message::Got(piece).encode(&bytes)), None),
+                    // `Absent` could have a good fragment given up for lost. The asker tries again.
+                    Err(Flaw::Starved) => (None, None),
+                    Err(flaw) => {
+                        (Some(Message::Absent(piece).encode(&[])), Some((piece.fragment, flaw)))
+                    }
                 };
                 Outcome::Served { to, datagram, unreadable }
             }

@@ -28,6 +28,7 @@ pub(crate) const RETRY: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(1);
 
 /// A placement that has taken this long begins again, so no manifest rests on old answers.
+/// A repair makes no manifest, so it has this long from when its nodes last made progress.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,12 +80,17 @@ pub(crate) struct Placement {
     /// The nodes that have answered, and when each was asked.
     held: BTreeMap<NodeId, Duration>,
     proposed: Option<Duration>,
+    /// The furthest offset that has been asked for in each position.
+    pulled: BTreeMap<u16, u32>,
+    /// When a node that it waits for last got further with a fragment from this leader.
+    progressed: Duration,
 }
 
 impl Placement {
     pub(crate) fn new(segment: SegmentId, purpose: Purpose, manifest: Manifest) -> Self {
         let (stage, held) = (Stage::Fetching, BTreeMap::new());
-        Self { segment, purpose, manifest, stage, held, proposed: None }
+        let (pulled, progressed) = Default::default();
+        Self { segment, purpose, manifest, stage, held, proposed: None, pulled, progressed }
     }
 
     pub(crate) fn purpose(&self) -> &Purpose {
@@ -129,6 +135,20 @@ impl Placement {
         supply.get(usize::from(piece.fragment.position)).filter(|_| ours)?.get(piece.range())
     }
 
+    /// Returns whether this piece is further into its fragment than any asked for before.
+    pub(crate) fn note_pull(&mut self, piece: &Piece) -> bool {
+        let furthest = self.pulled.entry(piece.fragment.position).or_default();
+        piece.offset > std::mem::replace(furthest, piece.offset.max(*furthest))
+    }
+
+    pub(crate) fn note_progress(&mut self, node: NodeId, now: Duration) {
+        if matches!(&self.purpose, Purpose::Repair(nodes) if nodes.contains(&node))
+            && !self.held.contains_key(&node)
+        {
+            self.progressed = now;
+        }
+    }
+
     /// Takes the answer to a request that was made at this time.
     pub(crate) fn held(&mut self, node: NodeId, fragment: &Fragment, asked: Duration) {
         if matches!(self.stage, Stage::Asking { since, .. } if since <= asked)
@@ -165,7 +185,7 @@ impl Placement {
         // A node that has been down since it answered may have lost its disk, so it is asked again.
         self.held.retain(|node, asked| context.is_steady(*node, *asked));
         let Stage::Asking { since, asked, .. } = &mut self.stage else { return Progress::Going };
-        let waited = now - *since;
+        let waited = now - self.progressed.max(*since);
         if now >= *asked + RETRY {
             *asked = now;
             self.ask(context);

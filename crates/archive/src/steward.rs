@@ -206,7 +206,12 @@ impl Steward {
     }
 
     /// The bytes of a piece, if this node is handing out its fragment.
-    pub(crate) fn supply(&self, piece: &Piece) -> Option<&[u8]> {
+    pub(crate) fn supply(&mut self, to: NodeId, piece: &Piece, now: Duration) -> Option<&[u8]> {
+        let placement = self.placements.get_mut(&piece.fragment.segment)?;
+        if placement.supply(piece).is_some() && placement.note_pull(piece) {
+            // The node's other repairs queue on the same link.
+            self.placements.values_mut().for_each(|it| it.note_progress(to, now));
+        }
         self.placements.get(&piece.fragment.segment)?.supply(piece)
     }
 
@@ -319,7 +324,10 @@ impl Steward {
         if !context.leads(shard) {
             return None;
         }
-        let best = self.plan(context)?;
+        // A repair needs no plan.
+        let Some(best) = self.plan(context) else {
+            return self.next_repair(shard, survey, context);
+        };
         let calm = context.now >= self.usable_since + CALM;
         // Five sixths of the best: 14 of 40, at 2.9 bytes a byte, is left alone, and 13 is not.
         let wasteful =

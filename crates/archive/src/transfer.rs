@@ -23,6 +23,9 @@ pub(crate) const PIECE_BYTES: u32 = 128 << 10;
 /// Pieces asked for and not yet received.
 const WINDOW: usize = 4;
 
+/// How many times as long bulk waits.
+const BULK_WAIT: u32 = 8;
+
 /// What to get.
 pub(crate) struct Request {
     pub node: NodeId,
@@ -30,6 +33,9 @@ pub(crate) struct Request {
     pub range: Range<u32>,
     /// How many timeouts in a row end the transfer. Each is twice as long as the one before.
     pub patience: u32,
+    /// Bulk may fill a link, where asking again would only lengthen the queue. So it waits longer,
+    /// and counts no time while other bulk is arriving from the same node.
+    pub bulk: bool,
 }
 
 /// Why a transfer failed.
@@ -109,9 +115,15 @@ impl Transfers {
         transfer.pieces[index] = Some(payload);
         (transfer.timeouts, transfer.deadline) = (0, None);
         transfer.ask_next(id, outbox);
+        let Request { node, bulk, .. } = transfer.request;
         if transfer.pieces.iter().all(Option::is_some) {
             self.ended.push_back((id, Ok(transfer.pieces.drain(..).flatten().collect())));
             self.cancel(id);
+        }
+        if bulk {
+            let behind =
+                self.active.values_mut().filter(|it| it.request.bulk && it.request.node == node);
+            behind.for_each(|it| it.deadline = None);
         }
     }
 
@@ -124,7 +136,8 @@ impl Transfers {
 
     pub(crate) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
         self.active.retain(|&id, transfer| {
-            if now < *transfer.deadline.get_or_insert(now + self.timeout) {
+            let timeout = self.timeout * if transfer.request.bulk { BULK_WAIT } else { 1 };
+            if now < *transfer.deadline.get_or_insert(now + timeout) {
                 return true;
             }
             transfer.timeouts += 1;
@@ -132,7 +145,7 @@ impl Transfers {
                 self.ended.push_back((id, Err(Miss::Silent)));
                 return false;
             }
-            transfer.deadline = Some(now + self.timeout * (1 << transfer.timeouts));
+            transfer.deadline = Some(now + timeout * (1 << transfer.timeouts));
             for index in (0..transfer.pieces.len()).filter(|&i| transfer.pieces[i].is_none()) {
                 outbox.send(transfer.request.node, &Message::Get(transfer.piece(id, index)));
             }

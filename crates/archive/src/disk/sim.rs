@@ -1,7 +1,7 @@
 //! A disk in memory, for simulators.
 //!
 //! Its faults: a restart loses every scratch file; a power cut undoes removals;
-//! any file can have a bit flipped or be cut short; writes can be made to fail. Clone it for a backup to roll
+//! any file can have a bit flipped or be cut short; reads or writes can be made to fail. Clone it for a backup to roll
 //! back to, and take a new one for a wipe. A write is atomic, as on the real disk, so a crash
 //! during one is a job that never ran or was never handed back.
 
@@ -26,6 +26,7 @@ struct State {
     /// What has been removed since the last sync.
     removed: Vec<(String, (Bytes, Durability))>,
     full: bool,
+    starved: bool,
 }
 
 impl SimDisk {
@@ -43,6 +44,11 @@ impl SimDisk {
     /// Makes every write fail, or work again.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
+    }
+
+    /// Makes every read fail for want of a file descriptor, or work again.
+    pub fn set_starved(&self, starved: bool) {
+        self.state().starved = starved;
     }
 
     /// Flips one bit of one file, both chosen by `draw`. Returns false if there is no file.
@@ -106,6 +112,9 @@ impl Disk for SimDisk {
 
     fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
         let state = self.state();
+        if state.starved {
+            return Err(io::Error::from_raw_os_error(24));
+        }
         let (content, _) = state.files.get(path).ok_or(io::ErrorKind::NotFound)?;
         Ok(content.get(range).ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
     }

@@ -72,6 +72,8 @@ pub(crate) struct Cluster<D> {
     pub loss: f64,
     /// Nodes that hear no datagram, though they look alive.
     pub deaf: Vec<NodeId>,
+    /// Nodes with a slow link inward: its bytes a second, and when it is next idle.
+    pub links: BTreeMap<NodeId, (u64, Duration)>,
     /// Whether nodes take snapshots.
     pub trims: bool,
     pub faults: Vec<Fault>,
@@ -99,6 +101,7 @@ impl<D: Disk> Cluster<D> {
             leaders: vec![None; shards.into()],
             loss: 0.0,
             deaf: Vec::new(),
+            links: BTreeMap::new(),
             trims: true,
             faults: Vec::new(),
             sent_bytes: 0,
@@ -296,6 +299,13 @@ impl<D: Disk> Cluster<D> {
                     self.sent_bytes += datagram.len() as u64;
                     for _ in 0..if self.deaf.contains(&to) { 0 } else { self.arrivals() } {
                         let delay_ms = if far { 35..76 } else { 0..2 };
+                        let queued_ms = self.links.get_mut(&to).map_or(0, |(rate, idle)| {
+                            let takes =
+                                Duration::from_micros(datagram.len() as u64 * 1_000_000 / *rate);
+                            *idle = self.now.max(*idle) + takes;
+                            (*idle - self.now).as_millis() as u64
+                        });
+                        let delay_ms = delay_ms.start + queued_ms..delay_ms.end + queued_ms;
                         self.schedule(to, delay_ms, Event::Datagram(node, datagram.clone()));
                     }
                 }

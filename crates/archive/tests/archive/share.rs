@@ -1,8 +1,8 @@
 //! When a node that has just started says that it holds its share.
 
-use hawser_archive::{Config, NodeId, Share, SimDisk};
+use hawser_archive::{Config, NodeId, Role, Share, SimDisk};
 
-use crate::world::{DAY_MS, SHARD, World, seconds, uncached};
+use crate::world::{DAY_MS, SHARD, World, seconds, stream, uncached};
 
 /// Five nodes that have stored some segments, with the leader first.
 fn five(config: Config, segments: usize, seed: u64) -> (World, [NodeId; 5]) {
@@ -129,4 +129,57 @@ fn a_node_that_let_a_placement_stall_is_repaired_as_soon_as_it_is_back() {
     world.cluster.run_for(seconds(15));
     world.swap_disk(node, SimDisk::default());
     await_share(&mut world, &[node], 5, |_| {});
+}
+
+#[test]
+fn a_holder_that_is_out_of_descriptors_is_waited_for() {
+    let (mut world, [leader, a, b, c, d]) = five(uncached(), 20, 7);
+    [c, d].iter().for_each(|node| world.cluster.disks[node].set_starved(true));
+    [a, b].into_iter().for_each(|node| world.swap_disk(node, SimDisk::default()));
+    world.cluster.run_for(seconds(30));
+    assert_eq!(world.total(|it| it.lost_fragments), 0);
+    [c, d].iter().for_each(|node| world.cluster.disks[node].set_starved(false));
+    await_share(&mut world, &[a, b], 30, |_| {});
+    world.check_minority_loss(&[leader, c]);
+}
+
+#[test]
+fn an_emptied_node_is_repaired_over_a_link_too_slow_for_all_that_it_is_offered() {
+    let (mut world, [_, node, ..]) = five(uncached(), 0, 8);
+    for _ in 0..6 {
+        world.append(SHARD, &[(stream(0), 64 << 10); 80]);
+        world.store_all();
+    }
+    // One fragment alone takes 13 s, which is longer than a placement may stand idle.
+    world.cluster.links.insert(node, (200_000, world.cluster.now));
+    world.swap_disk(node, SimDisk::default());
+    await_share(&mut world, &[node], 1200, |_| {});
+}
+
+#[test]
+fn being_asked_for_what_is_beyond_repair_does_not_keep_a_node_waiting() {
+    let mut world = World::new(5, 32, Config { seal_bytes: 1, ..uncached() }, 9);
+    for _ in 0..20 {
+        world.cluster.shards().for_each(|shard| world.chatter(shard, 3));
+        world.cluster.run_for(seconds(3) / 10);
+    }
+    world.store_all();
+    world.cluster.trims = false;
+    let emptied = [1, 2, 3, 4].map(NodeId);
+    emptied.into_iter().for_each(|node| world.swap_disk(node, SimDisk::default()));
+    world.run_until("all is given up", |world| {
+        let lost = world.total(|it| it.lost_fragments);
+        lost > 0 && lost == world.total(|it| it.lacking_fragments)
+    });
+    await_share(&mut world, &emptied, 1, |_| {});
+}
+
+#[test]
+fn a_member_is_repaired_while_most_of_the_next_list_has_yet_to_start() {
+    let mut world = World::new(3, 1, uncached(), 10);
+    world.fill(3);
+    world.cluster.roles.extend((3..7).map(|id| (NodeId(id), Role::Joining)));
+    let node = NodeId((world.cluster.leaders[0].unwrap().0 + 1) % 3);
+    world.swap_disk(node, SimDisk::default());
+    await_share(&mut world, &[node], 10, |_| {});
 }
