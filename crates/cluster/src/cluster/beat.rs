@@ -127,7 +127,7 @@ impl Cluster {
         }
     }
 
-    fn judge_self(&mut self) {
+    pub(super) fn judge_self(&mut self) {
         let context = &mut self.context;
         let timing = &context.config.timing;
         let grace = match self.current {

@@ -210,7 +210,12 @@ impl Cluster {
     /// An application that keeps more than the logs calls this before it gives any input, and again
     /// as it learns more, until it is complete. One that never calls it is complete from the start.
     pub fn set_completeness(&mut self, completeness: Completeness) {
+        let was_complete = self.context.is_complete();
         self.context.completeness = completeness;
+        // After a cold start this is the last thing that devices wait for, so it waits for no beat.
+        if !was_complete && self.context.is_complete() {
+            self.judge_self();
+        }
     }
 
     /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
