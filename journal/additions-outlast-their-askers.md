@@ -39,6 +39,17 @@ An old Removal can only shut someone out. An old Addition could let someone in, 
 The simulator caught what that brought, before it shipped. An asker came back with its Claim unanswered, after the device had been added and removed,
 and repeated the Claim for a second wish. It got the spent package, and the Welcome would not open. A commit that adds a device now ends any open Claim for it.
 
+## What a review found
+
+Each was shown by a test before it was mended.
+
+- **A leaf key can come back.** A joiner's is that of its key package, and a relay may offer the package again, in a reseat or when the asker is
+  added again. An Addition that had been reported as refused was then made. A reseat, or the asker's removal, now voids it too.
+- **A newcomer could spoil eight turns,** while a revocation halted the group. Being revoked as it waited was enough, so such a one is now dropped. For any
+  other cause, additions ride on only one turn of an epoch. Keeping them off every removal's turn would have let a run of removals starve them.
+- **The committer pays.** A member could have another commit its additions, or fold its proposals, until that person was over the quota in every
+  group. One who has used half is now given neither. Charging the asker would be fairer, but the log does not say who that was.
+
 ## Measured
 
 That seed now stalls for 2.6 s. [reliability.md](../docs/reliability.md#under-load-on-one-machine) has the other runs.

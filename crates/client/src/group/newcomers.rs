@@ -1,7 +1,8 @@
 //! Adding the devices that another member asked for before it went away.
 //!
 //! An Addition outlives its epoch, so a relay could offer it again once its device has been added
-//! and removed. A member therefore acts on one only if it remembers every removal since.
+//! and removed. It could also give the asker back the leaf that signed it, by an old key package. A
+//! member therefore acts on one only if it remembers every removal since, and saw no reseat.
 
 use std::collections::BTreeMap;
 
@@ -20,8 +21,8 @@ const REMEMBERED: usize = 16;
 
 /// The latest removals. They are not saved, as forgetting only leaves an addition to others.
 pub(super) struct Memory {
-    /// It holds every removal by a commit that ended this epoch or a later one, and the policy is
-    /// as it was then.
+    /// It holds every removal by a commit that ended this epoch or a later one. None of those
+    /// set the policy, or reseated anyone.
     since: u64,
     /// Each with the epoch that its removal began.
     removed: Vec<(u64, DeviceId)>,
@@ -34,7 +35,8 @@ impl Memory {
 
     /// Notes the commit that began `epoch`.
     pub(super) fn note(&mut self, change: &Change, epoch: u64) {
-        if change.policy.is_some() || change.removed.len() > REMEMBERED {
+        let reseats = !change.reseated.is_empty();
+        if change.policy.is_some() || reseats || change.removed.len() > REMEMBERED {
             return *self = Self::since(epoch);
         }
         let surplus = (self.removed.len() + change.removed.len()).saturating_sub(REMEMBERED);
@@ -69,8 +71,9 @@ impl Memory {
         turn.newcomers.iter().filter_map(fit).collect()
     }
 
-    /// Whether it is sure that neither a removal of the device nor a new policy has come since.
-    fn is_current(&self, &Addition { epoch, device, .. }: &Addition) -> bool {
-        self.since <= epoch && !self.removed.iter().any(|it| it.0 > epoch && it.1 == device)
+    /// Whether it is sure that nothing since has made it void.
+    fn is_current(&self, &Addition { epoch, asker, device, .. }: &Addition) -> bool {
+        let voids = |it: &(u64, DeviceId)| it.0 > epoch && [asker, device].contains(&it.1);
+        self.since <= epoch && !self.removed.iter().any(voids)
     }
 }

@@ -1,8 +1,12 @@
 //! An addition outlasts its asker's connection, and nothing else.
 
-use hawser_client::{GroupEvent, Outcome, Status, Wish, WishId};
+use bytes::Bytes;
+use hawser_client::{Event, GroupEvent, Outcome, Status, Wish, WishId};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Addition, Newcomer, Policy, Reason, Turn, Who, request::Kind};
+use hawser_protocol::wire::{
+    Addition, Commit, CommitBody, Newcomer, Policy, Reason, Record, Turn, Who, notice,
+    record::Body, request::Kind,
+};
 
 use crate::world::World;
 
@@ -38,12 +42,21 @@ fn overheard(world: &World, phone: usize) -> Newcomer {
     Newcomer { addition: addition.unwrap(), key_package: key_package.unwrap() }
 }
 
+/// The one-time package by which a phone is first added.
+fn first_package(world: &World, phone: usize) -> Bytes {
+    let stocked = world.requests.iter().find_map(|(from, request)| match &request.kind {
+        Some(Kind::Stock(stock)) if *from == phone => stock.one_time.first(),
+        _ => None,
+    });
+    stocked.unwrap().clone()
+}
+
 /// Whether a member seats anyone, when a lying relay gives it a turn with this newcomer.
 fn is_fooled(world: &mut World, phone: usize, group: GroupId, newcomer: &Newcomer) -> bool {
     let count = |world: &World| world.view(phone, group).members().len();
     let (before, newcomer) = (count(world), newcomer.clone());
     world.tamper = Box::new(move |_, mut notice| {
-        if let Some(hawser_protocol::wire::notice::Kind::Turn(turn)) = &mut notice.kind {
+        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
             *turn = Turn { newcomers: vec![newcomer.clone()], ..turn.clone() };
         }
         vec![notice]
@@ -197,4 +210,124 @@ fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_wis
     world.verify(group);
     assert_eq!(world.phones[outsider].heard(group), ["again"]);
     assert!(!world.phones[outsider].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
+}
+
+/// Phone 1, whose leaf is still that of the key package which is returned, was told that it could
+/// not add the outsider. The relay kept its Addition.
+fn taken_back() -> (World, GroupId, Newcomer, Bytes) {
+    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    world.intercept = Box::new(|request| {
+        let denial = Reason::NoKeyPackage.because("it has published none");
+        matches!(request.kind, Some(Kind::Claim(_))).then(|| vec![request.about().refuse(denial)])
+    });
+    let outcome = world.grant(1, group, Wish::Add(vec![world.id(outsider)]));
+    assert!(matches!(outcome, Outcome::Refused(_)));
+    world.intercept = Box::new(|_| None);
+    let (newcomer, package) = (overheard(&world, outsider), first_package(&world, 1));
+    (world, group, newcomer, package)
+}
+
+#[test]
+fn a_reseat_with_the_askers_old_leaf_revives_no_addition() {
+    let (mut world, group, newcomer, package) = taken_back();
+    let epoch = world.view(0, group).epoch().unwrap();
+    let mut turns = vec![
+        Turn { group, epoch: epoch + 1, newcomers: vec![newcomer], ..Turn::default() },
+        Turn { group, epoch, reseat: vec![package], ..Turn::default() },
+    ];
+    let (mut numbers, time_ms) = (world.relay.records(group).len() as u64.., world.now_ms);
+    world.intercept = Box::new(move |request| match &request.kind {
+        Some(Kind::Ask(_)) => Some(vec![turns.pop()?.into()]),
+        Some(Kind::Commit(Commit { commit, .. })) => {
+            let body = Body::Commit(CommitBody { commit: commit.clone(), ..CommitBody::default() });
+            Some(vec![Record { group, number: numbers.next()?, time_ms, body: Some(body) }.into()])
+        }
+        _ => None,
+    });
+    world.grant(0, group, Wish::Rotate);
+    world.grant(0, group, Wish::Rotate);
+    assert_eq!(world.view(0, group).epoch(), Some(epoch + 2));
+    assert_eq!(world.view(0, group).members().len(), 2);
+}
+
+#[test]
+fn nor_does_adding_the_asker_again_with_its_old_leaf() {
+    let (mut world, group, newcomer, package) = taken_back();
+    world.go_offline(1);
+    world.grant(0, group, Wish::Remove(vec![world.id(1)]));
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Claimed(claimed)) = &mut notice.kind {
+            claimed.key_package = package.clone();
+        }
+        vec![notice]
+    });
+    assert!(matches!(world.grant(0, group, Wish::Add(vec![world.id(1)])), Outcome::Done { .. }));
+    assert!(!is_fooled(&mut world, 0, group, &newcomer));
+}
+
+/// How many of a phone's commits were refused before the group reached its second epoch.
+fn refused_commits(world: &World, phone: usize) -> usize {
+    let events = world.phones[phone].shown.iter().filter_map(|(_, event)| match event {
+        Event::Group(_, event) => Some(event),
+        _ => None,
+    });
+    let events = events.take_while(|it| !matches!(it, GroupEvent::Entered(it) if it.epoch == 2));
+    events.filter(|it| matches!(it, GroupEvent::CommitRefused { .. })).count()
+}
+
+#[test]
+fn a_newcomer_that_is_revoked_while_it_waits_spoils_no_commit() {
+    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    world.go_offline(1);
+    ask_and_vanish(&mut world, 0, group, outsider);
+    world.run(2000);
+    let device = world.id(outsider);
+    world.phones[outsider].device.revoke(device, world.now_ms);
+    world.run(2000);
+    world.go_online(1);
+    world.run(60_000);
+    assert_eq!(refused_commits(&world, 1), 0);
+}
+
+#[test]
+fn an_addition_that_spoils_commits_costs_a_revocation_one_turn() {
+    let (mut world, group, outsider) = with_outsider(3, Policy::default());
+    [1, 2].into_iter().for_each(|phone| world.go_offline(phone));
+    ask_and_vanish(&mut world, 0, group, outsider);
+    world.run(2000);
+    // The relay refuses every commit that adds anyone, as it would if the group were full.
+    world.intercept = Box::new(|request| {
+        if let Some(Kind::Commit(commit)) = &mut request.kind {
+            commit.welcome.clear();
+        }
+        None
+    });
+    let lost = world.id(2);
+    world.phones[2].device.revoke(lost, world.now_ms);
+    world.go_online(2);
+    world.run(2000);
+    world.go_online(1);
+    world.run(60_000);
+    assert_eq!((refused_commits(&world, 1), world.view(1, group).member(lost)), (1, None));
+}
+
+#[test]
+fn others_cannot_spend_the_second_half_of_a_persons_quota() {
+    let (mut world, group, outsider) = with_outsider(8, Policy::default());
+    world.relay.host.sequencer.set_quota(200 << 10);
+    for phone in (0..8).chain(0..8) {
+        world.send(phone, group, &"x".repeat(55 << 10));
+    }
+    world.settle();
+    ask_and_vanish(&mut world, 0, group, outsider);
+    world.run(5000);
+    let wishes: Vec<_> = (1..8).map(|it| (it, world.wish(it, group, Wish::Rotate))).collect();
+    world.settle();
+    for (phone, wish) in wishes {
+        assert!(matches!(world.phones[phone].outcome(group, wish), Some(Outcome::Done { .. })));
+    }
+    let folded = world.relay.records(group).into_iter().any(
+        |record| matches!(record.body, Some(Body::Commit(commit)) if !commit.proposals.is_empty()),
+    );
+    assert_eq!((world.view(1, group).members().len(), folded), (8, false));
 }

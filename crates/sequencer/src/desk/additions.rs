@@ -29,6 +29,8 @@ pub(crate) struct Additions {
     search: Search,
     /// Members that the search has found, and that have not had a turn since.
     present: Vec<Origin>,
+    /// Whether a turn of this epoch has carried any.
+    handed: bool,
 }
 
 struct Kept {
@@ -98,7 +100,7 @@ impl Additions {
         self.kept.iter().filter_map(due).min()
     }
 
-    pub(super) fn note_present(&mut self, present: &[Origin]) {
+    pub(crate) fn note_present(&mut self, present: &[Origin]) {
         if self.ready().next().is_some() {
             self.present.extend_from_slice(present);
         }
@@ -121,8 +123,14 @@ impl Additions {
     }
 
     /// Those that are ready and `suit` a turn, which they are then taken to have had.
-    pub(super) fn hand(&mut self, suit: impl Fn(&Addition) -> bool) -> Vec<Newcomer> {
+    ///
+    /// One may be why a turn came to nothing. So for the rest of that epoch they get only turns of
+    /// their own, and hold up no removal.
+    pub(super) fn hand(&mut self, task: Task, suit: impl Fn(&Addition) -> bool) -> Vec<Newcomer> {
         let mut newcomers = Vec::new();
+        if self.handed && task != Task::Add {
+            return newcomers;
+        }
         for Kept { addition, stage, turns, .. } in &mut self.kept {
             if let Stage::Ready(key_package) = stage
                 && suit(addition)
@@ -132,11 +140,18 @@ impl Additions {
                 newcomers.push(Newcomer { addition, key_package });
             }
         }
+        self.handed |= !newcomers.is_empty();
         newcomers
+    }
+
+    /// Drops those whose devices have been revoked, as no commit may add them.
+    pub(crate) fn drop_revoked(&mut self, is_revoked: impl Fn(DeviceId) -> bool) {
+        self.kept.retain(|it| !is_revoked(it.addition.device));
     }
 
     /// Drops those that a commit has carried out, or made void.
     pub(super) fn prune(&mut self, change: &Change) {
+        self.handed = false;
         let is_in = |list: &[DeviceId], device| list.binary_search(&device).is_ok();
         self.kept.retain(|&Kept { addition: Addition { asker, device, .. }, .. }| {
             let rekeyed = asker == change.committer

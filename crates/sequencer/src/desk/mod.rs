@@ -140,9 +140,14 @@ impl Desk {
     ) -> Turn {
         let mut turn = Turn { group, epoch: self.tip.epoch(), ..Turn::default() };
         match task {
-            Task::Change | Task::Add => {
-                turn.newcomers = self.additions.hand(|it| can_add(holder, it, &self.tip, tree));
-                turn.proposals = self.turns.hand_proposals(holder);
+            Task::Change | Task::Add | Task::Own => {
+                // Those that are kept back count as left out, or such a holder could starve a crowd.
+                let proposals = self.turns.hand_proposals(holder);
+                if task != Task::Own {
+                    let suit = |it: &Addition| can_add(holder, it, &self.tip, tree);
+                    turn.newcomers = self.additions.hand(task, suit);
+                    turn.proposals = proposals;
+                }
                 turn.remove = self.removals.targets(&self.tip);
                 turn.warrants = self.removals.warrants(&self.tip);
             }
@@ -179,7 +184,6 @@ impl Desk {
     /// Takes one node's sample of online members.
     pub(crate) fn note_present(&mut self, present: &[Origin], now: Instant) {
         self.repair.note_present(present);
-        self.additions.note_present(present);
         let going = self.removals.targets(&self.tip);
         if !going.is_empty() {
             let staying = present.iter().filter(|origin| {

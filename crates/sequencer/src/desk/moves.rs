@@ -32,6 +32,8 @@ pub(crate) enum Task {
     Change,
     /// The same, for a holder that has asked for nothing, and is wanted only for additions.
     Add,
+    /// Only removals and what the holder itself has asked for, as it can afford no more.
+    Own,
     Rejoin,
     Repair,
     Reseat,

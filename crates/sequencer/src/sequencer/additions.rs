@@ -14,7 +14,9 @@ impl Sequencer {
     /// Judges each addition that has been abandoned, and looks for its key package.
     pub(super) fn adopt_additions(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
         let now = self.now;
-        for addition in self.desk(group)?.abandoned_additions(now.instant) {
+        let (desk, state) = self.desk_and_state(group)?;
+        desk.additions.drop_revoked(|device| state.revocation(device).is_some());
+        for addition in desk.abandoned_additions(now.instant) {
             let Addition { asker, device, claim, .. } = addition;
             if judge_addition(&tree.public, &addition).is_err() {
                 self.desk(group)?.additions.forget(&addition);

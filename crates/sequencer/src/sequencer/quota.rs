@@ -78,6 +78,11 @@ impl Quota {
             .filter(|wait_ms| *wait_ms > 0)
     }
 
+    /// Whether a person has less than half a day's allowance left.
+    pub(super) fn is_half_spent(&self, person: &str, time_ms: u64) -> bool {
+        self.accounts.get(person).is_some_and(|account| account.rested_ms > time_ms + DAY_MS / 2)
+    }
+
     pub(super) fn forget_rested(&mut self, time_ms: u64) {
         self.accounts.retain(|_, account| account.rested_ms > time_ms);
     }

@@ -10,7 +10,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use super::loading::Errand;
-use crate::desk::{Move, check_removal};
+use crate::desk::{Move, Task, check_removal};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::trees::Tree;
@@ -23,10 +23,19 @@ impl Sequencer {
     /// Takes one node's answer to an [`Output::Canvass`].
     pub fn handle_present(&mut self, now: Now, group: GroupId, present: &[Origin]) {
         self.now = now;
+        let can_spare = |origin: &Origin| self.can_spare(origin.device);
+        let helpers: Vec<Origin> = present.iter().copied().filter(can_spare).collect();
         if let Ok(desk) = self.desk(group) {
             desk.note_present(present, now.instant);
+            desk.additions.note_present(&helpers);
             self.schedule(group);
         }
+    }
+
+    /// Whether a device may be asked to commit what others want. It is charged for that, so they
+    /// could otherwise use up its person's quota, and silence it in every group.
+    fn can_spare(&self, device: DeviceId) -> bool {
+        !self.state.person(device).is_some_and(|it| self.quota.is_half_spent(&it, self.now.wall_ms))
     }
 
     pub(super) fn ask(&mut self, origin: Origin, ask: Ask) -> Result<(), Denial> {
@@ -196,6 +205,8 @@ impl Sequencer {
                 self.set_alarm(group, Some(until));
             }
             Move::Invite(holder, task) => {
+                let spent = task == Task::Change && !self.can_spare(holder.device);
+                let task = if spent { Task::Own } else { task };
                 let (desk, state) = self.desk_and_state(group)?;
                 let others = Vec::from_iter(desk.turns.other_sessions(holder));
                 let turn = desk.invite(group, holder.device, task, tree, state, now);
