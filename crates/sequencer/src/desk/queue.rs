@@ -184,3 +184,31 @@ impl Waiter {
         self.need == Need::Proposal && self.part == Part::None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The sizes of the folds of a crowd that fills the first leaves of a tree.
+    fn folds(queue: &mut Queue, crowd: u64) -> Vec<usize> {
+        for low in 0..crowd {
+            let device = DeviceId { high: 0, low };
+            let origin = Origin { node: 0, session: low, device, near: true };
+            queue.ask(origin, Need::Proposal, Instant::now());
+        }
+        let fold = || {
+            let invited = queue.invite_crowd(|device| device.low as u32).len();
+            queue.drop_silent();
+            queue.end_epoch();
+            (invited > 0).then_some(invited)
+        };
+        std::iter::from_fn(fold).collect()
+    }
+
+    #[test]
+    fn folds_keep_their_size_until_the_crowd_is_gone() {
+        let mut queue = Queue::default();
+        assert_eq!(folds(&mut queue, 1024), [256; 4]);
+        assert_eq!(folds(&mut queue, 256), [64; 4]);
+    }
+}
