@@ -233,4 +233,5 @@ export type Start = "wait" | "steal" | "erase";
 export type Order =
   | { order: "start"; how: Start }
   | { order: "network"; online: boolean }
+  | { order: "shown" }
   | { order: "call"; ticket: string; name: keyof Calls; args: object };

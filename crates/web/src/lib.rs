@@ -96,6 +96,11 @@ impl Core {
         if online { self.0.device.go_online(now_ms as u64) } else { self.0.device.go_offline() }
     }
 
+    /// The user has come back to the page, so the link should be checked at once.
+    pub fn expect_news(&mut self, now_ms: f64) {
+        self.0.device.expect_news(now_ms as u64);
+    }
+
     /// A frame has come.
     pub fn handle_frame(&mut self, link: u32, frame: Vec<u8>, now_ms: f64) {
         self.0.device.handle_frame(LinkId(link), frame.into(), now_ms as u64);

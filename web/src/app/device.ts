@@ -40,6 +40,9 @@ function stand(now: Standing) {
 for (const event of ["online", "offline"]) {
   addEventListener(event, () => post({ order: "network", online: navigator.onLine }));
 }
+document.addEventListener("visibilitychange", () => {
+  if (!document.hidden) post({ order: "shown" });
+});
 
 export function call<Name extends keyof Calls>(name: Name, args: Args<Name>) {
   const ticket = String(++tickets);

@@ -70,6 +70,7 @@ export class Driver {
     for (const order of this.orders.splice(0)) {
       if (order.order === "call") news.push(...(await this.call(order)));
       if (order.order === "network") this.core?.set_online((this.online = order.online), now());
+      if (order.order === "shown") this.core?.expect_news(now());
     }
     await this.save(news);
     if (news.length > 0) this.tell(news);
