@@ -49,3 +49,14 @@ at the baseline, and 0.76 MB after.
 With 1,000 rotations in a second and 30 removals in six, led from the most remote region (seed 77),
 rotation wait p99 was 7.7 s and removal wait p99 1.13 s. Epochs are the limit: collections cannot
 overlap, because a proposal is signed for its epoch.
+
+Part of that was ours. A fold took a third of those still waiting, so folds shrank just as removals made their paths dear: a storm ended with
+commits of 2,500 encryptions that served a few dozen each. A fold now takes a third of the crowd at its largest, which changes nothing for 300.
+
+| Two storms of 1,000, at load averages of 130 to 250 | Rotation p99 | Removal p99 | Dearest path |
+|---|---|---|---|
+| A third of what is left (`2c736f6`), one run | 8.2 s | 1.26 s | 3,445 |
+| A third of the peak, two runs | 5.3 and 4.4 s | 1.57 and 1.37 s | 4,293 and 4,159 |
+
+It is a trade: a removal may wait behind a larger fold, and misses its goal of 1 s either way. We took 3 s off a thousand rotations for 0.1 to 0.3 s
+on the slowest of 71 removals.

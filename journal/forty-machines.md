@@ -24,7 +24,7 @@ deliveries that are over 100 ms late, which gives every step's verdict exactly. 
 | 63 of 64 parts died in set-up | All registered their groups at once. Over 100 MB/s into every relay delayed heartbeats; liveness flapped 1,500 times in 20 s, and relays stopped serving 42 times. Their devices raced new dials until the parts had no descriptors. | Founding is paced to 40 MB/s, and with that and a 1.5 s election timeout nothing flapped. A dial that finds no descriptor fails, and is reported. Relays now [keep their devices through a stall](a-stalled-node-keeps-its-devices.md); unpaced founding has not been tried again. |
 | Two runs lost parts that were late, one by 132 ms; a third was abandoned | The slowest VM deals half as fast as the quickest, and groups wait for every member. | A part may now be late by as much as the warm-up. |
 | A few devices in a million never finished enrolling, at `b623f5a` and `40cb19b` | Unknown. | We added a trap for it, and it did not recur in over 8 million enrolments from `d92fdf4` on. |
-| Sends "stalled" for 24, 54 and 68 s, long after the relays were back | The plan seats a joiner when its adder asks. If the adder then goes offline, the joiner's sends wait for its return. The plan has such cases of 19.5, 49 and 65 s, before catching up, and the first came out the same wherever the fault fell. | Nothing: the report's definition counts them. We no longer had the records, but have since confirmed one such case in `minority.toml`. |
+| Sends "stalled" for 24, 54 and 68 s, long after the relays were back | The plan seats a joiner when its adder asks. If the adder then goes offline, the joiner's sends wait for its return. The plan has such cases of 19.5, 49 and 65 s, before catching up, and the first came out the same wherever the fault fell. | We no longer had the records, but confirmed such a case in `minority.toml`. [An addition now outlasts its asker](additions-outlast-their-askers.md). |
 | The fault run at full population failed, with a third of its deliveries owed | With 19 relays gone the rest overloaded in the same way, and the drain was sized for a healthy cluster. | [A stalled node keeps its devices](a-stalled-node-keeps-its-devices.md), and [gateways refuse work early](the-backlog-waits-on-the-phones.md). |
 
 ## Wrong guesses

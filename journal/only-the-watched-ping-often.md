@@ -28,3 +28,7 @@ most 7% of a lightly loaded relay's CPU, and five times the wake-ups of a phone'
 
 **Choice.** `Config::watchful` pings every 4 s. The command line and the web app use it, as someone is looking at them or they run on mains
 power. The library's default stays at 20 s, for a phone in a pocket, and `hawser-load` measures that.
+
+**A user who is waiting can say so.** In `failover.toml` with seed 491802180, a joiner's first send waited 5.1 s. We infer that it sat idle on a dead node
+until its ping, as a message for a group that a device has not heard of cannot be queued, and so did not hurry it. `Device::expect_news` does. The web app
+calls it when its page is shown, and `hawser-load` when it holds such a message. That seed then stalled for 2.2 s. Each command of the command line dials afresh.
