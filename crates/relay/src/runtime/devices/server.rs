@@ -1,11 +1,11 @@
-//! The thread that runs one gateway and its sockets.
+//! One gateway and its sockets.
 //!
 //! Each round serves all live traffic, and then gives a bounded share of time to each kind of work
 //! that can wait: large frames, catching up, and handshakes. So none of those, in any amount,
 //! delays a small message by more than a round.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -22,17 +22,16 @@ use super::lag::Lag;
 use super::site::Site;
 use crate::gateway::{Gateway, Lane};
 use crate::link::Command;
+use crate::runtime::crew::Hand;
 use crate::runtime::lobby::Place;
 use crate::runtime::mailbox::Mailbox;
-use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
+use crate::runtime::shared::{Figures, GatewayMail, Shared};
 
 const WAKER: Token = Token(usize::MAX);
 /// The least time in each round for each kind of work that can wait.
 const SHARE: Duration = Duration::from_micros(400);
-/// The least time between rounds, once they come faster than this.
-const REST: Duration = Duration::from_micros(500);
-/// How soon to look again at work that the allowance did not cover.
-const SAVING: Duration = Duration::from_millis(1);
+/// Up to this many small reads or writes are not worth waking a second thread for.
+const FEW: usize = 12;
 /// The most fragments in one write.
 const FRAGMENTS: usize = 4;
 /// The most bytes in one read, and in one that takes its turn with live traffic.
@@ -41,7 +40,7 @@ const LIVE_READ_BYTES: usize = 8 << 10;
 /// Memory for frames that are not whole yet, from strangers and from greeted devices.
 const PARTIAL_BYTES: [usize; 2] = [32 << 20, 16 * FRAME_BYTES];
 
-/// A gateway thread's poll, and the mailbox that wakes it.
+/// A gateway's poll, and the mailbox that wakes it.
 pub(in crate::runtime) fn poll() -> io::Result<(Poll, Mailbox<GatewayMail>)> {
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), WAKER)?;
@@ -60,6 +59,14 @@ enum Intake {
     Strangers,
 }
 
+/// Work that waits for a later round.
+pub(super) enum Left {
+    Nothing,
+    /// Only writes that the allowance does not cover yet.
+    Unaffordable,
+    Work,
+}
+
 struct Slot {
     connection: Connection,
     /// Whether it counts as greeted in [`Server::partial_bytes`], and for how much.
@@ -71,11 +78,9 @@ struct Slot {
 pub(in crate::runtime) struct Server {
     index: usize,
     gateway: Gateway,
-    poll: Poll,
+    pub(super) poll: Poll,
     tls: Arc<ServerConfig>,
     site: Arc<Site>,
-    /// The last wait was so short that the next round should gather more.
-    hurried: bool,
     allowance: Allowance,
     lag: Lag,
     /// By the session's slot, which is also the socket's token.
@@ -107,7 +112,6 @@ impl Server {
             poll,
             tls,
             site,
-            hurried: false,
             allowance: Allowance::default(),
             lag: Lag::default(),
             slots,
@@ -122,21 +126,7 @@ impl Server {
         }
     }
 
-    /// Serves devices until the relay stops.
-    pub(in crate::runtime) fn run(mut self, shared: &Shared) -> io::Result<()> {
-        let post = &shared.gateways[self.index];
-        let mut events = Events::with_capacity(1024);
-        let mut began = Instant::now();
-        while !shared.is_stopped() {
-            self.wait(&post.mailbox, &mut events, began)?;
-            let now = now();
-            began = now.instant;
-            self.round(now, &events, shared);
-        }
-        Ok(())
-    }
-
-    fn round(&mut self, now: Now, events: &Events, shared: &Shared) {
+    pub(super) fn round(&mut self, now: Now, events: &Events, shared: &Shared, hand: &mut Hand) {
         let (post, began) = (&shared.gateways[self.index], Instant::now());
         let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
         self.allowance.top_up(now.instant, limit);
@@ -144,8 +134,11 @@ impl Server {
         for event in events.iter().filter(|event| event.token() != WAKER) {
             self.handle_event(now, event);
         }
+        if self.unread[Intake::Live as usize].len() > FEW {
+            hand.share();
+        }
         self.read_queued(now, Intake::Live, Duration::MAX);
-        self.send_commands(now, shared);
+        self.send_commands(now, shared, hand);
 
         let mut mail = std::mem::take(&mut self.mail);
         post.mailbox.collect(&mut mail);
@@ -155,12 +148,16 @@ impl Server {
                 GatewayMail::Update(update) => self.gateway.handle_update(now, update),
                 GatewayMail::Records(at, run) => {
                     applied.get_or_insert(at);
-                    run.iter().for_each(|it| self.gateway.publish(now, it))
+                    for publication in run.iter() {
+                        self.gateway.publish(now, publication);
+                        self.share_if_busy(hand);
+                    }
                 }
                 GatewayMail::Connection(socket, place) => self.open(now, socket, place),
             }
         }
         self.mail = mail;
+        self.share_if_busy(hand);
         self.write_lane(now, Lane::Greeting, Duration::MAX);
         let waiting = self.gateway.waiting(Lane::Live);
         applied.inspect(|at| self.lag.queued(*at, waiting));
@@ -182,40 +179,42 @@ impl Server {
             self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
             post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
         }
-        self.send_commands(now, shared);
+        self.send_commands(now, shared, hand);
         post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
     }
 
-    /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
-    fn wait(
-        &mut self,
-        mailbox: &Mailbox<GatewayMail>,
-        events: &mut Events,
-        began: Instant,
-    ) -> io::Result<()> {
-        let unread = self.unread.iter().any(|queue| !queue.is_empty());
+    /// What the last round has left undone.
+    pub(super) fn left(&self) -> Left {
         let mut lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
-        let busy = unread || lanes.clone().next().is_some();
-        if busy && !unread && !lanes.any(|lane| self.allowance.allows(lane)) {
-            std::thread::sleep(SAVING);
-        } else if !busy && self.hurried {
-            std::thread::sleep(REST.saturating_sub(began.elapsed()));
+        if self.has_unread() || lanes.clone().any(|lane| self.allowance.allows(lane)) {
+            return Left::Work;
         }
-        let timeout = match !busy && mailbox.may_sleep() {
-            true => self.gateway.deadline().saturating_duration_since(Instant::now()),
-            false => Duration::ZERO,
-        };
-        let outcome = self.poll.poll(events, Some(timeout));
-        self.hurried = !events.is_empty() && began.elapsed() < REST * 3 / 2;
-        match outcome {
-            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
-            _ => Ok(()),
+        if lanes.next().is_some() { Left::Unaffordable } else { Left::Nothing }
+    }
+
+    /// Asks to be woken by the next mail, and says by when else. `None` if there is mail already.
+    pub(super) fn may_sleep(&self, shared: &Shared) -> Option<Instant> {
+        shared.gateways[self.index].mailbox.may_sleep().then(|| self.gateway.deadline())
+    }
+
+    fn has_unread(&self) -> bool {
+        self.unread.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Lets no other task wait behind more than a few small writes.
+    fn share_if_busy(&self, hand: &mut Hand) {
+        let waiting = |lane| self.gateway.waiting(lane);
+        if waiting(Lane::Greeting) + waiting(Lane::Live) > FEW
+            || waiting(Lane::Bulk) + waiting(Lane::Backlog) > 0
+            || self.has_unread()
+        {
+            hand.share();
         }
     }
 
-    fn send_commands(&mut self, now: Now, shared: &Shared) {
+    fn send_commands(&mut self, now: Now, shared: &Shared, hand: &mut Hand) {
         self.commands.extend(std::iter::from_fn(|| self.gateway.poll_command(now)));
-        let congested = shared.command(&mut self.commands);
+        let congested = shared.command(&mut self.commands, hand);
         self.gateway.set_congested(congested);
     }
 
