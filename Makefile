@@ -111,10 +111,14 @@ CARGO_FUZZ := target/tools/bin/cargo-fuzz
 ## fuzz: each fuzzer for FUZZ_SECONDS (`make -j11 fuzz` runs them side by side)
 fuzz: $(FUZZERS)
 
+# These two read their input as choices, so tracing comparisons would only slow them, the gate threefold.
+fuzz-gate fuzz-histories: FUZZ_BUILD := --no-trace-compares
+fuzz-gate: FUZZ_RUN := -max_len=1024
+
 # Our crates have no unsafe code, so there is no sanitizer and stable Rust will do.
 $(FUZZERS): fuzz-%: $(CARGO_FUZZ)
-	RUSTC_WRAPPER=$(CURDIR)/scripts/fuzz-rustc $(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $* -- \
-		-max_total_time=$(FUZZ_SECONDS) -timeout=10 -rss_limit_mb=512 -print_final_stats=1
+	RUSTC_WRAPPER=$(CURDIR)/scripts/fuzz-rustc $(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $(FUZZ_BUILD) $* -- \
+		$(FUZZ_RUN) -max_total_time=$(FUZZ_SECONDS) -timeout=10 -rss_limit_mb=512 -print_final_stats=1
 
 $(CARGO_FUZZ):
 	cargo install cargo-fuzz --version 0.13.2 --locked --root target/tools
