@@ -100,6 +100,12 @@ impl Job {
         matches!(self.0, Work::Serve { .. } | Work::Assemble(_))
     }
 
+    /// Whether this job builds a segment. That keeps a processor busy, and the log holds the
+    /// records safely meanwhile.
+    pub fn is_build(&self) -> bool {
+        matches!(self.0, Work::Build { .. })
+    }
+
     /// Does the work.
     pub fn run(self, disk: &(impl Disk + ?Sized)) -> Done {
         Done(match self.0 {

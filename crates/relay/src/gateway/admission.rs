@@ -79,6 +79,11 @@ impl Admission {
         self.in_flight
     }
 
+    /// Whether more has been offered than the cluster can carry, and not just for a moment.
+    pub(super) fn is_enforced(&self, now: Instant) -> bool {
+        self.overfull_since.is_some_and(|since| since + GRACE <= now)
+    }
+
     /// Lets a message in, or says how long its sender should wait.
     pub(super) fn admit(
         &mut self,
@@ -96,9 +101,11 @@ impl Admission {
             return Ok(());
         }
         let light = flight.len() < LIGHT && refused.is_none_or(|it| it.since + STARVED <= now);
-        let enforced = self.overfull_since.is_some_and(|since| since + GRACE <= now);
         let window = self.window();
-        if enforced && self.in_flight >= window && !(light && self.flights.len() < 2 * window) {
+        if self.is_enforced(now)
+            && self.in_flight >= window
+            && !(light && self.flights.len() < 2 * window)
+        {
             let wait = (WAIT_EACH * self.refused.len() as u32).clamp(WAIT[0], WAIT[1]);
             let since = refused.map_or(now, |it| it.since);
             self.refused.insert(device, Refused { since, until: now + wait });

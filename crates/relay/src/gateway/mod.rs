@@ -235,6 +235,11 @@ impl Gateway {
         share.filter_map(|slot| self.inspect(now, slot)).collect()
     }
 
+    /// Whether devices have a backlog that the cluster has no room for.
+    pub fn is_overloaded(&self, now: Now) -> bool {
+        self.admission.is_enforced(now.instant)
+    }
+
     /// The gateway's figures.
     pub fn stats(&self) -> Stats {
         Stats {

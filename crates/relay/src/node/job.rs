@@ -26,6 +26,8 @@ pub enum Class {
     Reading,
     /// Disk work that can wait.
     Storing,
+    /// Building a segment, which can wait for a surge of messages.
+    Sealing,
 }
 
 pub(super) enum Work {
@@ -50,6 +52,7 @@ impl Job {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
             Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
             Work::Archive(job) if job.is_urgent() => Class::Reading,
+            Work::Archive(job) if job.is_build() => Class::Sealing,
             Work::Archive(_) | Work::Snapshot(..) => Class::Storing,
         }
     }

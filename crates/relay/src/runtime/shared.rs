@@ -63,6 +63,8 @@ pub(super) struct GatewayPost {
     pub(super) connections: AtomicUsize,
     /// All that it has spent on writes, as the governor counts them.
     pub(super) spent: AtomicU64,
+    /// Whether it is holding devices' backlogs back.
+    pub(super) overloaded: AtomicBool,
     /// How long its rounds have lately ended after the oldest record that they wrote was applied.
     lag_us: AtomicU64,
     /// The longest that a record has waited there, its allowance included, since the node looked.
@@ -84,6 +86,7 @@ impl Shared {
             mailbox,
             connections: 0.into(),
             spent: 0.into(),
+            overloaded: false.into(),
             lag_us: 0.into(),
             worst_lag_us: 0.into(),
             figures: Mutex::default(),
@@ -120,6 +123,10 @@ impl Shared {
     pub(super) fn take_worst_lag(&self) -> Duration {
         let lags_us = self.gateways.iter().map(|it| it.worst_lag_us.swap(0, Ordering::Relaxed));
         Duration::from_micros(lags_us.max().unwrap_or(0))
+    }
+
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.gateways.iter().any(|it| it.overloaded.load(Ordering::Relaxed))
     }
 
     pub(super) fn set_late(&self, late: bool) {

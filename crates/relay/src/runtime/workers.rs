@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use hawser_archive::FileDisk;
@@ -9,6 +10,11 @@ use hawser_archive::FileDisk;
 use super::shared::NodeMail;
 use super::threads::Threads;
 use crate::node::{Class, Job};
+
+/// Under overload, each segment is followed by a rest of this many times what it took to build.
+/// Shards fill together, and their segments would otherwise halve the throughput for seconds.
+const REST: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_secs(2);
 
 /// The pools' threads return once this is dropped.
 pub(super) struct Workers {
@@ -23,6 +29,7 @@ impl Workers {
             (Class::Checking, "checking", computing),
             (Class::Reading, "reading", 4),
             (Class::Storing, "storing", 3),
+            (Class::Sealing, "sealing", 1),
         ] {
             let (queue, jobs) = crossbeam_channel::unbounded::<Job>();
             queues.push((class, queue));
@@ -30,7 +37,11 @@ impl Workers {
                 let (jobs, disk) = (jobs.clone(), disk.clone());
                 threads.spawn(name, move |shared| {
                     for job in jobs.iter().take_while(|_| !shared.is_stopped()) {
+                        let began = Instant::now();
                         shared.node.post([NodeMail::Done(Box::new(job.run(&*disk)))]);
+                        if class == Class::Sealing && shared.is_overloaded() {
+                            std::thread::sleep((began.elapsed() * REST).min(LONGEST_REST));
+                        }
                     }
                     Ok(())
                 })?;

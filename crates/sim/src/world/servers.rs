@@ -230,7 +230,8 @@ impl World {
             ServerStep::NodeWakes if self.process(server).alarm.rings(now) => self.turn(server)?,
             ServerStep::NodeWakes => {}
             ServerStep::JobRuns(job) => {
-                self.servers[server].stores += u64::from(job.class() == Class::Storing);
+                self.servers[server].stores +=
+                    u64::from(matches!(job.class(), Class::Storing | Class::Sealing));
                 let done = Box::new(job.run(&self.servers[server].files));
                 let at = self.soon(self.servers[server].job_time);
                 self.on_server(at, server, ServerStep::JobReturns(done));

@@ -178,6 +178,7 @@ impl Server {
         if self.gateway.deadline() <= now.instant {
             self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
             post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
+            post.overloaded.store(self.gateway.is_overloaded(now), Relaxed);
         }
         self.send_commands(now, shared, hand);
         post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
