@@ -100,10 +100,15 @@ impl Job {
         matches!(self.0, Work::Serve { .. } | Work::Assemble(_))
     }
 
-    /// Whether this job builds a segment. That keeps a processor busy, and the log holds the
-    /// records safely meanwhile.
-    pub fn is_build(&self) -> bool {
-        matches!(self.0, Work::Build { .. })
+    /// Whether this job is part of sealing a shard's records, which the log holds safely meanwhile.
+    pub fn is_sealing(&self) -> bool {
+        match &self.0 {
+            Work::Build { .. } | Work::Discard(_) => true,
+            Work::Write { fragment, source: Source::Segment(_) } => {
+                fragment.generation <= 1 && !fragment.segment.shard.is_annex()
+            }
+            _ => false,
+        }
     }
 
     /// Does the work.

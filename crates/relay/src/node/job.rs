@@ -26,8 +26,6 @@ pub enum Class {
     Reading,
     /// Disk work that can wait.
     Storing,
-    /// Building a segment, which can wait for a surge of messages.
-    Sealing,
 }
 
 pub(super) enum Work {
@@ -52,9 +50,14 @@ impl Job {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
             Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
             Work::Archive(job) if job.is_urgent() => Class::Reading,
-            Work::Archive(job) if job.is_build() => Class::Sealing,
             Work::Archive(_) | Work::Snapshot(..) => Class::Storing,
         }
+    }
+
+    /// Whether it may give way to messages in an overload. Only memory is at stake, and that is
+    /// bounded, as a shard refuses requests while too much of it is unarchived.
+    pub fn may_yield(&self) -> bool {
+        matches!(&self.0, Work::Archive(job) if job.is_sealing())
     }
 
     /// Does the work.

@@ -115,7 +115,7 @@ impl Task for Ordering {
             }
         }
         while let Some(job) = node.poll_job() {
-            workers.submit(job);
+            workers.submit(job, shared);
         }
         backlog.judge(began, shared);
         let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();

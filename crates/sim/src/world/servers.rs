@@ -230,8 +230,7 @@ impl World {
             ServerStep::NodeWakes if self.process(server).alarm.rings(now) => self.turn(server)?,
             ServerStep::NodeWakes => {}
             ServerStep::JobRuns(job) => {
-                self.servers[server].stores +=
-                    u64::from(matches!(job.class(), Class::Storing | Class::Sealing));
+                self.servers[server].stores += u64::from(job.class() == Class::Storing);
                 let done = Box::new(job.run(&self.servers[server].files));
                 let at = self.soon(self.servers[server].job_time);
                 self.on_server(at, server, ServerStep::JobReturns(done));
