@@ -238,6 +238,17 @@ mod tests {
     }
 
     #[test]
+    fn an_overload_lasts_only_while_there_is_a_backlog() {
+        let mut bench = Bench::new(50);
+        bench.run(2, |bench, step| _ = bench.post(step));
+        assert!(!bench.admission.is_enforced(bench.now));
+        bench.run(4, Bench::flood);
+        assert!(bench.admission.is_enforced(bench.now));
+        bench.run(3, |_, _| {});
+        assert!(!bench.admission.is_enforced(bench.now));
+    }
+
+    #[test]
     fn a_surge_that_the_cluster_can_carry_is_soon_let_in_whole() {
         let mut bench = Bench::new(1000);
         bench.run(2, Bench::flood);
