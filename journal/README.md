@@ -106,3 +106,4 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Tell late from lost by playing on, and let no one machine spoil a run](overtime-and-lost-parts.md)
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](throngs-wait.md)
+- [Find flaky tests by starving them, and run the suites side by side](starve-the-tests.md)
