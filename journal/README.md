@@ -9,6 +9,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Members share a commit's validation, and save only what changed](members-share-commits.md)
 - [Signatures have one rule, with faster checks in front of it](one-rule-for-signatures.md)
 - [Test the MLS engine's refusals with a second implementation that validates nothing](forge-with-a-second-model.md)
+- [The fuzzer grows a history from its end, and remembers the rest](histories-grow-from-the-end.md)
 - [A device's randomness forgets its past](randomness-forgets.md)
 
 ## The protocol
@@ -91,6 +92,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A relay times its own way out, and writes no faster than that carries](govern-the-way-out.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md), replaced by the next
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](the-backlog-waits-on-the-phones.md)
+- [Sealing yields to a surge, on threads of lower priority](sealing-yields-to-a-surge.md)
 - [A stalled node keeps its devices](a-stalled-node-keeps-its-devices.md)
 
 ## Proof and measurement

@@ -43,3 +43,4 @@ none of it. No admission rule changes that. What the window gives is that only t
 
 Throughput still dips, to 10,000 a second in the worst 2 s. In profiles a quarter to two fifths of the core went on the kernel zeroing
 fresh pages, much of it for sealing segments. We guessed that the allocator gave memory back too soon; the last row says not.
+Sealing now [yields to a surge](sealing-yields-to-a-surge.md).
