@@ -15,7 +15,7 @@ Only the last was built. An input is still a whole history, with the same checks
 is one of commits, where the old count stood for several each.
 
 It played about 600 inputs a second of one core (measured). Signatures and X25519 were most of the rest, so the model's X25519 remembers its
-answers, and the allocator is mimalloc. With those it played about 780 a second of processor time, on deeper histories.
+answers, and the allocator is mimalloc. With those it played about 900 a second of processor time, on deeper histories.
 
 **A wrong guess.** We took the gate's fuzzer to be slow by nature, at 850 inputs a second. Seven tenths of its time was libFuzzer tracing
 comparisons, which helps only to guess a format's constants. Without that it plays 3,600. `histories` does without it too.
