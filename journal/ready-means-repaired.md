@@ -45,6 +45,21 @@ The model now lets a swap or a cold start pass over any one node. It found no fo
 
 ## What it costs
 
+Measured on one busy machine, without and with the wait. Each stall is the worst of its kind in a run, and every promise held in every run.
+
+| | Before | After |
+|---|---|---|
+| From start to ready with a good disk: five relays, 100 MiB of files, 14 restarts | 0.37-0.58 s | 0.45-0.98 s |
+| With an empty disk, 6 restarts | 0.45-0.68 s | 4.0-4.9 s |
+| `failover`: a disk is emptied; one is rolled back; the worst fault | 1.3, 2.0, 2.4 s | 1.3-1.5, 2.0-2.1, 2.2 s |
+| `minority`, in which nothing restarts | 3.6 s | 4.3 and 3.1 s |
+| `blackout`, all lose power | 8.2, 8.4, 8.2 s | 8.3, 8.7, 8.4 s |
+| Two regions lose power | 8.3, 8.6, 8.2 s | 8.5, 8.3, 8.2 s |
+| All are cut off, and nothing restarts | 11.8, 12.3, 11.8 s | 11.8, 14.7, 11.8 s |
+
+So a cold start takes about 0.2 s longer: it needs one more commit. We did not trace the 14.7 s. While a complete node still waited for its next
+heartbeat to serve, the two power cuts stalled for 8.1-8.6 s and 8.5-8.8 s, against 8.3 s and 8.0-8.3 s.
+
 An emptied node is out for as long as it takes to read all history: about a day for 39 TB, by arithmetic. The cluster can spare one node
 fewer for that day, which was already true of its history. A restart also lists every fragment first, some 2.4 million at that size; we
 have not timed that.
@@ -62,4 +77,8 @@ Repair had never been waited for, so its delays had never mattered.
 ## Checked
 
 `blackbox` with seed 537616570, waiting only for `/readyz`, loses history on `6dcc5b5` and holds now. The simulator takes the next minority's disks
-the moment that a node is ready; with readiness planted back as it was, 11 of 400 seeds failed.
+the moment that a node is ready; with readiness planted back as it was, 11 of 400 seeds failed. Three soaks as the change went in, of 34,000
+fresh seeds in all, had no failure, and took 12,151 disks at that moment.
+
+In a whole audit on the first version, fourteen runs held and `crowd` failed: its tree had not recovered in time. The machine had ten times more work
+than cores, and its phones ran 4 s late. It held with the same seed, 108551339, when given the processors first.

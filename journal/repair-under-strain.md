@@ -1,13 +1,14 @@
 # A repair lasts as long as it makes progress, and a holder that cannot look says nothing
 
-Once [a vote waited for repair](ready-means-repaired.md), a review looked for ways to end that wait too soon, or never. It found four.
+Once [a vote waited for repair](ready-means-repaired.md), a review looked for ways to end that wait too soon, or never. It found six.
 Each has a test in `crates/archive/tests/archive/share.rs` that failed first. All figures are from that virtual cluster.
 
 ## Too soon
 
 **A holder that was out of descriptors answered "absent".** With two disks of five emptied and two holders starved for 8 s, 40 good
 fragments were given up for lost and both nodes were ready. Losing two other nodes then lost history. Such a holder is now silent, and
-so is waited for. A read that fails in any other way still counts as damage, even if the error would have passed.
+so is waited for. An I/O error had the same effect, and now gets an answer of its own: the asker turns to other holders at once, but takes it
+as no proof. Only a missing file, a short one or a bad checksum is. A disk that fails for good is waited for until it is changed.
 
 ## Never
 
@@ -25,7 +26,10 @@ were thrown away, the node was passed over for a minute, and it began again. Sec
 
 Halving was a wrong guess: a refused request looks like a stall, and one stall ends all of a leader's repairs to that node.
 The cause was that each transfer judged silence alone, though they all stood in one queue. The price is that a large repair takes 4 s to
-notice a lost datagram, and 12 s to give up on a dead leader. A recoding still has 10 s in all, as its manifest must rest on fresh answers.
+notice a lost datagram, and 12 s to give up on a dead leader.
+
+**Recoding collapsed likewise**, so nodes on slow links could never join. It too now lasts while it advances. We had thought that its manifest
+needed answers under 10 s old, but an answer is void once its node goes down or restarts, whatever its age.
 
 **Being asked for a fragment that it knew it lacked made a node list its disk again**, and it needs a moment with no listing owed in any
 shard. With 32 shards of lost history, all was given up at 34 s and the nodes were ready at 102 s. Now it is 34 s.

@@ -32,7 +32,7 @@ use crate::{
     stats::{Health, Stats},
     steward::Steward,
     survey::Survey,
-    transfer::PIECE_BYTES,
+    transfer::{Miss, PIECE_BYTES},
     walk::{Query, Span},
 };
 
@@ -255,7 +255,8 @@ impl Archive {
                 None => self.holder.serve(from, piece, context),
             },
             Message::Got(piece) => context.transfers.got(&piece, payload, &mut context.outbox),
-            Message::Absent(piece) => context.transfers.absent(&piece),
+            Message::Absent(piece) => context.transfers.refused(&piece, Miss::Absent),
+            Message::Unreadable(piece) => context.transfers.refused(&piece, Miss::Unknown),
             Message::Hold { fragment, supplied, asked } => {
                 self.holder.hold((from, asked), fragment, supplied, context);
             }

@@ -151,7 +151,7 @@ impl Audit {
         if context.own_fragment(fragment.segment) != Some(fragment) {
             return;
         }
-        if flaw == Flaw::Damaged && self.damaged.insert(fragment) {
+        if matches!(flaw, Flaw::Damaged | Flaw::Failing) && self.damaged.insert(fragment) {
             tracing::warn!(path = fragment.path(), "a fragment is damaged, and will be rebuilt");
             context.stats.fragments_damaged += 1;
         }

@@ -89,7 +89,7 @@ struct Search {
     transfers: Vec<u64>,
     /// How many rows to have or await: the band's own at first, then enough to decode.
     target: usize,
-    /// How many holders never answered.
+    /// How many holders never answered, or could not look.
     silent: usize,
 }
 
@@ -149,7 +149,7 @@ impl Fetches {
             Ok(pieces) => drop(attempt.gathered.bands[band].rows.insert(position, pieces)),
             Err(miss) => {
                 search.target = attempt.gathered.template.shape.needed.into();
-                search.silent += usize::from(miss == Miss::Silent);
+                search.silent += usize::from(miss == Miss::Unknown);
             }
         }
         self.advance(extent, context);

@@ -50,7 +50,10 @@ pub(crate) struct Fragment {
 pub(crate) enum Flaw {
     /// It could not be opened. Listing its bucket will tell whether it exists.
     Missing,
+    /// It is cut short, or fails a checksum.
     Damaged,
+    /// The disk gave an error, which may pass.
+    Failing,
     /// The process ran out of descriptors or memory, which says nothing against the file.
     Starved,
 }
@@ -62,7 +65,8 @@ impl From<io::Error> for Flaw {
             io::ErrorKind::OutOfMemory => Self::Starved,
             // ENFILE and EMFILE.
             _ if matches!(error.raw_os_error(), Some(23 | 24)) => Self::Starved,
-            _ => Self::Damaged,
+            io::ErrorKind::UnexpectedEof => Self::Damaged,
+            _ => Self::Failing,
         }
     }
 }

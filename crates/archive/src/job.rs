@@ -128,7 +128,11 @@ impl Job {
                     // `Absent` could have a good fragment given up for lost. The asker tries again.
                     Err(Flaw::Starved) => (None, None),
                     Err(flaw) => {
-                        (Some(Message::Absent(piece).encode(&[])), Some((piece.fragment, flaw)))
+                        let answer = match flaw {
+                            Flaw::Failing => Message::Unreadable(piece),
+                            _ => Message::Absent(piece),
+                        };
+                        (Some(answer.encode(&[])), Some((piece.fragment, flaw)))
                     }
                 };
                 Outcome::Served { to, datagram, unreadable }

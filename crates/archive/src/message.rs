@@ -13,7 +13,7 @@ use crate::{
     stats::Health,
 };
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -23,6 +23,8 @@ pub(crate) enum Message {
     Got(Piece),
     /// Answers `Get`: the fragment is missing or damaged here.
     Absent(Piece),
+    /// Answers `Get`: the disk failed, so the fragment may or may not be good.
+    Unreadable(Piece),
     /// A leader asks a node to sync a fragment. If `supplied`, the node may `Get` it from the
     /// leader; otherwise it must compute it.
     Hold { fragment: Fragment, supplied: bool, asked: Stamp },
@@ -99,7 +101,7 @@ impl Message {
         let sound =
             |fragment: &Fragment| fragment.segment.shard.index() < shards && fragment.is_valid();
         match self {
-            Self::Get(piece) | Self::Got(piece) | Self::Absent(piece) => {
+            Self::Get(piece) | Self::Got(piece) | Self::Absent(piece) | Self::Unreadable(piece) => {
                 sound(&piece.fragment) && piece.range().end <= piece.fragment.width()
             }
             Self::Hold { fragment, .. } | Self::Held { fragment, .. } | Self::Lost(fragment) => {

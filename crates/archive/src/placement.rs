@@ -27,8 +27,8 @@ pub(crate) const RETRY: Duration = Duration::from_secs(2);
 /// With enough answers, the wait for the rest, which are slack.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// A placement that has taken this long begins again, so no manifest rests on old answers.
-/// A repair makes no manifest, so it has this long from when its nodes last made progress.
+/// A placement that has taken this long begins again, with the nodes that answer. A repair or a
+/// recoding may be large, so it has this long from when its nodes last made progress.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,10 +141,14 @@ impl Placement {
         piece.offset > std::mem::replace(furthest, piece.offset.max(*furthest))
     }
 
-    pub(crate) fn note_progress(&mut self, node: NodeId, now: Duration) {
-        if matches!(&self.purpose, Purpose::Repair(nodes) if nodes.contains(&node))
-            && !self.held.contains_key(&node)
-        {
+    /// Files keep coming, so those that a node takes must not keep a recoding from being replanned.
+    pub(crate) fn note_progress(&mut self, node: NodeId, of_file: bool, now: Duration) {
+        let counts = match &self.purpose {
+            Purpose::Repair(nodes) => nodes.contains(&node),
+            Purpose::Recode => !of_file,
+            Purpose::Seal | Purpose::Deposit => false,
+        };
+        if counts && !self.held.contains_key(&node) {
             self.progressed = now;
         }
     }
@@ -185,7 +189,7 @@ impl Placement {
         // A node that has been down since it answered may have lost its disk, so it is asked again.
         self.held.retain(|node, asked| context.is_steady(*node, *asked));
         let Stage::Asking { since, asked, .. } = &mut self.stage else { return Progress::Going };
-        let waited = now - self.progressed.max(*since);
+        let (age, waited) = (now - *since, now - self.progressed.max(*since));
         if now >= *asked + RETRY {
             *asked = now;
             self.ask(context);
@@ -200,7 +204,7 @@ impl Placement {
             Progress::Over
         } else if !repair && is_enough(&holds) && waited < PATIENCE {
             let due =
-                self.proposed.map_or(silent.is_empty() || waited >= GRACE, |at| now >= at + RETRY);
+                self.proposed.map_or(silent.is_empty() || age >= GRACE, |at| now >= at + RETRY);
             if due {
                 self.proposed = Some(now);
                 let control = Control::manifest(self.segment, self.manifest.clone());

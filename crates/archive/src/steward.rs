@@ -50,8 +50,8 @@ const CALM: Duration = Duration::from_secs(30);
 pub(crate) struct Steward {
     duties: Vec<Duty>,
     placements: BTreeMap<SegmentId, Placement>,
-    /// Manifests that were proposed by placements since given up.
-    orphans: Vec<Prospect>,
+    /// Manifests that were proposed by placements since given up, and when they were.
+    orphans: Vec<(Prospect, Duration)>,
     /// With the time at which each became one.
     suspects: BTreeMap<NodeId, Duration>,
     /// The live nodes that are not suspects, and since when they have been these.
@@ -93,11 +93,11 @@ impl Steward {
 
     pub(crate) fn tick(&mut self, survey: &Survey, fetches: &mut Fetches, context: &mut Context) {
         self.review_nodes(context);
-        self.orphans.retain(|it| {
+        self.orphans.retain(|(it, given_up)| {
             let applied = context.catalog(it.segment.shard).generation(it.segment.number);
             applied.is_some_and(|applied| applied < it.generation)
                 && context.leads(it.segment.shard)
-                && context.now < it.since + PROPOSAL_LIFE
+                && context.now < *given_up + PROPOSAL_LIFE
         });
         for segment in self.placements.keys().copied().collect::<Vec<_>>() {
             self.advance(segment, context);
@@ -209,8 +209,9 @@ impl Steward {
     pub(crate) fn supply(&mut self, to: NodeId, piece: &Piece, now: Duration) -> Option<&[u8]> {
         let placement = self.placements.get_mut(&piece.fragment.segment)?;
         if placement.supply(piece).is_some() && placement.note_pull(piece) {
-            // The node's other repairs queue on the same link.
-            self.placements.values_mut().for_each(|it| it.note_progress(to, now));
+            let of_file = *placement.purpose() == Purpose::Deposit;
+            // The node's other rebuilds queue on the same link.
+            self.placements.values_mut().for_each(|it| it.note_progress(to, of_file, now));
         }
         self.placements.get(&piece.fragment.segment)?.supply(piece)
     }
@@ -218,7 +219,7 @@ impl Steward {
     /// No manifest that this node has yet to apply rests on an answer from before this time.
     pub(crate) fn horizon(&self, shard: ShardId, context: &Context) -> Duration {
         let open = self.placements.values().filter_map(Placement::prospect);
-        let prospects = open.chain(self.orphans.iter().copied());
+        let prospects = open.chain(self.orphans.iter().map(|(it, _)| *it));
         prospects
             .filter(|it| it.segment.shard == shard)
             .map(|it| it.since)
@@ -249,7 +250,8 @@ impl Steward {
                 if !matches!(placement.purpose(), Purpose::Repair(_)) {
                     context.stats.replans += 1;
                 }
-                self.orphans.extend(placement.prospect().filter(|_| placement.has_proposed()));
+                let orphan = placement.prospect().filter(|_| placement.has_proposed());
+                self.orphans.extend(orphan.map(|it| (it, context.now)));
                 self.suspects.extend(silent.into_iter().map(|node| (node, context.now)));
             }
         }

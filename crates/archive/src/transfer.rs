@@ -41,9 +41,10 @@ pub(crate) struct Request {
 /// Why a transfer failed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Miss {
-    /// The node said that it cannot give those bytes.
+    /// The node said that those bytes are missing or damaged.
     Absent,
-    Silent,
+    /// It was silent, or could not look.
+    Unknown,
 }
 
 struct Transfer {
@@ -127,10 +128,10 @@ impl Transfers {
         }
     }
 
-    pub(crate) fn absent(&mut self, piece: &Piece) {
+    pub(crate) fn refused(&mut self, piece: &Piece, miss: Miss) {
         if self.active.get(&piece.transfer).is_some_and(|it| it.awaited(piece).is_some()) {
             self.cancel(piece.transfer);
-            self.ended.push_back((piece.transfer, Err(Miss::Absent)));
+            self.ended.push_back((piece.transfer, Err(miss)));
         }
     }
 
@@ -142,7 +143,7 @@ impl Transfers {
             }
             transfer.timeouts += 1;
             if transfer.timeouts >= transfer.request.patience {
-                self.ended.push_back((id, Err(Miss::Silent)));
+                self.ended.push_back((id, Err(Miss::Unknown)));
                 return false;
             }
             transfer.deadline = Some(now + timeout * (1 << transfer.timeouts));

@@ -27,6 +27,7 @@ struct State {
     removed: Vec<(String, (Bytes, Durability))>,
     full: bool,
     starved: bool,
+    failing: bool,
 }
 
 impl SimDisk {
@@ -49,6 +50,11 @@ impl SimDisk {
     /// Makes every read fail for want of a file descriptor, or work again.
     pub fn set_starved(&self, starved: bool) {
         self.state().starved = starved;
+    }
+
+    /// Makes every read fail with an I/O error, or work again.
+    pub fn set_failing(&self, failing: bool) {
+        self.state().failing = failing;
     }
 
     /// Flips one bit of one file, both chosen by `draw`. Returns false if there is no file.
@@ -114,6 +120,8 @@ impl Disk for SimDisk {
         let state = self.state();
         if state.starved {
             return Err(io::Error::from_raw_os_error(24));
+        } else if state.failing {
+            return Err(io::Error::from_raw_os_error(5));
         }
         let (content, _) = state.files.get(path).ok_or(io::ErrorKind::NotFound)?;
         Ok(content.get(range).ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())

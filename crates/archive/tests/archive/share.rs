@@ -183,3 +183,41 @@ fn a_member_is_repaired_while_most_of_the_next_list_has_yet_to_start() {
     world.swap_disk(node, SimDisk::default());
     await_share(&mut world, &[node], 10, |_| {});
 }
+
+#[test]
+fn a_holder_whose_reads_fail_is_waited_for_until_they_work_or_its_disk_is_changed() {
+    for passes in [true, false] {
+        let (mut world, [leader, a, b, c, d]) = five(uncached(), 20, 11);
+        [c, d].iter().for_each(|node| world.cluster.disks[node].set_failing(true));
+        [a, b].into_iter().for_each(|node| world.swap_disk(node, SimDisk::default()));
+        world.cluster.run_for(seconds(30));
+        assert_eq!(world.total(|it| it.lost_fragments), 0);
+        for node in [c, d] {
+            match passes {
+                true => world.cluster.disks[&node].set_failing(false),
+                false => world.swap_disk(node, SimDisk::default()),
+            }
+        }
+        await_share(&mut world, &[a, b], 30, |_| {});
+        if passes {
+            world.check_minority_loss(&[leader, c]);
+        }
+    }
+}
+
+#[test]
+fn history_is_recoded_over_links_too_slow_for_one_fragment_in_a_placements_time() {
+    let mut world = World::new(1, 1, uncached(), 12);
+    for _ in 0..5 {
+        world.append(SHARD, &[(stream(0), 64 << 10); 50]);
+        world.store_all();
+    }
+    for node in [1, 2].map(NodeId) {
+        world.cluster.links.insert(node, (200_000, world.cluster.now));
+        world.join(node);
+    }
+    world.cluster.run_for(seconds(5));
+    world.run_until("history has moved", |world| world.is_settled());
+    world.finish_change();
+    world.check_minority_loss(&[NodeId(0)]);
+}
