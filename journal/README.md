@@ -90,6 +90,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Costly work is rationed by the person, and refused rather than queued](work-is-rationed-by-the-person.md)
 - [What is scarce is shared by giving each taker half of what is left](half-of-what-is-left.md)
 - [A relay times its own way out, and writes no faster than that carries](govern-the-way-out.md)
+- [Greetings are kept out of the write limit](greetings-are-not-governed.md)
+- [A slow or full relay refers its devices to a better one](slow-relays-refer-devices.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md), replaced by the next
 - [The backlog waits on the phones, behind a window that follows the cluster's pace](the-backlog-waits-on-the-phones.md)
 - [Sealing yields to a surge, on threads of lower priority](sealing-yields-to-a-surge.md)

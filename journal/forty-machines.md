@@ -27,6 +27,17 @@ deliveries that are over 100 ms late, which gives every step's verdict exactly. 
 | Sends "stalled" for 24, 54 and 68 s, long after the relays were back | The plan seats a joiner when its adder asks. If the adder then goes offline, the joiner's sends wait for its return. The plan has such cases of 19.5, 49 and 65 s, before catching up, and the first came out the same wherever the fault fell. | We no longer had the records, but confirmed such a case in `minority.toml`. [An addition now outlasts its asker](additions-outlast-their-askers.md). |
 | The fault run at full population failed, with a third of its deliveries owed | With 19 relays gone the rest overloaded in the same way, and the drain was sized for a healthy cluster. | [A stalled node keeps its devices](a-stalled-node-keeps-its-devices.md), and [gateways refuse work early](the-backlog-waits-on-the-phones.md). |
 
+## Two links that took 55 s
+
+In one run on nine VMs, relays 2 and 3 did not reach relay 5 for 54 s, and three shards could not be founded until 3 had. The other 34 pairs were linked within a second.
+The two diallers, on different machines in different regions, got through within 80 ms of each other. Each must have given up and dialled afresh every 6 s, unless both were stuck looking up a name
+that was in their hosts files. So we blame the VMs' network, which had only just been made. We cannot prove it, as failed dials were not logged. It did not recur in 18 later foundings on VMs, one of them of forty.
+
+- A dial that times out is now logged, with whether TCP had connected. That tells the network from the peer.
+- A test holds a peer's port without answering, and sees every lane dialled again and the cluster founded.
+- The one wait that had no limit was the lookup of a peer's name. Its last addresses are now dialled while the resolver hangs or fails.
+- Founding still needs a link from each shard's founder to every node, as [cold starts are unanimous](cold-starts-are-unanimous.md). Wait for `/readyz` before choosing `--start`.
+
 ## Wrong guesses
 
 - *The generator will bind.* Its VMs were about half busy when the relays' networks were full.

@@ -36,7 +36,26 @@ A fixed limit has the better tail, as it never probes. But it must suit the slow
 limits settled anywhere from 30,000 to 130,000.
 
 **What it costs.** A limit that was set at a low rate takes some seconds to follow a rise. On three relays, set-up left one in force, and 1.3% of deliveries were late when the
-rate then doubled. It cannot tell a starved processor from a full link, and paces for either. The rule was tuned on six relays, and its quantile and memory were changed afterwards.
+rate then doubled. The rule was tuned on six relays, and its quantile and memory were changed afterwards.
+
+## A starved processor
+
+With six busy loops on one of three relays' VMs, that relay held itself to 10,000 to 60,000 writes a second and dropped no packet. Each time that its
+processors kept a beacon for 4 ms, the limit fell to the rate of the moment. These are excess p99 over [`ramp.toml`](../workloads/machines/ramp.toml), one run each. The
+right-hand runs had no loops, 1.9 times the load, and a drain of 3 s, so no verdict. Figures with the same mark had the same VMs.
+
+| A cut needs | Starved | Link full | Packets dropped there |
+|---|---|---|---|
+| One late reading, as before | 196 ms † | **186 ms** ‡ | 35,000 |
+| Nothing is ever cut | 136 ms † | | |
+| One, less four times the node thread's mean wait for a processor (`1a9c723`) | 168 ms † | | |
+| Two in a row | | 195 ms ‡ | 72,000 |
+| Three in a row | **115 ms** ‡ | 305 ms ‡ | 128,000 |
+| **Three if that mean wait is over 150 µs, and otherwise one** | 139 ms | as the first, by design | |
+
+The runs in a row were a line of an experiment. The mean wait is no measure of the delay, being 0.1 to 0.4 ms where the spikes are many milliseconds, but it
+does say which machine is starved. It was 2 to 50 µs on these VMs without loops. We first drew the line at 50 µs, and then found busy relays among nine at 50 to 110. Among forty,
+near the top of the ramp, they were at 50 to 290, so there the line does not separate them. Time that a hypervisor takes from a running thread is not seen at all.
 
 ## Wrong guesses
 
@@ -46,5 +65,5 @@ rate then doubled. It cannot tell a starved processor from a full link, and pace
 - **That the least delay ever seen is the floor.** When the load harness switched its distances on, all nine relays took the longer route for a
   queue, and held themselves to the lowest limit: excess p99 99 ms. Hence the 3 s. A real change of route costs a few seconds of needless pacing.
 - **That catching up should make way for handshakes.** On 21 relays, a drain's shifts dialled one slow relay 5,000 times a second. That used up the share,
-  it sent no history for 45 s, and the run failed. Handshakes are no longer charged.
+  it sent no history for 45 s, and the run failed. Handshakes are no longer charged, and [nor are their greetings](greetings-are-not-governed.md).
 - **That the relay should refuse sends when its link is full.** Its writes come from everybody's sends, so refusing its own devices' changes little.
