@@ -56,6 +56,7 @@ right-hand runs had no loops, 1.9 times the load, and a drain of 3 s, so no verd
 The runs in a row were a line of an experiment. The mean wait is no measure of the delay, being 0.1 to 0.4 ms where the spikes are many milliseconds, but it
 does say which machine is starved. It was 2 to 50 µs on these VMs without loops. We first drew the line at 50 µs, and then found busy relays among nine at 50 to 110. Among forty,
 near the top of the ramp, they were at 50 to 290, so there the line does not separate them. Time that a hypervisor takes from a running thread is not seen at all.
+All of this was measured while the node had a thread to itself.
 
 ## Wrong guesses
 

@@ -34,6 +34,8 @@ Capacity rose from 4,500 to 19,800. The slow relay went from 4,790 devices to ab
 
 Among nine healthy relays it moved nobody during the ramp. Among forty it referred 16,000 of the 160,000 online, and **capacity stayed at 40,000**, as the others had little room to spare.
 
+`failover.toml` kept every promise with it, on one busy machine, and no fault stalled sends for over 2.4 s.
+
 It does not move devices between regions, or make room in a region that is full. The simulator does not make referrals. A model of a region tests the rules, and the client's tests a move.
 
 ## Wrong guesses
