@@ -17,7 +17,7 @@ was 130 to 500. At first 7 of 17 runs of `relays` failed. Most causes were in th
 | `hawser admin wait` returned 0.1 s after an emptied node linked up | It took one peer's view | It needs each node's own word, and ready means repaired |
 | Phones seconds late in a run of 60 devices | Their threads yield, and so were starved by other tests' relays | Small runs do not yield |
 | The planted stale message was caught as P7 but not as P6 (3 of 148) | The attacker had one victim, and so one race to win | It has all ten (0 of 118) |
-| "The workload ended before the operations did" | They take 35 s when the machine is idle and over 70 s when it is not | `scripts/operate` plays further rounds until they are done |
+| "The workload ended before the operations did" | They took from 35 s to over 70 s, by the load | `scripts/operate` plays further rounds until they are done |
 | The log was never trimmed past entry 50 (3 of 180) | The test was wrong: its 300 messages made 56 to 66 entries, as batching fell | It talks on until all 300 are trimmed |
 
 Two more were found by reading: a test that paced itself by sleeping, and one that took the nodes' agreed time, which
