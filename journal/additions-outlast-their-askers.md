@@ -33,7 +33,7 @@ An old Removal can only shut someone out. An old Addition could let someone in, 
   remembers 16 removals, in memory. One that joined or restarted later passes.
 - **Refuse the Claim, and have the device added after the asker was told "no".** Even an honest relay could, in a race. An expiry would rest on the
   relay's time, and a cancellation can be withheld. So the signature covers the asker's leaf key, and the asker commits a new one before it reports
-  a refusal. A failed addition thus costs a commit.
+  a refusal. A failed addition thus costs a commit. At first it gave up after six refused commits, and said "no" all the same; now it goes on trying.
 - **Empty a device's shelf through other members,** which a hostile member could too if holders claimed for themselves. They are given the package that the asker claimed.
 
 The simulator caught what that brought, before it shipped. An asker came back with its Claim unanswered, after the device had been added and removed,

@@ -32,7 +32,7 @@ pub(super) struct Agenda<'a> {
 impl<'a> Agenda<'a> {
     pub(super) fn new(me: DeviceId, wishes: &'a Wishes, claims: &'a Claims, rotate: bool) -> Self {
         let mut agenda = Self { rotate, ..Self::default() };
-        for wish in wishes.begun().filter(|wish| wish.strikes > 0) {
+        for wish in wishes.begun().filter(|wish| wish.is_suspect()) {
             agenda.alone = agenda.alone || agenda.take_on(me, wish, claims);
         }
         if !agenda.alone {

@@ -18,8 +18,8 @@ use crate::wish::{Outcome, Wish, WishId};
 
 /// The most wishes that wait in one group.
 const WISHES: usize = 4096;
-/// A wish is refused once this many commits that carried it were. An addition then has as many more
-/// in which to take back what it has signed.
+/// A wish is refused once this many commits that carried it were. An addition must first take back
+/// what it has signed, and goes on trying to for as long as that takes.
 const STRIKES: u8 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub(super) struct Pending {
     #[serde(with = "crate::store::denial")]
     snag: Option<Denial>,
     #[serde(skip)]
-    pub(super) strikes: u8,
+    strikes: u8,
 }
 
 #[derive(Debug, Default)]
@@ -210,9 +210,9 @@ impl Wishes {
     ) -> Vec<DeviceId> {
         let mut hopeless = Vec::new();
         let is_out = |wish: &mut Pending| {
-            wish.strikes += u8::from(carried.contains(&wish.id));
+            wish.strikes = wish.strikes.saturating_add(carried.contains(&wish.id).into());
             match &wish.aim {
-                Aim::Add(targets) if (STRIKES..2 * STRIKES).contains(&wish.strikes) => {
+                Aim::Add(targets) if wish.strikes >= STRIKES => {
                     hopeless.extend(&targets.devices);
                     false
                 }
@@ -227,6 +227,11 @@ impl Wishes {
 }
 
 impl Pending {
+    /// Whether it may be why a commit was refused. One that is past its strikes adds nobody.
+    pub(super) fn is_suspect(&self) -> bool {
+        (1..STRIKES).contains(&self.strikes)
+    }
+
     fn must_wait(&self, earlier: &[Pending], first_letter: Option<MessageId>) -> bool {
         let in_the_way = |other: &Pending| match (&other.aim, &self.aim) {
             (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,

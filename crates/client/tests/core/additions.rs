@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hawser_client::{Event, GroupEvent, Outcome, Status, Wish, WishId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
-    Addition, Commit, CommitBody, Newcomer, Policy, Reason, Record, Turn, Who, notice,
+    Addition, Commit, CommitBody, Newcomer, Policy, Reason, Record, Request, Turn, Who, notice,
     record::Body, request::Kind,
 };
 
@@ -330,4 +330,49 @@ fn others_cannot_spend_the_second_half_of_a_persons_quota() {
         |record| matches!(record.body, Some(Body::Commit(commit)) if !commit.proposals.is_empty()),
     );
     assert_eq!((world.view(1, group).members().len(), folded), (8, false));
+}
+
+#[test]
+fn no_refusal_is_reported_while_the_asker_cannot_take_its_addition_back() {
+    for made_by_another in [false, true] {
+        let (mut world, group, outsider) = with_outsider(3, Policy::default());
+        let asker = world.id(0);
+        // The relay hides the Addition, and refuses the asker's commits.
+        world.intercept = Box::new(move |request| {
+            let refusal = request.about().refuse(Reason::Invalid.because("no"));
+            match &mut request.kind {
+                Some(Kind::Ask(ask)) => ask.additions.clear(),
+                Some(Kind::Commit(_)) => return Some(vec![refusal]),
+                _ => {}
+            }
+            None
+        });
+        let wish = world.wish(0, group, Wish::Add(vec![world.id(outsider)]));
+        world.run(300_000);
+        let is_commit = |it: &&(usize, Request)| matches!(it.1.kind, Some(Kind::Commit(_)));
+        let commits = world.requests.iter().filter(is_commit).count();
+        assert!((10..150).contains(&commits), "{commits}");
+        assert_eq!(world.phones[0].outcome(group, wish), None);
+
+        // Its other wishes are not held up.
+        let before = world.requests.len();
+        world.wish(0, group, Wish::Remove(vec![world.id(2)]));
+        world.run(50);
+        assert!(world.requests[before..].iter().any(|(_, request)| {
+            matches!(&request.kind, Some(Kind::Ask(ask)) if ask.removals.iter().any(|it| it.asker == asker))
+        }));
+
+        world.go_offline(0);
+        world.intercept = Box::new(|_| None);
+        world.run(5000);
+        let newcomer = overheard(&world, outsider);
+        if made_by_another {
+            assert!(is_fooled(&mut world, 1, group, &newcomer));
+        }
+        world.go_online(0);
+        world.settle();
+        let outcome = world.phones[0].outcome(group, wish).unwrap();
+        assert_eq!(matches!(outcome, Outcome::Done { .. }), made_by_another, "{outcome:?}");
+        assert!(!is_fooled(&mut world, 1, group, &newcomer));
+    }
 }
