@@ -59,3 +59,6 @@ ciphertext, the cursor or a key package, and not holding requests back. Each was
 
 The first and last were found by reading, after the random crash test had passed: its relay neither
 lies nor expires anything.
+
+**Later: turned away is not refused.** The audit revoked a device with three messages in flight. `hawser send` said "refused", yet all three were in
+the log. Only the log says what became of a request, and a revoked device can no longer read it. So that has its own exit code, 8, for an outcome that is unknown.

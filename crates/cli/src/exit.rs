@@ -16,7 +16,8 @@ Exit codes:
   4  queued: safe on this device, and will be done when it next connects; do not repeat it
   5  no relay answered in time
   6  the device cannot be opened
-  7  the agreement codes differ";
+  7  the agreement codes differ
+  8  this device was turned away before it heard: what it asked for may or may not be done";
 
 /// Failures that are the command line's own.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +30,8 @@ pub(crate) enum Stop {
     Offline,
     #[error("the codes DIFFER: the two of you do not hold the same keys")]
     Mismatch,
+    #[error("{0}")]
+    Unheard(Error),
 }
 
 pub(crate) fn usage(problem: impl Into<String>) -> anyhow::Error {
@@ -71,6 +74,9 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
             "Check the digits, and that you both used the same epoch. If they still differ, say \
              nothing private in this group, and tell whoever runs the relays.",
         ),
+        (Some(Stop::Unheard(_)), _) => {
+            (8, "What it had queued may or may not have been done. Another member can tell you.")
+        }
         (None, Some(error)) => judge_client(error),
         (None, None) => (1, ""),
     };

@@ -62,7 +62,10 @@ impl Session {
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T> {
-        Ok(self.wait(PATIENCE, work).await.ok_or(Stop::Queued)??)
+        match self.wait(PATIENCE, work).await.ok_or(Stop::Queued)? {
+            Err(error @ Error::Rejected(_)) => Err(Stop::Unheard(error).into()),
+            ended => Ok(ended?),
+        }
     }
 
     /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.

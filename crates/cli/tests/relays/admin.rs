@@ -127,7 +127,8 @@ fn a_group_is_inspected_and_a_revoked_device_is_put_out_of_it() {
     let device = json(&fleet, &["person", "bram"]);
     assert_eq!((&device["groups"][0], &device["revoked"]), (&group, &false.into()));
     assert_eq!(json(&fleet, &["revoke", text(&device["device"])])["revoked"], true);
-    bram.fails(&["send", "Quay", "still here?"], 3, "revoked");
+    // It cannot learn whether a message got in just ahead, so must not call it refused.
+    bram.fails(&["send", "Quay", "still here?"], 8, "revoked");
     ada.ok(&["send", "Quay", "after"]);
     chidi.expect("Quay", &["ada: before", "ada: after"]);
     assert_eq!(json(&fleet, &["group", text(&group)])["tree"]["members"], 2);

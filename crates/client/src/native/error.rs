@@ -29,7 +29,7 @@ pub enum Error {
     /// Another process runs the device, and did not hand it over.
     #[error("another process is using this device, and does not answer")]
     Busy,
-    /// The relays will not have this device.
+    /// The relays will not have this device. What it was waiting for may have been done all the same.
     #[error("the relays turned this device away: {0}")]
     Rejected(Denial),
     /// The device turned the command down on the spot.
