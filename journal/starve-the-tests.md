@@ -20,6 +20,9 @@ was 130 to 500. At first 7 of 17 runs of `relays` failed. Most causes were in th
 | "The workload ended before the operations did" | They took from 35 s to over 70 s, by the load | `scripts/operate` plays further rounds until they are done |
 | The log was never trimmed past entry 50 (3 of 180) | The test was wrong: its 300 messages made 56 to 66 entries, as batching fell | It talks on until all 300 are trimmed |
 
+One needed a fast machine instead: `hawser admin drain`, a moment after a start, found no node left to take devices. It
+went by a peer that had not yet heard that the others were ready, and now takes their own word.
+
 Two more were found by reading: a test that paced itself by sleeping, and one that took the nodes' agreed time, which
 lags by a heartbeat's transit, for the wall clock.
 

@@ -130,7 +130,10 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
         let staying = members.iter().filter(|node| goal_of(&node.name).is_none_or(Goal::stays));
         let live = staying.clone().filter(|node| node.live).count();
         ensure!(2 * live > staying.count(), "a majority of the nodes that stay must be up");
-        let serves = |node: &&NodeStatus| node.serving && goal_of(&node.name).is_none();
+        // A node's own word is newer than what its peers have heard.
+        let is_ready =
+            |node: &NodeStatus| survey.of(&node.name).map_or(node.serving, |it| it.ready);
+        let serves = |node: &&NodeStatus| is_ready(node) && goal_of(&node.name).is_none();
         ensure!(members.iter().any(serves), "no node would be left to take devices");
     }
     Ok(())
