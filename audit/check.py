@@ -18,6 +18,10 @@ send's `file` (its hash), and these events.
     rejoined   record                   It came back by this record.
     doubt      since                    From then until now, nobody that it knew had vouched for the group.
     revoked                             Its revocation was confirmed.
+    asked      person, answer           The group's only request to add them was done, failed, moot or unanswered.
+    carried    person                   Another member added them while the asker was away.
+    trusted    relays, deed, lacking    One of these was ready, served or voted, and lacked so many fragments.
+    rationed   taken, due               So many messages got past a spent quota as relays restarted.
 """
 
 import argparse
@@ -84,7 +88,7 @@ class Group:
         self.seats, self.epochs, self.changes = {}, {}, {}
         self.messages = defaultdict(Message)
         self.known_at = defaultdict(lambda: inf)
-        self.removals, self.wishes = set(), []
+        self.removals, self.wishes, self.requests = set(), [], []
 
 
 class Checker:
@@ -231,6 +235,20 @@ class Checker:
     def on_revoked(self, group, seat, event):
         seat.revoked_at = event["t"]
 
+    def on_asked(self, group, seat, event):
+        group.requests.append(event)
+
+    def on_carried(self, group, seat, event):
+        group.requests.append(dict(event, answer="done"))
+
+    def on_trusted(self, group, seat, event):
+        if event["lacking"]:
+            self.fail("readiness", f"without its share of history: {event}")
+
+    def on_rationed(self, group, seat, event):
+        if event["taken"] > event["due"]:
+            self.fail("quota", f"a restart renewed it: {event}")
+
     def finish(self):
         for self.where, group in self.groups.items():
             members = defaultdict(set)
@@ -243,6 +261,7 @@ class Checker:
             self.check_messages(group, members)
             self.check_holes(group)
             self.check_wishes(group)
+            self.check_additions(group)
             self.check_revocations(group)
             self.counts["acknowledged"] += sum(it.acknowledged for it in group.messages.values())
             self.counts["commits"] += max(len(group.epochs) - 1, 0)
@@ -338,6 +357,14 @@ class Checker:
                     if not seat.blind(epoch) and seat.covers(epoch) != (wish["verb"] in ("add", "rotate")):
                         self.fail("P14", f"called done, but without effect: {wish}")
 
+    def check_additions(self, group):
+        """One request gives one seat if it is called done, and none if it is called anything else."""
+        for request in group.requests:
+            seats = len(group.seats.get(request["person"], Seat(None)).tenures)
+            commits = sum(request["person"] in added for added, _ in group.changes.values())
+            if not seats == commits == (request["answer"] == "done"):
+                self.fail("additions", f"{commits} commits and {seats} seats came of {request}")
+
     def check_revocations(self, group):
         """Whatever is sent once a revocation is confirmed is under keys that the device never had."""
         for device, seat in group.seats.items():
@@ -354,7 +381,7 @@ class Checker:
         count = self.counts
         words = dict(acknowledged="acknowledged", moot="moot", decrypt="decrypted", commits="commits")
         words |= dict(removed="removals", wish="changes answered", saved="files saved", restored="restores")
-        words |= dict(gap="gaps", rejoined="rejoins", revoked="seats revoked")
+        words |= dict(gap="gaps", rejoined="rejoins", revoked="seats revoked", carried="added for an absent asker")
         return ", ".join(f"{count[kind]} {word}" for kind, word in words.items() if count[kind])
 
     def problems(self):

@@ -135,7 +135,26 @@ def storm(it, history):
     yield "a removal removes nobody", "P14", it.swap(removal, dict(removal, people=[removal["device"]]))
 
 
-DOCTORINGS = {it.__name__: it for it in (blackbox, expiry, files, backups, revocation, storm)} | dict(resize=files, upkeep=files)
+def additions(it, history):
+    done = it.find("asked", lambda event: event["answer"] == "done")
+    change = it.find("change", lambda event: event["group"] == done["group"] and done["person"] in event["added"])
+    yield "a refused addition is made", "additions", it.swap(done, dict(done, answer="failed"))
+    yield "an addition is called done, and is not", "additions", it.swap(done, dict(done, person="nobody"))
+    yield "one request adds twice", "additions", history + [dict(change, epoch=1 << 20)]
+
+
+def readiness(it, history):
+    trusted = it.find("trusted")
+    yield "a relay is ready without its share", "readiness", it.swap(trusted, dict(trusted, lacking=1))
+
+
+def quota(it, history):
+    rationed = it.find("rationed")
+    yield "a restart renews a quota", "quota", it.swap(rationed, dict(rationed, taken=31))
+
+
+ALL = blackbox, expiry, files, backups, revocation, storm, additions, readiness, quota
+DOCTORINGS = {it.__name__: it for it in ALL} | dict(resize=files, upkeep=files)
 
 
 def examine(scene, history):

@@ -77,6 +77,10 @@ class Relay:
     def connections(self):
         return json.loads(self.get("/status") or "{}").get("connections", 0)
 
+    def counts(self, *names):
+        metrics = dict(line.split()[:2] for line in (self.get("/metrics") or b"").decode().splitlines())
+        return [int(metrics[f"hawser_{name}"]) for name in names if metrics]
+
     def back_up(self):
         """Copies the disk of a stopped relay. The copy stays, to be searched for plaintext."""
         self.old_disks.append(self.folder / f"disk-{len(self.old_disks)}")
@@ -158,7 +162,15 @@ class Relays:
             lines = "".join(f'"{peer.name}" = "{peer.host}:7403"\n' for peer in peers)
             relay.configure(lambda text: text.replace("[dial]\n", "[dial]\n" + lines))
             addresses += [f"{relay.host}:7403", f"{relay.host}:7401"]
-        self.cable = subprocess.Popen([sys.executable, cable.__file__, *addresses])
+        self.cable = subprocess.Popen([sys.executable, cable.__file__, "0", *addresses])
+
+    def lay_slow_cable(self, delay):
+        """Before the start, leads all devices' links through `self.cable`."""
+        addresses = []
+        for relay in self.all:
+            relay.configure(lambda text: text.replace(":7400", ":7404"))
+            addresses += [f"{relay.host}:7400", f"{relay.host}:7404"]
+        self.cable = subprocess.Popen([sys.executable, cable.__file__, str(delay), *addresses])
 
     def set_clocks(self, days):
         for it in [self, *self.all]:

@@ -4,6 +4,7 @@
 import argparse
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -49,6 +50,10 @@ def play_workload(binaries, folder, seed, workload):
     if workload.stem == costs.WORKLOAD:
         remark, more = costs.examine(report)
         return f"{summary}; {remark}", problems + more
+    if workload.stem == "restless":
+        pages = (page.read_text() for page in folder.rglob("*metrics*"))
+        referred = sum(int(count) for page in pages for count in re.findall(r"^hawser_referrals_total (\d+)", page, re.M))
+        return f"{summary}; {referred} devices referred", problems + ([] if referred else ["no device was referred"])
     return summary, problems
 
 

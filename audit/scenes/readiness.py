@@ -1,0 +1,70 @@
+"""Repair is slow, and two disks at a time are lost. Until it has its share again, neither relay may be ready, serve or vote."""
+
+import time
+
+from relays import REGIONS, wait_until
+
+SHOWS = ["trusted", "saved"]
+# This follows the last table, which is [archive].
+SETTINGS = "repair_mib_per_s = 1\n"
+
+
+def pieces(relay):
+    """The segments and parts of files that its disk has a fragment of."""
+    fragments = (relay.data / "archive" / "fragments").glob("*/*/*")
+    return {(path.parts[-3], path.name.split("-")[0]) for path in fragments}
+
+
+def play(port, relays, draw):
+    for relay in relays.all:
+        relay.configure(lambda text: text + SETTINGS)
+    relays.mend()
+    admin, prober, *crew, sleeper = port.enrol(9, REGIONS)
+    groups = [port.create(admin, [sleeper, *crew]) for _ in range(2)]
+    probe = port.create(prober, [sleeper])
+    # This leaves each an old disk, from before the file.
+    relays.torment(draw, [["kill"] * 5])
+    prober.attach(probe, 12 << 20)
+    early = 0
+
+    def trust(deed, *lost):
+        """The disks are looked at after the deed, which can only favour the relays."""
+        lacking = min(len(share - pieces(relay)) for relay in lost)
+        prober.note(probe, "trusted", relays=[relay.name for relay in lost], deed=deed, lacking=lacking)
+
+    def is_back(relay):
+        if any(relay.counts("greetings_total", "live_deliveries_total", "history_deliveries_total")):
+            trust("served", relay)
+        if ready := relay.ready():
+            trust("ready", relay)
+        return ready
+
+    with port.working([admin, *crew], port.routine(admin, crew, groups)):
+        for faults in ["wipe", "roll back"], ["wipe", "wipe"]:
+            time.sleep(draw.uniform(3, 5))
+            share = set.intersection(*map(pieces, relays.all))
+            time.sleep(2)
+            *lost, third = draw.sample(relays.all, 3)
+            for relay, fault in zip(lost, faults):
+                relay.strike(fault, draw)
+                relay.start()
+            for _ in range(15):
+                time.sleep(0.2)
+                [is_back(relay) for relay in lost]
+            # With a third frozen, an acknowledgement needs the vote of one of the two.
+            third.strike("pause", draw)
+            early += all(share - pieces(relay) for relay in lost)
+            before = len(prober.events)
+            prober.send(probe)
+            if any(event["event"] == "ack" for event in prober.events[before:]):
+                trust("voted", *lost)
+            third.mend()
+            wait_until(lambda: all([is_back(relay) for relay in lost]), "both have their share")
+            relays.mend()
+        for relay in draw.sample([it for it in relays.all if it not in lost], 2):
+            relay.strike("wipe", draw)
+        time.sleep(5)
+    port.settle(port.people)
+    if not early:
+        raise RuntimeError("repair was over before any vote was needed")
+    return f"a share was {len(share)} fragments, and a vote was needed too soon {early} times"
