@@ -7,6 +7,7 @@ The format is in workloads/REPORT.md. The audit's own people tell more: a messag
 send's `file` (its hash), and these events.
 
     refused    n                        A message was refused for good.
+    unsure     n                        Its sender was revoked, and told that it may or may not have gone.
     abandoned  n                        Its sender's store was lost, so it may or may not have gone.
     saved      sender, n, file          A message's file was fetched, and had this hash.
     change     epoch, added, removed    What a commit did.
@@ -136,6 +137,9 @@ class Checker:
 
     def on_refused(self, group, seat, event):
         group.messages[event["device"], event["n"]].refused = True
+
+    def on_unsure(self, group, seat, event):
+        """This excuses nothing: only its revocation does."""
 
     def on_abandoned(self, group, seat, event):
         group.messages[event["device"], event["n"]].abandoned = True

@@ -153,7 +153,13 @@ def quota(it, history):
     yield "a restart renews a quota", "quota", it.swap(rationed, dict(rationed, taken=31))
 
 
-ALL = blackbox, expiry, files, backups, revocation, storm, additions, readiness, quota
+def parting(it, history):
+    delivered = {message(event) for event in history if event["event"] == "decrypt"}
+    unsure = it.find("unsure", lambda event: message(event) in delivered)
+    yield "a revoked device is told that a delivered message was refused", "P3", it.swap(unsure, dict(unsure, event="refused"))
+
+
+ALL = blackbox, expiry, files, backups, revocation, storm, additions, readiness, quota, parting
 DOCTORINGS = {it.__name__: it for it in ALL} | dict(resize=files, upkeep=files)
 
 

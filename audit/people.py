@@ -12,7 +12,7 @@ from pathlib import Path
 
 from search import MARK
 
-DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER, KILLED = 0, 2, 3, 4, 5, -9
+DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER, UNKNOWN, KILLED = 0, 2, 3, 4, 5, 8, -9
 
 
 def digest(content):
@@ -32,6 +32,8 @@ class Person:
         self.command = [hawser, "--json", "--home", self.home, "--key-file", folder / f"{name}.key"]
         self.events, self.problems, self.kills = [], [], 0
         self.sent, self.read, self.read_at, self.saved = {}, {}, {}, set()
+        # Only a phone that is to be revoked may be left not knowing how a request ended.
+        self.lost = False
 
     def run(self, *words, lines="", kill_after=None, timeout="4s"):
         command = [*self.command, "--timeout", timeout, *words]
@@ -44,7 +46,8 @@ class Person:
                 out, self.error = process.communicate()
         code = process.returncode
         self.kills += code == KILLED
-        if code not in (DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER) and not (code == KILLED and kill_after):
+        excused = code == KILLED and kill_after or code == UNKNOWN and self.lost
+        if code not in (DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER) and not excused:
             self.problems.append(f"{self.name}: {words} exited with {code}: {self.error}")
         return code, [json.loads(line) for line in out.split("\n")[:-1]]
 
@@ -93,9 +96,9 @@ class Person:
             code, answers = self.run(*words, lines=lines, kill_after=self.risk(), timeout=timeout)
             for n, answer in zip(numbers, answers):
                 self.note(group, "ack", n=n, epoch=answer["epoch"], record=answer["record"])
-        if code in (NO_SUCH, REFUSED):
+        if code in (NO_SUCH, REFUSED, UNKNOWN):
             for n in numbers[len(answers) :]:
-                self.note(group, "refused", n=n)
+                self.note(group, "unsure" if code == UNKNOWN else "refused", n=n)
         if code == DONE and len(answers) != len(numbers) and "--no-wait" not in words:
             self.problems.append(f"{self.name}: {len(answers)} answers to {len(numbers)} messages")
 

@@ -4,7 +4,7 @@ It is given five relays that have not started, unless its `REGIONS` says otherwi
 events without which it has shown nothing.
 """
 
-from . import additions, backups, blackbox, expiry, files, quota, readiness, resize, revocation, storm, upkeep
+from . import additions, backups, blackbox, expiry, files, parting, quota, readiness, resize, revocation, storm, upkeep
 
-ALL = blackbox, expiry, resize, files, revocation, backups, storm, upkeep, additions, readiness, quota
+ALL = blackbox, expiry, resize, files, revocation, backups, storm, upkeep, additions, readiness, quota, parting
 SCENES = {it.__name__.split(".")[1]: it for it in ALL}

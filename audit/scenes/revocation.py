@@ -18,6 +18,7 @@ def play(port, relays, draw):
     phones = [port.person(f"{owner.name}-lost") for owner in owners]
     for owner, phone in zip(owners, phones):
         phone.enrol("south", owner.must("devices", "link", "--no-wait")[0]["code"])
+        phone.lost = True
     # A device is listed a moment before its key packages arrive.
     time.sleep(2)
     groups = [port.create(admin, crew + owners) for _ in range(3)]
