@@ -1,4 +1,4 @@
-//! The data directory, and the work on it.
+//! The data directory, and the two threads that work on it.
 //!
 //! ```text
 //! log/entries/     raft-engine's files
@@ -89,44 +89,6 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
     Ok((Store { writer, snapshots }, Recovered { shards, reader: engine }))
 }
 
-/// Writes and syncs the log for a [`Driver`](super::Driver), on whatever thread is given it.
-pub struct LogWriter {
-    /// `None` once a write has failed.
-    engine: Option<EngineWriter>,
-    marked: Instant,
-    queue: Receiver<Write>,
-    done: Sender<Done>,
-}
-
-impl LogWriter {
-    /// Makes the write that waits, and says whether there was one. If so the driver has input, but
-    /// has not been woken for it.
-    pub fn write(&mut self) -> bool {
-        self.queue.try_recv().map(|write| self.make(write)).is_ok()
-    }
-
-    fn make(&mut self, write: Write) {
-        let Some(mut engine) = self.engine.take() else { return };
-        let outcome = engine.write(write).and_then(|()| {
-            if self.marked.elapsed() > MARK_INTERVAL {
-                self.marked = Instant::now();
-                engine.mark()?;
-            }
-            Ok(())
-        });
-        self.engine = outcome.is_ok().then_some(engine);
-        // A driver that has gone needs no answer.
-        let _ = self.done.send(outcome.map_or_else(Done::Failed, |()| Done::Written));
-    }
-}
-
-impl Drop for LogWriter {
-    fn drop(&mut self) {
-        // If this fails, an older mark stands.
-        self.engine.iter().for_each(|engine| drop(engine.mark()));
-    }
-}
-
 pub(super) struct Disk {
     /// Dropping these ends the threads.
     queues: Option<(Sender<Write>, Sender<Job>)>,
@@ -135,45 +97,36 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// `wake` is called whenever there is something to [`poll`](Self::poll), the log's writes apart.
+    /// `wake` is called whenever there is something to [`poll`](Self::poll).
     pub(super) fn start(
         store: Store,
-        wake: impl Fn() + Send + 'static,
-    ) -> io::Result<(Self, LogWriter)> {
+        wake: impl Fn() + Clone + Send + 'static,
+    ) -> io::Result<Self> {
         let Store { writer, snapshots } = store;
         let engine = writer.engine().clone();
-        let ((writes, queue), (jobs, job_queue)) = (mpsc::channel(), mpsc::channel());
+        let ((writes, write_queue), (jobs, job_queue)) = (mpsc::channel(), mpsc::channel());
         let (sender, done) = mpsc::channel();
-        let log =
-            LogWriter { engine: Some(writer), marked: Instant::now(), queue, done: sender.clone() };
         let answer = move |done| {
-            // The receiver outlives the thread.
+            // The receiver outlives both threads.
             let _ = sender.send(done);
             wake();
         };
-        let tend = move || {
-            if let Err(error) = tend(&snapshots, &engine, &job_queue, &answer) {
+        let also_answer = answer.clone();
+        let log = move || {
+            if let Err(error) = write_log(writer, &write_queue, &answer) {
                 answer(Done::Failed(error));
             }
         };
-        let threads = vec![thread::Builder::new().name("cluster-files".into()).spawn(tend)?];
-        Ok((Self { queues: Some((writes, jobs)), done, threads }, log))
-    }
-
-    /// Gives the log a thread of its own, which calls `wake` after each write.
-    pub(super) fn run_log(
-        &mut self,
-        mut log: LogWriter,
-        wake: impl Fn() + Send + 'static,
-    ) -> io::Result<()> {
-        let run = move || {
-            while let Ok(write) = log.queue.recv() {
-                log.make(write);
-                wake();
+        let tend = move || {
+            if let Err(error) = tend(&snapshots, &engine, &job_queue, &also_answer) {
+                also_answer(Done::Failed(error));
             }
         };
-        self.threads.push(thread::Builder::new().name("cluster-log".into()).spawn(run)?);
-        Ok(())
+        let threads = vec![
+            thread::Builder::new().name("cluster-log".into()).spawn(log)?,
+            thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
+        ];
+        Ok(Self { queues: Some((writes, jobs)), done, threads })
     }
 
     /// A thread that has ended has already reported why.
@@ -195,6 +148,23 @@ impl Drop for Disk {
         self.queues = None;
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
+}
+
+fn write_log(
+    mut writer: EngineWriter,
+    queue: &Receiver<Write>,
+    answer: &impl Fn(Done),
+) -> Result<(), DiskError> {
+    let mut marked = Instant::now();
+    for write in queue {
+        writer.write(write)?;
+        answer(Done::Written);
+        if marked.elapsed() > MARK_INTERVAL {
+            marked = Instant::now();
+            writer.mark()?;
+        }
+    }
+    writer.mark()
 }
 
 fn tend(

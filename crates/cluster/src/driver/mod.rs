@@ -14,18 +14,16 @@ mod tls;
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
 use self::disk::Disk;
-pub use self::disk::LogWriter;
 use self::network::Network;
 pub use self::tls::Tls;
 use crate::cluster::Cluster;
 use crate::config::{Config, ConfigError};
-use crate::storage::{DiskError, Job};
+use crate::storage::DiskError;
 
 /// Where a node runs.
 #[derive(Debug)]
@@ -77,30 +75,10 @@ pub enum DriverError {
     System(#[from] io::Error),
 }
 
-impl AsFd for Driver {
-    /// Becomes readable on any input or wake-up.
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.network.input()
-    }
-}
-
 impl Driver {
     /// Recovers the log, listens for peers, and starts a node. A damaged log is set aside, and the
     /// node rejoins empty.
     pub fn open(config: Config, site: Site) -> Result<(Self, Cluster), DriverError> {
-        let (mut driver, cluster, log) = Self::open_apart(config, site)?;
-        let waker = driver.waker();
-        driver.disk.run_log(log, move || waker.wake())?;
-        Ok((driver, cluster))
-    }
-
-    /// The same, for a caller that runs the log's writer and does its own waiting. In place of a
-    /// [`turn`](Self::turn), it calls [`start_jobs`](Self::start_jobs) and [`send`](Self::send), waits
-    /// for the driver's descriptor or [`deadline`](Self::deadline), and calls [`receive`](Self::receive).
-    pub fn open_apart(
-        config: Config,
-        site: Site,
-    ) -> Result<(Self, Cluster, LogWriter), DriverError> {
         config.validate()?;
         let poll = mio::Poll::new()?;
         let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), network::WAKER)?));
@@ -111,23 +89,17 @@ impl Driver {
         let network = Network::new(poll, listener, tls, &config)?;
         let (store, cluster) = disk::recover(&site.data_dir, &config, seed)?;
         let wake = waker.clone();
-        let (disk, log) = Disk::start(store, move || wake.wake())?;
-        Ok((Self { network, disk, waker }, cluster, log))
+        let disk = Disk::start(store, move || wake.wake())?;
+        Ok((Self { network, disk, waker }, cluster))
     }
 
-    /// Queues the disk's jobs that `cluster` has ready, and says whether the [`LogWriter`] has one.
-    pub fn start_jobs(&mut self, cluster: &mut Cluster) -> bool {
-        let (now, mut writes) = (Instant::now(), false);
+    /// Sends and writes what `cluster` has ready.
+    pub fn flush(&mut self, cluster: &mut Cluster) {
+        let now = Instant::now();
         while let Some(job) = cluster.poll_job(now) {
-            writes |= matches!(job, Job::Write(_));
             self.disk.submit(job);
         }
-        writes
-    }
-
-    /// Sends the frames that `cluster` has ready.
-    pub fn send(&mut self, cluster: &mut Cluster) {
-        self.network.send(cluster, Instant::now());
+        self.network.send(cluster, now);
     }
 
     /// Sends and writes what `cluster` has ready, waits for input, and gives that to `cluster`.
@@ -139,21 +111,9 @@ impl Driver {
         cluster: &mut Cluster,
         deadline: Option<Instant>,
     ) -> Result<(), DriverError> {
-        self.start_jobs(cluster);
-        self.send(cluster);
+        self.flush(cluster);
         let timeout = cluster.poll_timeout();
-        self.network.wait(deadline.map_or(timeout, |at| at.min(timeout)));
-        self.receive(cluster)
-    }
-
-    /// When next to [`receive`](Self::receive), if nothing comes sooner.
-    pub fn deadline(&self, cluster: &Cluster) -> Instant {
-        if self.network.has_unread() { Instant::now() } else { cluster.poll_timeout() }
-    }
-
-    /// Gives `cluster` the input that has come, and the time.
-    pub fn receive(&mut self, cluster: &mut Cluster) -> Result<(), DriverError> {
-        self.network.receive(cluster)?;
+        self.network.receive(cluster, deadline.map_or(timeout, |at| at.min(timeout)))?;
         // Timers come last: after a stall, what has piled up may show that nobody else is at fault.
         let now = Instant::now();
         while let Some(done) = self.disk.poll() {

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -103,27 +102,14 @@ impl Network {
         }
     }
 
-    pub(super) fn input(&self) -> BorrowedFd<'_> {
-        self.poll.registry().as_fd()
-    }
-
-    /// Whether there may be input that will raise no new event.
-    pub(super) fn has_unread(&self) -> bool {
-        !self.unread.is_empty()
-    }
-
-    /// Waits for input until `deadline`.
-    pub(super) fn wait(&self, deadline: Instant) {
+    /// Waits for input until `deadline`, and gives what comes to `cluster`.
+    pub(super) fn receive(&mut self, cluster: &mut Cluster, deadline: Instant) -> io::Result<()> {
         let wait = deadline.saturating_duration_since(Instant::now());
         if self.unread.is_empty() && !wait.is_zero() {
             // `Poll` would round the wait up to whole milliseconds. An error just ends it early.
             let events = PollFd::new(self.poll.registry(), PollFlags::IN);
             let _ = rustix::event::poll(&mut [events], wait.try_into().ok().as_ref());
         }
-    }
-
-    /// Gives `cluster` the input that has come.
-    pub(super) fn receive(&mut self, cluster: &mut Cluster) -> io::Result<()> {
         match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}

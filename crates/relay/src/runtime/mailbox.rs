@@ -20,17 +20,12 @@ impl<T> Mailbox<T> {
     }
 
     pub(super) fn post(&self, batch: impl IntoIterator<Item = T>) {
-        if self.leave(batch) {
-            (self.wake)();
-        }
-    }
-
-    /// Posts without waking the collector. Returns whether it is now for the caller to do that.
-    #[must_use]
-    pub(super) fn leave(&self, batch: impl IntoIterator<Item = T>) -> bool {
         let mut state = self.lock();
         state.items.extend(batch);
-        !std::mem::replace(&mut state.alerted, true)
+        if !std::mem::replace(&mut state.alerted, true) {
+            drop(state);
+            (self.wake)();
+        }
     }
 
     /// Asks to be woken by the next post. Returns `false` if there is no need to wait for one.

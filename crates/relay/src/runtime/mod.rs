@@ -5,12 +5,9 @@
 //!                       gateways ◀──updates─── node ◀─results─ workers
 //!                       admin ◀─────visits────▶ node ◀────────▶ peers, log
 //! ```
-//!
-//! The node, its log and the gateways are tasks, which share the threads of one `crew`.
 
 pub(crate) mod admin;
 mod backlog;
-mod crew;
 pub(crate) mod devices;
 mod error;
 mod governor;
@@ -20,7 +17,6 @@ mod mailbox;
 mod ordering;
 mod shared;
 mod starvation;
-mod syncing;
 mod threads;
 mod tls;
 mod workers;
@@ -31,11 +27,9 @@ use std::time::Duration;
 use hawser_archive::FileDisk;
 use hawser_cluster::{Driver, Site};
 
-use self::crew::{Crew, Task};
 pub use self::error::RelayError;
 use self::listener::Listener;
 use self::mailbox::Mailbox;
-use self::ordering::Ordering;
 use self::shared::{NodeMail, Shared, now};
 use self::threads::Threads;
 use self::tls::Certificate;
@@ -70,7 +64,7 @@ impl Relay {
         let devices = Listener::bind("devices", listen.devices)?;
         let admin = Listener::bind("admin", listen.admin)?;
         let site = Site { data_dir: data_dir.join("log"), listen: listen.peers, tls: peers_tls };
-        let (driver, cluster, log) = Driver::open_apart(config.cluster(), site)?;
+        let (driver, cluster) = Driver::open(config.cluster(), site)?;
         let disk = FileDisk::open(data_dir.join("archive"))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
 
@@ -83,18 +77,14 @@ impl Relay {
         let node = Node::new(now(), config.node(), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
-        let shared = threads.shared.clone();
-        let node = Ordering::new(node, driver, workers, rest, balanced, shared.clone());
-        let mut tasks: Vec<Box<dyn Task>> = vec![Box::new(node), Box::new(log)];
+        threads.spawn("node", move |shared| {
+            ordering::run(node, driver, workers, rest, balanced, shared)
+        })?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let gateway = Gateway::new(now(), config.gateway(index), rand::random());
             let server =
                 devices::Server::new(index, gateway, poll, devices_tls.clone(), app.clone());
-            tasks.push(Box::new(devices::Serving::new(server, shared.clone())));
-        }
-        let crew = Arc::new(Crew::new(tasks)?);
-        for crew in std::iter::repeat_n(crew.clone(), crew.size()) {
-            threads.spawn("crew", move |_| crew.work())?;
+            threads.spawn("gateway", |shared| Ok(server.run(shared)?))?;
         }
         let handshakes = config.file.limits.handshakes;
         threads.spawn("acceptor", move |shared| {

@@ -1,6 +1,5 @@
-//! The task that runs the node: the log, the sequencer and the archive's bookkeeping.
+//! The thread that runs the node: the log, the sequencer and the archive's bookkeeping.
 
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -8,11 +7,10 @@ use std::time::{Duration, Instant};
 use hawser_cluster::Driver;
 
 use super::backlog::Backlog;
-use super::crew::{Hand, Next, Task};
 use super::error::RelayError;
 use super::governor::Governor;
-use super::shared::{GATEWAYS, GatewayMail, LOG, NodeMail, Shared, now};
-use super::starvation;
+use super::shared::{GatewayMail, NodeMail, Shared, now};
+use super::starvation::Starvation;
 use super::workers::Workers;
 use crate::link::Update;
 use crate::node::{Load, Node, PARTING};
@@ -23,77 +21,42 @@ const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(
 /// On a pulse this short, waits matter more than wake-ups.
 const BRISK: Duration = Duration::from_millis(5);
 
-/// The node, until it has left the cluster or fails.
-pub(super) struct Ordering {
-    node: Node,
-    driver: Driver,
+/// Runs the node until it has left the cluster, or fails.
+/// If its devices are `balanced` with other nodes', that is the most that it may have.
+///
+/// Being woken costs more than most rounds do. So on a longer pulse rounds begin up to `rest`
+/// apart, unless the node itself has something due, and the frames of one pulse tend to share one.
+pub(super) fn run(
+    mut node: Node,
+    mut driver: Driver,
     workers: Workers,
-    shared: Arc<Shared>,
     rest: Duration,
     balanced: Option<usize>,
-    mail: Vec<NodeMail>,
-    backlog: Backlog,
-    /// For each gateway.
-    batches: Vec<Vec<GatewayMail>>,
-    governor: Governor,
-    leaving_since: Option<Instant>,
-}
-
-impl Ordering {
-    /// If its devices are `balanced` with other nodes', that is the most that it may have.
-    ///
-    /// Being woken costs more than most rounds do. So on a longer pulse rounds begin up to `rest`
-    /// apart, unless the node itself has something due, and the frames of one pulse tend to share one.
-    pub(super) fn new(
-        node: Node,
-        driver: Driver,
-        workers: Workers,
-        rest: Duration,
-        balanced: Option<usize>,
-        shared: Arc<Shared>,
-    ) -> Self {
-        let batches = shared.gateways.iter().map(|_| Vec::new()).collect();
-        let (mail, backlog, governor, leaving_since) = Default::default();
-        Self {
-            node,
-            driver,
-            workers,
-            shared,
-            rest,
-            balanced,
-            mail,
-            backlog,
-            batches,
-            governor,
-            leaving_since,
-        }
-    }
-}
-
-impl Task for Ordering {
-    fn input(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.driver.as_fd())
-    }
-
-    fn round(&mut self, hand: &mut Hand) -> Result<Next, RelayError> {
-        let Self { node, driver, workers, shared, mail, backlog, batches, leaving_since, .. } =
-            self;
-        if shared.is_stopped() || leaving_since.is_some_and(|since| has_left(node, shared, since)) {
-            return Ok(Next::Never);
-        }
-        hand.share();
-        driver.receive(node.cluster_mut())?;
+    shared: &Shared,
+) -> Result<(), RelayError> {
+    let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
+    let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
+    let (mut governor, mut leaving_since) = (Governor::default(), None);
+    let (mut began, mut starvation) = (Instant::now(), Starvation::default());
+    while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
+    {
+        driver.flush(node.cluster_mut());
+        let rested = node.deadline().min(began + rest.min(node.pulse().saturating_sub(BRISK) / 5));
+        std::thread::sleep(rested.saturating_duration_since(Instant::now()));
+        let idle = backlog.is_empty() && shared.node.may_sleep();
+        let deadline = if idle { node.deadline() } else { Instant::now() };
+        driver.turn(node.cluster_mut(), Some(deadline))?;
 
         let now = now();
-        let began = now.instant;
+        began = now.instant;
         node.handle_time(now);
         node.handle_gateway_lag(shared.gateway_lag());
-        shared.node.collect(mail);
+        shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {
-                NodeMail::Command(command) => backlog.push(began, command, node, shared),
+                NodeMail::Command(command) => backlog.push(began, command, &mut node, shared),
                 NodeMail::Done(done) => node.handle_done(*done),
-                NodeMail::Visit(visit) => visit(node),
+                NodeMail::Visit(visit) => visit(&mut node),
                 NodeMail::Renew(tls) => driver.renew_tls(*tls)?,
                 NodeMail::Leave => {
                     tracing::info!("handing over");
@@ -102,16 +65,13 @@ impl Task for Ordering {
                 }
             }
         }
-        backlog.serve(began, node, shared);
+        backlog.serve(began, &mut node, shared);
         node.advance()?;
 
-        if driver.start_jobs(node.cluster_mut()) {
-            hand.call(LOG);
-        }
-        sort_updates(began, node, batches);
-        for (index, batch) in batches.iter_mut().enumerate() {
-            if !batch.is_empty() && shared.gateways[index].mailbox.leave(batch.drain(..)) {
-                hand.call(GATEWAYS + index);
+        sort_updates(began, &mut node, &mut batches);
+        for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
+            if !batch.is_empty() {
+                gateway.mailbox.post(batch.drain(..));
             }
         }
         while let Some(job) = node.poll_job() {
@@ -121,25 +81,14 @@ impl Task for Ordering {
         let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();
         let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let delay = node.cluster().egress_delay();
-        self.governor.set_usual_wait(starvation::usual_wait(began));
-        shared.set_write_limit(self.governor.review(began, delay, spent, connections));
-        if let Some(limit) = self.balanced {
+        governor.set_usual_wait(starvation.usual_wait(began));
+        shared.set_write_limit(governor.review(began, delay, spent, connections));
+        if let Some(limit) = balanced {
             let lag = shared.take_worst_lag() + delay;
             node.handle_load(Load { devices: connections, limit, lag });
         }
-
-        // Frames that are due may be large.
-        if node.cluster().poll_timeout() <= Instant::now() {
-            hand.share();
-        }
-        driver.send(node.cluster_mut());
-        let rest = self.rest.min(node.pulse().saturating_sub(BRISK) / 5);
-        hand.rest(node.deadline().min(began + rest));
-        Ok(match backlog.is_empty() && shared.node.may_sleep() {
-            true => Next::Later(Some(node.deadline().min(driver.deadline(node.cluster())))),
-            false => Next::Now,
-        })
     }
+    Ok(())
 }
 
 /// Adds the node's updates to each gateway's batch. Gateways share one copy of a run of records,

@@ -8,16 +8,10 @@ use std::time::{Duration, Instant, SystemTime};
 use hawser_protocol::wire::Message;
 use hawser_sequencer::Now;
 
-use super::crew::Hand;
 use super::lobby::Place;
 use super::mailbox::Mailbox;
 use crate::link::{Command, Publication, Update};
 use crate::{gateway, node};
-
-/// The crew's tasks. The gateways follow these, in order.
-pub(super) const NODE: usize = 0;
-pub(super) const LOG: usize = 1;
-pub(super) const GATEWAYS: usize = 2;
 
 /// With commands of this weight waiting for the node, gateways refuse requests.
 const CONGESTION: usize = 48 << 20;
@@ -103,12 +97,10 @@ impl Shared {
     }
 
     /// Sends commands to the node, and returns whether it has fallen behind.
-    pub(super) fn command(&self, commands: &mut Vec<Command>, hand: &mut Hand) -> bool {
+    pub(super) fn command(&self, commands: &mut Vec<Command>) -> bool {
         if !commands.is_empty() {
             self.commanded.fetch_add(commands.iter().map(weight).sum(), Ordering::Relaxed);
-            if self.node.leave(commands.drain(..).map(NodeMail::Command)) {
-                hand.call(NODE);
-            }
+            self.node.post(commands.drain(..).map(NodeMail::Command));
         }
         self.commanded.load(Ordering::Relaxed) > CONGESTION || self.late.load(Ordering::Relaxed)
     }

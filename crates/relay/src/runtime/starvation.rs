@@ -3,19 +3,12 @@
 //! On a starved machine a beacon is now and then late, though the link has room.
 //! Linux counts the waits for each thread. Elsewhere there seem to be none.
 
-use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 const SPAN: Duration = Duration::from_millis(500);
 
-/// The calling thread's mean wait lately.
-pub(super) fn usual_wait(now: Instant) -> Duration {
-    thread_local!(static HERE: RefCell<Starvation> = RefCell::default());
-    HERE.with_borrow_mut(|it| it.usual_wait(now))
-}
-
 #[derive(Default)]
-struct Starvation {
+pub(super) struct Starvation {
     next: Option<Instant>,
     /// All the nanoseconds waited, and in how many waits.
     totals: Option<[u64; 2]>,
@@ -23,7 +16,8 @@ struct Starvation {
 }
 
 impl Starvation {
-    fn usual_wait(&mut self, now: Instant) -> Duration {
+    /// The mean wait lately. It must always be asked on the same thread.
+    pub(super) fn usual_wait(&mut self, now: Instant) -> Duration {
         if self.next.is_none_or(|next| next <= now) {
             self.next = Some(now + SPAN);
             self.take(&std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default());

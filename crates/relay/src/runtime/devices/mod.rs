@@ -1,4 +1,4 @@
-//! Devices' sockets: WebSocket over TLS, in one task for each gateway.
+//! Devices' sockets: WebSocket over TLS, on one thread for each gateway.
 
 mod allowance;
 mod channel;
@@ -6,7 +6,6 @@ mod connection;
 mod lag;
 mod server;
 mod site;
-mod task;
 pub(crate) mod upgrade;
 pub(crate) mod websocket;
 
@@ -18,7 +17,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub(super) use self::server::{Server, poll};
 pub(crate) use self::site::Site;
-pub(super) use self::task::Serving;
 use super::listener::Listener;
 use super::lobby::Lobby;
 use super::shared::{GatewayMail, Shared};

@@ -1,11 +1,11 @@
-//! One gateway and its sockets.
+//! The thread that runs one gateway and its sockets.
 //!
 //! Each round serves all live traffic, and then gives a bounded share of time to each kind of work
 //! that can wait: large frames, catching up, and handshakes. So none of those, in any amount,
 //! delays a small message by more than a round.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -22,16 +22,17 @@ use super::lag::Lag;
 use super::site::Site;
 use crate::gateway::{Gateway, Lane};
 use crate::link::Command;
-use crate::runtime::crew::Hand;
 use crate::runtime::lobby::Place;
 use crate::runtime::mailbox::Mailbox;
-use crate::runtime::shared::{Figures, GatewayMail, Shared};
+use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
 
 const WAKER: Token = Token(usize::MAX);
 /// The least time in each round for each kind of work that can wait.
 const SHARE: Duration = Duration::from_micros(400);
-/// Up to this many small reads or writes are not worth waking a second thread for.
-const FEW: usize = 12;
+/// The least time between rounds, once they come faster than this.
+const REST: Duration = Duration::from_micros(500);
+/// How soon to look again at work that the allowance did not cover.
+const SAVING: Duration = Duration::from_millis(1);
 /// The most fragments in one write.
 const FRAGMENTS: usize = 4;
 /// The most bytes in one read, and in one that takes its turn with live traffic.
@@ -40,7 +41,7 @@ const LIVE_READ_BYTES: usize = 8 << 10;
 /// Memory for frames that are not whole yet, from strangers and from greeted devices.
 const PARTIAL_BYTES: [usize; 2] = [32 << 20, 16 * FRAME_BYTES];
 
-/// A gateway's poll, and the mailbox that wakes it.
+/// A gateway thread's poll, and the mailbox that wakes it.
 pub(in crate::runtime) fn poll() -> io::Result<(Poll, Mailbox<GatewayMail>)> {
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), WAKER)?;
@@ -59,14 +60,6 @@ enum Intake {
     Strangers,
 }
 
-/// Work that waits for a later round.
-pub(super) enum Left {
-    Nothing,
-    /// Only writes that the allowance does not cover yet.
-    Unaffordable,
-    Work,
-}
-
 struct Slot {
     connection: Connection,
     /// Whether it counts as greeted in [`Server::partial_bytes`], and for how much.
@@ -78,9 +71,11 @@ struct Slot {
 pub(in crate::runtime) struct Server {
     index: usize,
     gateway: Gateway,
-    pub(super) poll: Poll,
+    poll: Poll,
     tls: Arc<ServerConfig>,
     site: Arc<Site>,
+    /// The last wait was so short that the next round should gather more.
+    hurried: bool,
     allowance: Allowance,
     lag: Lag,
     /// By the session's slot, which is also the socket's token.
@@ -112,6 +107,7 @@ impl Server {
             poll,
             tls,
             site,
+            hurried: false,
             allowance: Allowance::default(),
             lag: Lag::default(),
             slots,
@@ -126,7 +122,21 @@ impl Server {
         }
     }
 
-    pub(super) fn round(&mut self, now: Now, events: &Events, shared: &Shared, hand: &mut Hand) {
+    /// Serves devices until the relay stops.
+    pub(in crate::runtime) fn run(mut self, shared: &Shared) -> io::Result<()> {
+        let post = &shared.gateways[self.index];
+        let mut events = Events::with_capacity(1024);
+        let mut began = Instant::now();
+        while !shared.is_stopped() {
+            self.wait(&post.mailbox, &mut events, began)?;
+            let now = now();
+            began = now.instant;
+            self.round(now, &events, shared);
+        }
+        Ok(())
+    }
+
+    fn round(&mut self, now: Now, events: &Events, shared: &Shared) {
         let (post, began) = (&shared.gateways[self.index], Instant::now());
         let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
         self.allowance.top_up(now.instant, limit);
@@ -134,11 +144,8 @@ impl Server {
         for event in events.iter().filter(|event| event.token() != WAKER) {
             self.handle_event(now, event);
         }
-        if self.unread[Intake::Live as usize].len() > FEW {
-            hand.share();
-        }
         self.read_queued(now, Intake::Live, Duration::MAX);
-        self.send_commands(now, shared, hand);
+        self.send_commands(now, shared);
 
         let mut mail = std::mem::take(&mut self.mail);
         post.mailbox.collect(&mut mail);
@@ -148,16 +155,12 @@ impl Server {
                 GatewayMail::Update(update) => self.gateway.handle_update(now, update),
                 GatewayMail::Records(at, run) => {
                     applied.get_or_insert(at);
-                    for publication in run.iter() {
-                        self.gateway.publish(now, publication);
-                        self.share_if_busy(hand);
-                    }
+                    run.iter().for_each(|it| self.gateway.publish(now, it))
                 }
                 GatewayMail::Connection(socket, place) => self.open(now, socket, place),
             }
         }
         self.mail = mail;
-        self.share_if_busy(hand);
         self.write_lane(now, Lane::Greeting, Duration::MAX);
         let waiting = self.gateway.waiting(Lane::Live);
         applied.inspect(|at| self.lag.queued(*at, waiting));
@@ -180,42 +183,40 @@ impl Server {
             post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
             post.overloaded.store(self.gateway.is_overloaded(now), Relaxed);
         }
-        self.send_commands(now, shared, hand);
+        self.send_commands(now, shared);
         post.connections.fetch_sub(std::mem::take(&mut self.closed), Relaxed);
     }
 
-    /// What the last round has left undone.
-    pub(super) fn left(&self) -> Left {
+    /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
+    fn wait(
+        &mut self,
+        mailbox: &Mailbox<GatewayMail>,
+        events: &mut Events,
+        began: Instant,
+    ) -> io::Result<()> {
+        let unread = self.unread.iter().any(|queue| !queue.is_empty());
         let mut lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
-        if self.has_unread() || lanes.clone().any(|lane| self.allowance.allows(lane)) {
-            return Left::Work;
+        let busy = unread || lanes.clone().next().is_some();
+        if busy && !unread && !lanes.any(|lane| self.allowance.allows(lane)) {
+            std::thread::sleep(SAVING);
+        } else if !busy && self.hurried {
+            std::thread::sleep(REST.saturating_sub(began.elapsed()));
         }
-        if lanes.next().is_some() { Left::Unaffordable } else { Left::Nothing }
-    }
-
-    /// Asks to be woken by the next mail, and says by when else. `None` if there is mail already.
-    pub(super) fn may_sleep(&self, shared: &Shared) -> Option<Instant> {
-        shared.gateways[self.index].mailbox.may_sleep().then(|| self.gateway.deadline())
-    }
-
-    fn has_unread(&self) -> bool {
-        self.unread.iter().any(|queue| !queue.is_empty())
-    }
-
-    /// Lets no other task wait behind more than a few small writes.
-    fn share_if_busy(&self, hand: &mut Hand) {
-        let waiting = |lane| self.gateway.waiting(lane);
-        if waiting(Lane::Greeting) + waiting(Lane::Live) > FEW
-            || waiting(Lane::Bulk) + waiting(Lane::Backlog) > 0
-            || self.has_unread()
-        {
-            hand.share();
+        let timeout = match !busy && mailbox.may_sleep() {
+            true => self.gateway.deadline().saturating_duration_since(Instant::now()),
+            false => Duration::ZERO,
+        };
+        let outcome = self.poll.poll(events, Some(timeout));
+        self.hurried = !events.is_empty() && began.elapsed() < REST * 3 / 2;
+        match outcome {
+            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
+            _ => Ok(()),
         }
     }
 
-    fn send_commands(&mut self, now: Now, shared: &Shared, hand: &mut Hand) {
+    fn send_commands(&mut self, now: Now, shared: &Shared) {
         self.commands.extend(std::iter::from_fn(|| self.gateway.poll_command(now)));
-        let congested = shared.command(&mut self.commands, hand);
+        let congested = shared.command(&mut self.commands);
         self.gateway.set_congested(congested);
     }
 

@@ -1,6 +1,5 @@
 //! A server on real sockets, turned by hand while its clock stands still.
 
-use std::io::ErrorKind;
 use std::net::{TcpListener, TcpStream};
 
 use hawser_mls::SigningKey;
@@ -17,9 +16,8 @@ use super::*;
 use crate::config::Web;
 use crate::gateway::{Limits, Settings};
 use crate::link::{Access, Content, Page, Position, Update};
-use crate::runtime::crew::Crew;
 use crate::runtime::lobby::Lobby;
-use crate::runtime::shared::{NodeMail, now};
+use crate::runtime::shared::NodeMail;
 
 const GROUP: GroupId = GroupId::from_bytes([1; 16]);
 
@@ -56,8 +54,7 @@ impl Bench {
         assert!(Instant::now() < self.patience, "the device is still waiting");
         let (mut events, mut mail) = (Events::with_capacity(64), Vec::new());
         self.server.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
-        let crew = Crew::new(Vec::new()).unwrap();
-        self.server.round(self.now, &events, &self.shared, &mut crew.hand());
+        self.server.round(self.now, &events, &self.shared);
         self.shared.node.collect(&mut mail);
         let answers = mail.into_iter().map(|mail| match mail {
             NodeMail::Command(Command::Request(caller, _)) => {
