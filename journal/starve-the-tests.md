@@ -39,7 +39,8 @@ or more, `make test` now builds the tests beside the web app, and then runs in l
 browser and the lints; the cluster's simulations; and the rest. Whatever only computes runs at the lowest priority. A
 smaller machine takes the lanes in turn, and `LANES=1` does so anywhere.
 
-With everything built it took 98 s on 32 busy cores, where the Rust suites alone had taken about 240 s in turn.
+On 32 busy cores it took 257 s from a cold clone, and 98 s with everything built, where the Rust suites alone had taken
+about 240 s in turn. On two cores, shared with other work, those take 15 minutes without their build.
 
 `cargo nextest` would schedule more finely, but would have to be built first on every new machine. Selecting crates with
 `-p` would build the dependencies again with other features. Neither was tried.
