@@ -62,3 +62,6 @@ lies nor expires anything.
 
 **Later: turned away is not refused.** The audit revoked a device with three messages in flight. `hawser send` said "refused", yet all three were in
 the log. Only the log says what became of a request, and a revoked device can no longer read it. So that has its own exit code, 8, for an outcome that is unknown.
+
+It also caught `send` stopping at the first refusal among several lines, and saying nothing of later ones that were then saved, as their sender
+had been added again. It now reports each line.

@@ -2,8 +2,8 @@
 
 use std::io::{IsTerminal, stdin};
 
-use anyhow::{Context, Result};
-use hawser_client::native::Ticket;
+use anyhow::Result;
+use hawser_client::native::{Error, Ticket};
 use hawser_client::timeline::Kind;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use super::groups::Which;
 use super::habits::lifetime_s;
 use super::session::Session;
-use super::text::count;
+use super::text::{count, line};
 
 /// Lines that are ready together share one synced write, up to this many.
 const BATCH: usize = 256;
@@ -73,28 +73,33 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     let (mut lines, mut tickets) = (lines(args.text), Vec::new());
     let blank = args.manner.blank(group, session).await?;
     let payload = |body| Text { body, ..blank.clone() }.into();
-    let mut batch = Vec::new();
-    while lines.recv_many(&mut batch, BATCH).await > 0 {
+    let (mut batch, mut failure) = (Vec::new(), None);
+    while failure.is_none() && lines.recv_many(&mut batch, BATCH).await > 0 {
         let key = |number| args.manner.once.as_ref().map(|key| format!("{key}/{number}"));
         let numbered = (tickets.len() + 1..).zip(batch.drain(..));
         let queueing = async {
-            let messages = numbered.map(|(number, line)| Ok((key(number), payload(line?))));
+            let messages = numbered.map(|(number, body)| Ok((key(number), payload(body?))));
             for ticket in client.send_all(group, messages.collect::<Result<_>>()?).await? {
                 tickets.push(ticket?);
             }
             anyhow::Ok(())
         };
-        match (queueing.await, tickets.len()) {
-            (queued, 0) => queued?,
-            (queued, done) => {
-                queued.with_context(|| format!("stopped after {}", count(done, "message")))?
-            }
-        }
+        failure = queueing.await.err().map(|error| match tickets.len() {
+            0 => error,
+            done => error.context(format!("stopped after {}", count(done, "message"))),
+        });
     }
-    for ticket in tickets {
-        args.manner.see_off(ticket, session).await?;
+    // Each message has its own fate: one may be refused, and the next saved.
+    let several = tickets.len() > 1;
+    for (number, ticket) in (1..).zip(tickets) {
+        let Err(error) = args.manner.see_off(ticket, session).await else { continue };
+        let Some(Error::Refused(reason)) = error.downcast_ref() else { return Err(error) };
+        let text = several.then(|| format!("Message {number} was refused: {}", line(reason)));
+        let group = group.to_string();
+        session.say(json!({ "group": group, "refused": reason }), text.unwrap_or_default())?;
+        failure.get_or_insert(error);
     }
-    Ok(())
+    failure.map_or(Ok(()), Err)
 }
 
 /// Standard input is read on a thread, so that earlier lines go out while it waits.

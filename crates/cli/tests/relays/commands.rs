@@ -157,6 +157,25 @@ fn a_linked_device_joins_its_owners_groups_until_it_is_revoked() {
 }
 
 #[test]
+fn a_message_that_follows_a_refused_one_is_reported_as_saved() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.sees("Quay", "devices", 2);
+    ada.ok(&["policy", "Quay", "--post=admins"]);
+    bram.fails(&["send", "Quay", "--once=key", "one"], 3, "only admins may post");
+    ada.ok(&["policy", "Quay", "--post=anyone"]);
+    bram.sees("Quay", "epoch", 3);
+
+    let mut repeat = bram.spawn(&["send", "Quay", "--once=key"]);
+    writeln!(repeat.child.stdin.take().unwrap(), "one\ntwo").unwrap();
+    assert!(text(&repeat.next()["refused"]).contains("only admins may post"));
+    assert!(repeat.next()["record"].is_u64());
+    assert_eq!(repeat.child.wait().unwrap().code(), Some(3));
+    ada.expect("Quay", &["bram: two"]);
+}
+
+#[test]
 fn many_processes_share_one_device() {
     let fleet = Fleet::start(1, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
