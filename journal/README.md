@@ -61,6 +61,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [One frame a peer a tick, on two connections](one-frame-a-tick.md)
 - [A message waits once, for a pulse that all nodes share](one-wait-on-a-pulse.md)
 - [Few leaders and idle followers pay for a pulse half as long](few-leaders-and-a-short-pulse.md)
+- [The node, its log and each gateway keep a thread of their own](threads-keep-their-tasks.md)
 - [The leader sends to every node itself, and every node votes](leaders-send-to-everyone.md)
 - [Huge pages stay on: a relay's memory is mostly data](what-a-relays-memory-holds.md)
 - [Play two million devices from a few large machines, in shifts](forty-machines.md)
