@@ -95,7 +95,10 @@ class Person:
         while code in (KILLED, NO_ANSWER):
             code, answers = self.run(*words, lines=lines, kill_after=self.risk(), timeout=timeout)
             for n, answer in zip(numbers, answers):
-                self.note(group, "ack", n=n, epoch=answer["epoch"], record=answer["record"])
+                if "refused" in answer:
+                    self.note(group, "refused", n=n)
+                else:
+                    self.note(group, "ack", n=n, epoch=answer["epoch"], record=answer["record"])
         if code in (NO_SUCH, REFUSED, UNKNOWN):
             for n in numbers[len(answers) :]:
                 self.note(group, "unsure" if code == UNKNOWN else "refused", n=n)

@@ -1,4 +1,4 @@
-"""Phones die with a message on its way, and are revoked. When they ask again, none may be told that a delivered one was refused."""
+"""People lose their seats with messages on their way. When they ask again, none may be told that a delivered one was refused."""
 
 import signal
 import time
@@ -15,7 +15,21 @@ def play(port, relays, draw):
     relays.mend()
     admin, witness, leaver, *phones = port.enrol(15, REGIONS)
     group = port.create(admin, [witness, leaver, *phones])
+    port.settle(port.people)
+
+    def resume(*changes, options=()):
+        """As if a command was killed after the first of its three lines, and is repeated after the admin's changes."""
+        numbers, texts = zip(*(leaver.compose(group, 40) for _ in range(3)))
+        leaver.must("send", group, texts[0], "--once", f"{group}-{numbers[0]}", *options)
+        for verb in changes:
+            admin.must(verb, group, leaver.name)
+        port.settle([leaver])
+        leaver.post(group, numbers, ["send", group], "\n".join(texts), "60s")
+
+    # The first line fails with its seat, and the rest go. Then the first goes, and the rest cannot.
     admin.must("remove", group, leaver.name)
+    resume("add", options=["--no-wait"])
+    resume("remove")
     port.settle(port.people)
 
     def cut_short(phone):
