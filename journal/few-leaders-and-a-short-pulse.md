@@ -76,3 +76,18 @@ seeds of `writes_resume_promptly_however_long_there_was_no_majority` take 0.8 to
 We expected a third of the frames to matter most where packets are the limit. It did not: with a 20 ms pulse, capacity was 40,000 sends a second
 either way. At 168,000, 91% of deliveries were late with one leader in three, and 80% with every node leading, in one run each. We suppose that a
 leader's link then carries three shards' bytes to 39 peers. The default stays, as it is what pays for the short pulse on nine.
+
+## A bug that only sparse traffic showed
+
+We tuned this on `harbor-day`, and did not run `huge-groups` again for a long while. Its excess p99 had gone from 19 ms to about 50.
+We guessed at the pulse, fewer leaders, referrals and fan-out, and ruling out each left it at 44 to 51 ms. With round trips of 10 to 20 ms it was 7.
+
+A replica began to time the newest entry when the previous one committed, and not when it arrived. With few entries, the newest may have come
+long before. Commits then looked quicker than this replica could answer, so it idled though the majority needed it. It now times only an entry that has just come.
+
+| On an idle 32-core VM, without link-time optimisation | Before | After |
+|---|---|---|
+| `huge-groups`, 10 s: excess p99 | 44 to 49 ms, in five runs | 12.1 ms, in one |
+| Its relay CPU-seconds | 12.4 to 14.4 | 15.0 |
+| `harbor-day`, 12 s, three alternating runs: excess p99 | 12.8, 13.6, 12.5 ms | 13.1, 12.3, 12.9 ms |
+| Its relay CPU-seconds | 46.5, 45.0, 43.8 | 44.2, 42.9, 43.7 |

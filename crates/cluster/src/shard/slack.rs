@@ -20,6 +20,8 @@ const MARGIN: Duration = Duration::from_millis(3);
 #[derive(Default)]
 pub(super) struct Slack {
     timing: Option<(u64, Instant)>,
+    /// Where the log ended when last noted.
+    last: u64,
     /// The latest first.
     commit_times: [Duration; 8],
 }
@@ -32,9 +34,11 @@ impl Slack {
         }
         // The log may have been cut below the entry.
         self.timing = self.timing.filter(|(index, _)| *index <= last);
-        if committed < last {
+        // An entry that came earlier would seem to commit sooner than it did.
+        if committed < last && self.last < last {
             self.timing.get_or_insert((last, now));
         }
+        self.last = last;
     }
 
     fn spare(&self) -> Duration {
@@ -102,5 +106,15 @@ mod tests {
         assert_eq!(commit(116), [false, false], "the nearer region has failed");
         assert_eq!([commit(82), commit(82), commit(72)], [[false, false]; 3]);
         assert_eq!(commit(72), [false, true], "it is back");
+    }
+
+    #[test]
+    fn an_entry_that_came_while_another_was_timed_makes_no_commit_look_quick() {
+        let (mut slack, start, ms) = (Slack::default(), Instant::now(), Duration::from_millis);
+        // One comes every 50 ms, and each takes 72.
+        for at in 0..1000 {
+            slack.note(at / 50 + 1, (at + 28).saturating_sub(50) / 50, start + ms(at));
+        }
+        assert_eq!(slack.commit_times, [ms(72); 8]);
     }
 }
