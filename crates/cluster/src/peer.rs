@@ -165,7 +165,8 @@ impl Peer {
 
     /// Whether it has been fit for long enough that a healthy leader should give way to it.
     pub(crate) fn is_settled(&self, now: Instant, timing: &Timing) -> bool {
-        let doublings = self.relapses.saturating_sub(1).min(Self::MAX_DOUBLINGS);
+        // Anyone may fail once. Twice is a pattern, and each return costs two elections or more.
+        let doublings = (2 * self.relapses.saturating_sub(1)).min(Self::MAX_DOUBLINGS);
         self.fit_since.is_some_and(|since| now >= since + timing.settle * (1 << doublings))
     }
 }
