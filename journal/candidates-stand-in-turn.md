@@ -14,7 +14,7 @@ connection counts as a lost leader at once; silence takes 600 ms.
 
 The order of preference depends only on the list of nodes, and leadership only moves up it, so nodes with different views
 cannot pass a shard to and fro. The price is that a failed node's shards scatter by a hash and not by load. A node must be
-healthy for 2 s to get its shards back, and twice as long after each relapse, up to 16 s; 20 s of health wipes the slate.
+healthy for 2 s to get its shards back, 8 s after a second failure and 16 s after more; 20 s of health wipes the slate.
 
 ## Measured
 
@@ -51,3 +51,5 @@ With 19 of 40 nodes lost it was 1.32 s (one seed).
   its node serving, within 1.6 s in simulation.
 - Relapses were at first forgiven only after 128 s of health, and doubled the wait up to 64 s. After ten minutes of random faults
   on nine VMs, leadership took about 40 s to go home.
+- A second failure at first cost only 4 s, so a node that was cut off for 2 s in every 7 led three times. The test allows five elections, and
+  passed by its seed's luck: 14 of 40 seeds took six or seven, and 23 after an unrelated change of timing, which failed it. With 8 s, all 40 take three to five.

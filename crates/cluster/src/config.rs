@@ -39,8 +39,8 @@ pub struct Timing {
     /// How long a leader may be silent before its followers give it up. Other timeouts are
     /// multiples of this, and it grows by up to two seconds while the cluster is starved.
     pub election_timeout: Duration,
-    /// How long a node must have been healthy before leadership returns to it. Doubles each time
-    /// that the node relapses.
+    /// How long a node must have been healthy before leadership returns to it. It is four times
+    /// this after a second failure, and eight times after more.
     pub settle: Duration,
     /// How long entries are kept after a snapshot has covered them, for slow followers.
     pub trim_delay: Duration,
