@@ -15,6 +15,7 @@ use crate::{
     context::Context,
     control::Control,
     deposits::Deposits,
+    disk::space::DiskSpace,
     fetch::Fetches,
     format::FormatError,
     holder::Holder,
@@ -111,6 +112,16 @@ impl Archive {
     /// that is gone for good can simply be left out.
     pub fn set_nodes(&mut self, nodes: Vec<Node>) {
         self.context.set_nodes(nodes);
+    }
+
+    /// Gives a node's latest report of its disk. This node's own is among them.
+    pub fn set_disk_space(&mut self, node: NodeId, space: DiskSpace) {
+        self.context.disk_space.insert(node, space);
+    }
+
+    /// A node's latest report of its disk, if there has been one.
+    pub fn disk_space(&self, node: NodeId) -> Option<DiskSpace> {
+        self.context.disk_space.get(&node).copied()
     }
 
     /// Says which node leads a shard, as far as this node knows. A wrong belief costs only time,

@@ -9,6 +9,7 @@ use crate::{
     cache::Cache,
     catalog::Catalog,
     config::Config,
+    disk::space::DiskSpace,
     fragment::{Content, Fragment},
     ids::{NodeId, SegmentId, ShardId},
     layout::Manifest,
@@ -30,6 +31,8 @@ pub(crate) struct Context {
     lapses: BTreeMap<NodeId, Duration>,
     /// The process of each other node that was last heard to have started.
     processes: BTreeMap<NodeId, u64>,
+    /// What each node last said of its disk. One that is down keeps its last report.
+    pub disk_space: BTreeMap<NodeId, DiskSpace>,
     pub leaders: Vec<Option<NodeId>>,
     pub shards: Vec<Shard>,
     /// The segments that were built here and stored last.
@@ -49,6 +52,7 @@ impl Context {
             roster: Roster::default(),
             lapses: BTreeMap::new(),
             processes: BTreeMap::new(),
+            disk_space: BTreeMap::new(),
             leaders: vec![None; shards.into()],
             shards: (0..shards.into()).map(|index| Shard::new(ShardId::at(index))).collect(),
             recent: Cache::new(config.recent_bytes),

@@ -3,6 +3,7 @@
 pub(crate) mod files;
 #[cfg(feature = "sim")]
 pub(crate) mod sim;
+pub(crate) mod space;
 
 use std::{io, ops::Range};
 

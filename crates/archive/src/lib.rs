@@ -75,7 +75,7 @@ pub use blob::{Blob, BlobName};
 pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::sim::SimDisk;
-pub use disk::{Disk, Durability, files::FileDisk};
+pub use disk::{Disk, Durability, files::FileDisk, space::DiskSpace};
 pub use format::FormatError;
 pub use ids::{NodeId, ShardId, Stream};
 pub use job::{Done, Job};

@@ -25,6 +25,8 @@ struct State {
     files: BTreeMap<String, (Bytes, Durability)>,
     /// What has been removed since the last sync.
     removed: Vec<(String, (Bytes, Durability))>,
+    /// Unlimited if `None`.
+    capacity_bytes: Option<u64>,
     full: bool,
     starved: bool,
     failing: bool,
@@ -45,6 +47,16 @@ impl SimDisk {
     /// Makes every write fail, or work again.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
+    }
+
+    /// Makes a write fail if the files would then be longer than this in all.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.state().capacity_bytes = Some(bytes);
+    }
+
+    /// The total length of all files.
+    pub fn used_bytes(&self) -> u64 {
+        self.state().used_bytes()
     }
 
     /// Makes every read fail for want of a file descriptor, or work again.
@@ -92,6 +104,12 @@ impl SimDisk {
     }
 }
 
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|(content, _)| content.len() as u64).sum()
+    }
+}
+
 impl Clone for SimDisk {
     fn clone(&self) -> Self {
         Self(Mutex::new(self.state().clone()))
@@ -106,7 +124,8 @@ fn below(directory: &str) -> Range<String> {
 impl Disk for SimDisk {
     fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()> {
         let mut state = self.state();
-        if state.full {
+        let overflows = |capacity| state.used_bytes() + content.len() as u64 > capacity;
+        if state.full || state.capacity_bytes.is_some_and(overflows) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if durability == Durability::Synced {

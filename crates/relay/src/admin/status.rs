@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_archive::Health;
+use hawser_archive::{DiskSpace, Health};
 use serde::{Deserialize, Serialize};
 
 /// One node's view, at one instant.
@@ -53,6 +53,8 @@ pub struct NodeStatus {
     pub current: bool,
     /// In how many shards it has a vote.
     pub votes: usize,
+    /// What it last said of its disk, if the node that was asked has heard.
+    pub disk: Option<DiskSpace>,
 }
 
 /// A [`hawser_cluster::Standing`], as it is sent.

@@ -1,6 +1,7 @@
 //! What nodes send each other outside the logs. Losing any of it costs only a retry.
 
 use bytes::{Buf, BufMut, Bytes};
+use hawser_archive::DiskSpace;
 use hawser_cluster::Lane;
 use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::wire::{Message, Notice, Request, request::Kind};
@@ -26,6 +27,8 @@ pub(crate) enum Datagram {
     },
     /// To the other nodes of a region.
     Report(Report),
+    /// To every node: the sender's disk.
+    Space(DiskSpace),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +62,12 @@ impl Datagram {
                 out.put_u32(*lag_ms);
                 out.put_u8((*welcomes).into());
             }
+            Self::Space(DiskSpace { capacity_bytes, free_bytes, reserve_bytes }) => {
+                out.put_u8(8);
+                out.put_u64(*capacity_bytes);
+                out.put_u64(*free_bytes);
+                out.put_u64(*reserve_bytes);
+            }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload = matches!(self, Self::Request(_, Request { kind: Some(Kind::Upload(_)) }));
@@ -88,6 +97,11 @@ impl Datagram {
                 devices: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 lag_ms: bytes.try_get_u32().map_err(|_| Unreadable)?,
                 welcomes: bytes.try_get_u8().map_err(|_| Unreadable)? != 0,
+            }),
+            8 => Self::Space(DiskSpace {
+                capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                free_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                reserve_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
             }),
             _ => return Err(Unreadable),
         })
@@ -135,6 +149,7 @@ mod tests {
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::Canvass(group),
             Datagram::Report(Report { devices: 9, lag_ms: 4, welcomes: true }),
+            Datagram::Space(DiskSpace { capacity_bytes: 9, free_bytes: 5, reserve_bytes: 2 }),
             Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),

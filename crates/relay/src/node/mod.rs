@@ -17,6 +17,7 @@ mod routing;
 mod service;
 mod settings;
 mod snapshots;
+mod space;
 mod stats;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -97,6 +98,7 @@ pub struct Node {
     /// The gateway that last made referrals.
     referrer: u8,
     next_tick: Instant,
+    next_space_report: Instant,
     updates: VecDeque<Update>,
     /// `None` until somebody asks for them.
     unpublished: Option<Vec<Publication>>,
@@ -126,6 +128,7 @@ impl Node {
             balance: Balance::default(),
             referrer: 0,
             next_tick: now.instant,
+            next_space_report: now.instant,
             updates: VecDeque::new(),
             unpublished: None,
             jobs: VecDeque::new(),
@@ -346,6 +349,7 @@ impl Node {
             }
             Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
             Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
+            Ok(Datagram::Space(space)) => self.archive.set_disk_space(archive_id(from), space),
             Ok(Datagram::Archive(bytes)) => {
                 if let Err(error) = self.archive.handle_datagram(archive_id(from), bytes) {
                     tracing::warn!(peer = from.0, %error);

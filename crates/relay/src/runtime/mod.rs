@@ -16,6 +16,7 @@ mod lobby;
 mod mailbox;
 mod ordering;
 mod shared;
+mod space;
 mod starvation;
 mod threads;
 mod tls;
@@ -74,6 +75,11 @@ impl Relay {
         let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
 
         let workers = Workers::start(config.workers(), disk, &mut threads)?;
+        let measured = data_dir.clone();
+        threads.spawn("space", move |shared| {
+            space::watch(&measured, shared);
+            Ok(())
+        })?;
         let node = Node::new(now(), config.node(), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);

@@ -56,6 +56,7 @@ pub(super) fn run(
             match mail {
                 NodeMail::Command(command) => backlog.push(began, command, &mut node, shared),
                 NodeMail::Done(done) => node.handle_done(*done),
+                NodeMail::DiskSpace(space) => node.handle_disk_space(space),
                 NodeMail::Visit(visit) => visit(&mut node),
                 NodeMail::Renew(tls) => driver.renew_tls(*tls)?,
                 NodeMail::Leave => {

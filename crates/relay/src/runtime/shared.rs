@@ -37,6 +37,7 @@ pub(super) struct Shared {
 pub(super) enum NodeMail {
     Command(Command),
     Done(Box<node::Done>),
+    DiskSpace(hawser_archive::DiskSpace),
     Visit(Box<dyn FnOnce(&mut node::Node) + Send>),
     Renew(Box<hawser_cluster::Tls>),
     /// Hand over, and then return.

@@ -1,5 +1,7 @@
 //! `/metrics`, in Prometheus's text format. A name that ends in `_total` is a counter's.
 
+use hawser_archive::DiskSpace;
+
 use super::report::Report;
 use crate::admin::{NodeStatus, ShardStatus, Standing};
 use crate::runtime::shared::Figures;
@@ -19,8 +21,10 @@ const NODE: &[Metric<Report>] = &[
     ("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
         |it| it.status.certificate_expires_s),
     ("resident_bytes", "The process's memory.", |it| it.machine.resident_bytes),
-    ("disk_bytes", "The size of the data directory's file system.", |it| it.machine.disk_bytes),
-    ("disk_free_bytes", "What is free of it.", |it| it.machine.free_disk_bytes),
+    ("disk_bytes", "The size of the data directory's file system.", |it| disk(it, |disk| disk.capacity_bytes)),
+    ("disk_free_bytes", "What is free of it.", |it| disk(it, |disk| disk.free_bytes)),
+    ("disk_room_bytes", "What is free of it beyond the reserve. At zero the node counts as full.",
+        |it| disk(it, DiskSpace::room_bytes)),
     ("egress_delay_milliseconds", "How long what the node sends waits on its way out.",
         |it| it.egress_delay.as_millis() as u64),
     ("write_limit", "Writes to devices a second, while the way out is crowded; otherwise 0.",
@@ -98,6 +102,11 @@ const SHARDS: &[Metric<ShardStatus>] = &[
 
 fn members(report: &Report, test: impl Fn(&NodeStatus) -> bool) -> u64 {
     report.status.nodes.iter().filter(|node| node.standing.is_member() && test(node)).count() as u64
+}
+
+fn disk(report: &Report, figure: impl Fn(&DiskSpace) -> u64) -> u64 {
+    let own = report.status.node(&report.status.name).and_then(|node| node.disk.as_ref());
+    own.map_or(0, figure)
 }
 
 fn shards(report: &Report, test: impl Fn(&ShardStatus) -> bool) -> u64 {

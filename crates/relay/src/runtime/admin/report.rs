@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use hawser_archive::{Health, Share};
+use hawser_archive::{DiskSpace, Health, Share};
 use hawser_cluster::{ColdStart, NodeId};
 
 use crate::admin::{NodeStatus, ShardStatus, Status};
@@ -27,8 +27,6 @@ pub(super) struct Report {
 /// What the operating system says. Whatever it will not say is zero.
 pub(super) struct Machine {
     pub(super) resident_bytes: u64,
-    pub(super) disk_bytes: u64,
-    pub(super) free_disk_bytes: u64,
 }
 
 /// What only the node's thread can see.
@@ -39,6 +37,8 @@ struct Inside {
     egress_delay: Duration,
     cluster: hawser_cluster::Status,
     history: Vec<Option<(Health, Duration)>>,
+    /// In the order of the cluster's nodes.
+    disks: Vec<Option<DiskSpace>>,
     node: node::Stats,
     archive: hawser_archive::Stats,
 }
@@ -67,7 +67,7 @@ impl Report {
             shards: inside.shards(config),
         };
         let Inside { node, archive, egress_delay, .. } = inside;
-        let (machine, write_limit) = (Machine::of(config), shared.write_limit());
+        let (machine, write_limit) = (Machine::measure(), shared.write_limit());
         let shut_out = shared.shut_out.load(Relaxed);
         Some(Self { status, node, archive, gateways, shut_out, machine, egress_delay, write_limit })
     }
@@ -84,6 +84,7 @@ impl Inside {
             time_ms: node.cluster().wall_time(Instant::now()).as_millis() as u64,
             egress_delay: node.cluster().egress_delay(),
             history: history.collect(),
+            disks: cluster.nodes.iter().map(|it| node.disk_space(it.node.id)).collect(),
             cluster,
             node: node.stats(),
             archive: archive.stats(),
@@ -124,7 +125,7 @@ impl Inside {
     }
 
     fn nodes(&self) -> Vec<NodeStatus> {
-        let nodes = self.cluster.nodes.iter().map(|it| NodeStatus {
+        let nodes = self.cluster.nodes.iter().zip(&self.disks).map(|(it, disk)| NodeStatus {
             id: it.node.id.0,
             name: it.node.name.clone(),
             region: it.node.region.clone(),
@@ -133,6 +134,7 @@ impl Inside {
             serving: it.serving,
             current: it.current,
             votes: it.votes,
+            disk: *disk,
         });
         nodes.collect()
     }
@@ -157,13 +159,10 @@ impl Inside {
 }
 
 impl Machine {
-    fn of(config: &Config) -> Self {
+    fn measure() -> Self {
         let process = fs::read_to_string("/proc/self/status").unwrap_or_default();
         let resident = process.lines().find_map(|line| line.strip_prefix("VmRSS:"));
         let kib = resident.and_then(|it| it.trim_end_matches("kB").trim().parse().ok());
-        let disk = rustix::fs::statvfs(&config.file.data_dir).ok();
-        let [disk_bytes, free_disk_bytes] =
-            disk.map_or([0; 2], |it| [it.f_blocks, it.f_bavail].map(|blocks| blocks * it.f_frsize));
-        Self { resident_bytes: kib.unwrap_or(0u64) << 10, disk_bytes, free_disk_bytes }
+        Self { resident_bytes: kib.unwrap_or(0u64) << 10 }
     }
 }
