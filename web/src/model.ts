@@ -120,6 +120,8 @@ export interface Stretch {
     text: string | null;
     file: Enclosure | null;
     progress: Progress;
+    /** The kind of earlier change that it waits for. */
+    hold: "addition" | "removal" | null;
     withdrawn: boolean;
   }[];
 }

@@ -13,7 +13,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 
 pub use self::lie::Lie;
 pub use self::transfer::{FetchError, Task, Transfer};
-use crate::wish::{Outcome, WishId};
+use crate::wish::{Hold, Outcome, WishId};
 
 /// Counts a device's messages to one group from 1, across all its seats there.
 pub type MessageId = u64;
@@ -74,6 +74,14 @@ pub enum Event {
 pub enum GroupEvent {
     /// Another member's message.
     Received(Received),
+    /// A message of this device has been queued behind an earlier wish, and waits for its end.
+    /// [`GroupView::hold`](crate::GroupView::hold) says whether it still does.
+    Held {
+        /// The message.
+        id: MessageId,
+        /// What it waits for.
+        hold: Hold,
+    },
     /// A message of this device is in the log.
     Saved {
         /// Which.

@@ -33,10 +33,10 @@ use hawser_protocol::{Denial, DeviceId};
 
 use crate::context::Scope;
 use crate::error::CommandError;
-use crate::event::MessageId;
+use crate::event::{GroupEvent, MessageId};
 use crate::repeat::Repeat;
 use crate::roster::Roster;
-use crate::wish::{Wish, WishId};
+use crate::wish::{Hold, Wish, WishId};
 use claims::Claims;
 pub(crate) use content::Content;
 pub use content::NAME_BYTES;
@@ -111,7 +111,17 @@ impl Group {
         cx: &mut Scope,
     ) -> Result<MessageId, CommandError> {
         self.check_open(self.outbox.is_full())?;
-        Ok(self.outbox.push(content, self.wishes.last_id, cx))
+        let id = self.outbox.push(content, self.wishes.last_id, cx);
+        if let Some(hold) = self.hold(id) {
+            cx.event(GroupEvent::Held { id, hold });
+        }
+        Ok(id)
+    }
+
+    /// The kind of earlier wish that a queued message is waiting for, if any.
+    fn hold(&self, id: MessageId) -> Option<Hold> {
+        let (wish, hold) = self.wishes.first_hold()?;
+        (wish <= self.outbox.letter(id)?.after).then_some(hold)
     }
 
     /// Has a blank take the place of a queued message.
@@ -196,7 +206,8 @@ impl Group {
             self.claims.advance(&self.wishes, cx);
             let waiting = self.outbox.first();
             if !member.footing.copied && member.revoked(cx).next().is_none() {
-                member.post(&mut self.outbox, self.wishes.first_removal(), cx);
+                let held_by = self.wishes.first_hold().map(|(wish, _)| wish);
+                member.post(&mut self.outbox, held_by, cx);
             }
             if self.outbox.first() != waiting {
                 // Letters have failed, and a leave may have been waiting for them.

@@ -9,15 +9,15 @@ pub type WishId = u64;
 /// A change to a group. The device keeps at it, across crashes and lost races, until it ends.
 ///
 /// Wishes run side by side, except where their order matters: two that name the same device, or
-/// any two of which one is to leave or to set the policy.
+/// any two of which one is to leave or to set the policy. A message waits for the end of every
+/// earlier addition and removal, so that its readers are the ones that its sender expects.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Wish {
     /// Add these devices. If some cannot be added the rest still are, and the wish ends refused.
     Add(Vec<DeviceId>),
     /// Add every device that the directory lists for these people.
     AddPeople(Vec<String>),
-    /// Remove these devices. Messages sent after this wish wait for its end, so that the devices
-    /// cannot read them unless it is refused.
+    /// Remove these devices. They cannot read what is sent after this wish, unless it is refused.
     Remove(Vec<DeviceId>),
     /// Remove every device of these people, other than this one.
     RemovePeople(Vec<String>),
@@ -27,6 +27,25 @@ pub enum Wish {
     Rotate,
     /// Replace the policy.
     SetPolicy(Policy),
+}
+
+/// The kind of earlier wish that a message is waiting for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Hold {
+    /// Devices are to be added first, so that they can read the message.
+    Addition,
+    /// Devices are to be removed first, so that they cannot.
+    Removal,
+}
+
+impl Hold {
+    /// The word for it in what programs read.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Addition => "addition",
+            Self::Removal => "removal",
+        }
+    }
 }
 
 /// How a wish ended.

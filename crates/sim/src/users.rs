@@ -1,11 +1,12 @@
 //! What people do with their phones.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_client::{Event, PAYLOAD_BYTES, Status, Wish};
-use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who};
+use hawser_protocol::{DeviceId, GroupId};
 
 use crate::check::{Command, Order};
 use crate::dice::ms;
@@ -181,9 +182,33 @@ fn add(world: &mut World, phone: usize, group: GroupId) {
         ids.filter(|id| view.and_then(|it| it.member(*id)).is_none()).collect();
     world.dice.shuffle(&mut outsiders);
     outsiders.truncate(world.dice.of(if world.shape.crowd { [1, 8, 40] } else { [1, 2, 20] }));
-    if !outsiders.is_empty() {
-        wish(world, phone, group, Wish::Add(outsiders));
+    // Going by the count of commands draws nothing from the dice, and so changes no other choice.
+    let by_name = world.phones[phone].diary.commands.len() % 2 == 1;
+    match owners(world, phone, &outsiders).filter(|_| by_name) {
+        _ if outsiders.is_empty() => {}
+        Some((people, devices)) => {
+            ask(world, phone, group, Wish::AddPeople(people), Wish::Add(devices))
+        }
+        None => wish(world, phone, group, Wish::Add(outsiders)),
     }
+}
+
+/// The people who own these devices, and all of their devices. `None` unless the directory is sure
+/// to list exactly those: each is stocked, none can be revoked, and none is the asker.
+fn owners(
+    world: &World,
+    asker: usize,
+    devices: &[DeviceId],
+) -> Option<(Vec<String>, Vec<DeviceId>)> {
+    let device = |phone: usize| &world.phones[phone].device;
+    let all = 0..world.phones.len();
+    let named = all.clone().filter(|phone| devices.contains(&device(*phone).id()));
+    let people = BTreeSet::from_iter(named.map(|phone| device(phone).person().to_owned()));
+    let theirs = Vec::from_iter(all.filter(|phone| people.contains(device(*phone).person())));
+    let certain =
+        theirs.iter().all(|phone| ![asker, 1].contains(phone) && is_stocked(world, *phone));
+    let devices = theirs.into_iter().map(|phone| device(phone).id());
+    certain.then(|| (people.into_iter().collect(), devices.collect()))
 }
 
 fn remove(world: &mut World, phone: usize, group: GroupId) {
@@ -198,10 +223,15 @@ fn remove(world: &mut World, phone: usize, group: GroupId) {
 }
 
 fn wish(world: &mut World, phone: usize, group: GroupId, wish: Wish) {
+    ask(world, phone, group, wish.clone(), wish);
+}
+
+/// Makes a wish, and has the checker hold the device to what it amounts to.
+fn ask(world: &mut World, phone: usize, group: GroupId, wish: Wish, meaning: Wish) {
     world.narrate(format_args!("phone {phone} wishes {wish:?} in {group}"));
     world.with_device(phone, |phone, now_ms| {
         if let Ok(id) = phone.device.wish(group, wish.clone(), now_ms) {
-            let order = Order::Wish(wish, phone.diary.epoch_in(group));
+            let order = Order::Wish(meaning, phone.diary.epoch_in(group));
             phone.diary.commands.push(Command { group, id, order });
         }
     });

@@ -12,7 +12,7 @@ pub enum Promise {
     SameSequence,
     #[error("P5 (the same secrets)")]
     SameSecrets,
-    #[error("P7 (a removal is immediate)")]
+    #[error("P7 (a removal is immediate, and no message overtakes its sender's earlier change)")]
     Immediate,
     #[error("P9 (every message to every member, and no other)")]
     Delivered,

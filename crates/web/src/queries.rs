@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hawser_client::timeline::Position;
-use hawser_client::{Doubt, GroupView, Task, agreement_code};
+use hawser_client::{Doubt, GroupView, Hold, Task, agreement_code};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
@@ -87,6 +87,7 @@ pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) 
                 "text": payload.as_text(),
                 "file": payload.as_file().map(rows::file),
                 "progress": phone.progress(group, Task::Sending(id)),
+                "hold": view.hold(id).map(Hold::name),
                 "withdrawn": !view.means_to_send(id),
             }))
         })

@@ -21,6 +21,10 @@ const ALARMS: Notice["kind"][] = [
   "unconfirmed",
   "alarm",
 ];
+const HOLDS = {
+  addition: "Waiting until people are added",
+  removal: "Waiting until people are removed",
+};
 
 interface Props {
   group: string;
@@ -162,7 +166,7 @@ export function Remark({
 
 export function Unsent({ group, unsent }: { group: string; unsent: Stretch["unsent"] }) {
   const changes = unsent.filter(({ text }) => text === null).length;
-  const bubble = ({ id, text, file, progress, withdrawn }: Stretch["unsent"][0]) => (
+  const bubble = ({ id, text, file, progress, hold, withdrawn }: Stretch["unsent"][0]) => (
     <article key={id} className="message mine sending" aria-label="You">
       <div className="stack">
         <div className="bubble">
@@ -181,7 +185,7 @@ export function Unsent({ group, unsent }: { group: string; unsent: Stretch["unse
           )}
           <Words text={text!} />
           <span className="meta">
-            {withdrawn ? "Cancelling" : "Sending"} <Clock size={12} />
+            {withdrawn ? "Cancelling" : hold ? HOLDS[hold] : "Sending"} <Clock size={12} />
           </span>
         </div>
       </div>

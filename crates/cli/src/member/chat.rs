@@ -118,7 +118,13 @@ impl Chat<'_> {
             if !words.is_empty() {
                 let lifetime_s = client.habits(group).await?.lifetime_s;
                 let text = Text { body: words.into(), lifetime_s, ..Text::default() };
-                self.pending.push((client.send(group, &text.into()).await?.errand, ""));
+                let errand = client.send(group, &text.into()).await?.errand;
+                self.pending.push((errand, ""));
+                if let Errand::Message(id) = errand
+                    && let Some(hold) = session.view(group, move |it| it.hold(id)).await?
+                {
+                    self.show(format!("{DIM}      * Not sent yet: {}{DIM:#}", text::hold(hold)))?;
+                }
             }
             return Ok(());
         };

@@ -1,7 +1,7 @@
 //! The shapes that `--json` prints. `docs/cli.md` describes them.
 
 use hawser_client::timeline::{Cause, Entry, Kind, Position};
-use hawser_client::{GroupView, Label, Peer};
+use hawser_client::{GroupView, Hold, Label, Peer};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy};
 use serde_json::{Value, json};
@@ -30,6 +30,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "epoch": group.epoch(),
         "devices": group.member_count(),
         "unsent": group.unsent().count(),
+        "waiting_for": group.unsent().find_map(|(id, _)| group.hold(id)).map(Hold::name),
     })
 }
 

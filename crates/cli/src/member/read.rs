@@ -1,6 +1,7 @@
 //! `hawser read`.
 
 use anyhow::Result;
+use hawser_client::GroupView;
 use hawser_client::native::{Client, Habit};
 use hawser_client::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
@@ -87,6 +88,16 @@ pub(super) async fn back(client: &Client, group: GroupId, mut lines: usize) -> R
 }
 
 pub(super) async fn unsent(session: &Session, group: GroupId) -> Result<Vec<String>> {
-    let line = |bytes: &[u8]| format!("{DIM}(not sent yet){DIM:#} {}", text::payload(bytes));
-    session.view(group, move |group| group.unsent().map(|(_, bytes)| line(bytes)).collect()).await
+    let lines = |group: GroupView| {
+        let line = |(id, bytes)| {
+            let why = group.hold(id).map(|hold| format!(": {}", text::hold(hold)));
+            format!(
+                "{DIM}(not sent yet{}){DIM:#} {}",
+                why.unwrap_or_default(),
+                text::payload(bytes)
+            )
+        };
+        group.unsent().map(|(id, bytes)| line((id, &bytes[..]))).collect()
+    };
+    session.view(group, lines).await
 }

@@ -89,6 +89,9 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             done => error.context(format!("stopped after {}", count(done, "message"))),
         });
     }
+    if let Some(first) = tickets.first() {
+        session.explain_hold(*first).await?;
+    }
     // Each message has its own fate: one may be refused, and the next saved.
     let several = tickets.len() > 1;
     for (number, ticket) in (1..).zip(tickets) {

@@ -77,6 +77,16 @@ impl Session {
         self.say(json!({ "group": group, "changed": epoch.is_some(), "epoch": epoch }), text)
     }
 
+    /// Tells the user why a message will not go at once, if it waits for an earlier change.
+    pub(super) async fn explain_hold(&self, ticket: Ticket) -> Result<()> {
+        if let Errand::Message(id) = ticket.errand
+            && let Some(hold) = self.view(ticket.group, move |group| group.hold(id)).await?
+        {
+            eprintln!("hawser: the message is queued; {}", super::text::hold(hold));
+        }
+        Ok(())
+    }
+
     /// Catches up if it can, and otherwise warns that what follows may be old.
     pub(super) async fn freshen(&self) -> Result<()> {
         let problem = match self.wait(SHORT_PATIENCE, self.client.catch_up()).await {

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use anstyle::{AnsiColor, Style};
+use hawser_client::Hold;
 use hawser_client::conversation::{Said, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
 use hawser_client::{Label, Peer};
@@ -193,6 +194,14 @@ fn time(time_ms: u64) -> String {
         .map(|it| TimeZone::system().to_datetime(it));
     let today = then.date() == now.date();
     then.strftime(if today { "%H:%M" } else { "%Y-%m-%d %H:%M" }).to_string()
+}
+
+/// Why a message has not gone yet.
+pub(super) fn hold(hold: Hold) -> &'static str {
+    match hold {
+        Hold::Addition => "it waits until the people you asked for earlier are added",
+        Hold::Removal => "it waits until the people you asked to remove are gone",
+    }
 }
 
 #[cfg(test)]

@@ -39,8 +39,8 @@ type Fingerprint = [u8; 16];
 pub(super) struct Letter {
     pub(super) id: MessageId,
     pub(super) content: Content,
-    /// It waits for the removals among the wishes up to this one.
-    after: WishId,
+    /// It waits for the additions and removals among the wishes up to this one.
+    pub(super) after: WishId,
     /// Random, and on each of its ciphertexts, so that any copy of the device knows it in the log.
     /// A blank in its place bears the complement.
     tag: u64,

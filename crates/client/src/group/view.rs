@@ -9,7 +9,7 @@ use super::{Group, Standing};
 use crate::event::{Doubt, MessageId, Peer};
 use crate::label::Label;
 use crate::roster::Roster;
-use crate::wish::WishId;
+use crate::wish::{Hold, WishId};
 
 /// Where a device stands in a group. It can queue messages and wishes unless it is removed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -150,6 +150,11 @@ impl<'a> GroupView<'a> {
     /// until the log has a blank in its place.
     pub fn means_to_send(&self, id: MessageId) -> bool {
         self.group.means_to_send(id)
+    }
+
+    /// The kind of earlier wish that an unsent message is waiting for, if any.
+    pub fn hold(&self, id: MessageId) -> Option<Hold> {
+        self.group.hold(id)
     }
 
     /// The wishes that have not ended, in order.

@@ -14,7 +14,7 @@ use crate::context::Scope;
 use crate::event::{Change, GroupEvent, MessageId, Peer};
 use crate::roster::Roster;
 use crate::store::Part;
-use crate::wish::{Outcome, Wish, WishId};
+use crate::wish::{Hold, Outcome, Wish, WishId};
 
 /// The most wishes that wait in one group.
 const WISHES: usize = 4096;
@@ -98,9 +98,9 @@ impl Wishes {
         self.begun().filter_map(|wish| if let Aim::Add(to) = &wish.aim { Some(to) } else { None })
     }
 
-    /// The earliest removal, which later letters wait for.
-    pub(super) fn first_removal(&self) -> Option<WishId> {
-        self.pending.iter().find(|wish| matches!(wish.aim, Aim::Remove(_))).map(|wish| wish.id)
+    /// The earliest addition or removal that has not ended. Later messages wait for it.
+    pub(super) fn first_hold(&self) -> Option<(WishId, Hold)> {
+        self.pending.iter().find_map(|wish| Some((wish.id, wish.hold()?)))
     }
 
     /// Begins the wishes that can begin, and ends those that cannot go on. `keyed_epoch` is the
@@ -232,9 +232,20 @@ impl Pending {
         (1..STRIKES).contains(&self.strikes)
     }
 
+    fn hold(&self) -> Option<Hold> {
+        match self.aim {
+            Aim::Add(_) => Some(Hold::Addition),
+            Aim::Remove(_) => Some(Hold::Removal),
+            Aim::Leave | Aim::Rotate | Aim::Policy(_) => None,
+        }
+    }
+
     fn must_wait(&self, earlier: &[Pending], first_letter: Option<MessageId>) -> bool {
         let in_the_way = |other: &Pending| match (&other.aim, &self.aim) {
             (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,
+            // A message between the two waits for the other. If both went into one commit, this
+            // wish's devices would read what was written before they were asked for.
+            (Aim::Add(_) | Aim::Remove(_), Aim::Add(_)) if other.after < self.after => true,
             (Aim::Add(one), Aim::Remove(two)) | (Aim::Remove(one), Aim::Add(two)) => {
                 one.may_meet(two)
             }

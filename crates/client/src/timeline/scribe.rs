@@ -121,6 +121,7 @@ impl Scribe {
                 Kind::Unconfirmed { strangers: doubt.strangers.clone() }
             }
             GroupEvent::Progress { .. }
+            | GroupEvent::Held { .. }
             | GroupEvent::Uploaded(_)
             | GroupEvent::CommitRefused { .. } => return None,
         };

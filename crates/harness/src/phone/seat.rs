@@ -217,6 +217,7 @@ impl Seat {
             // A gap is noted when it ends.
             GroupEvent::Gap { .. }
             | GroupEvent::CommitRefused { commit: None, .. }
+            | GroupEvent::Held { .. }
             | GroupEvent::Renamed { .. }
             | GroupEvent::Progress { .. } => {}
         }

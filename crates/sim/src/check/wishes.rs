@@ -1,4 +1,4 @@
-//! How each wish ended: P14, and P7 for the remover's own later messages.
+//! How each wish ended (P14), and that no message overtook its sender's earlier addition or removal.
 
 use std::collections::BTreeMap;
 
@@ -20,12 +20,15 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
                 ensure!(once, Answered, "wish {wish} of phone {phone} in {group} ended twice");
             }
         }
-        // The first epoch without the devices that this one has had removed so far.
-        let mut floor = 0;
+        // The first epoch with all the additions and removals that this device has asked for so
+        // far, and whether one of those has yet to end.
+        let (mut floor, mut unended) = (0, false);
         for command in diary.told_in(group) {
             match (&command.order, command.id) {
                 (Order::Wish(wish, made_in), id) => {
+                    let holds = matches!(wish, Wish::Add(_) | Wish::Remove(_));
                     let Some(outcome) = outcomes.remove(&id) else {
+                        unended |= holds;
                         ensure!(
                             !drained || diary.revoked,
                             Drains,
@@ -39,17 +42,18 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
                         Answered,
                         "wish {id}, {wish:?}, of phone {phone} in {group} ended as {outcome:?}"
                     );
-                    if let (Wish::Remove(_), Outcome::Done { epoch }) = (wish, outcome) {
+                    if let (true, Outcome::Done { epoch }) = (holds, outcome) {
                         floor = floor.max(*epoch);
                     }
                 }
                 (Order::Send(_), id) => {
                     let fate = letters.iter().find(|letter| letter.id == id).map(|it| it.fate);
-                    let early = matches!(fate, Some(Fate::Saved { epoch, .. }) if epoch < floor);
+                    let early =
+                        matches!(fate, Some(Fate::Saved { epoch, .. }) if unended || epoch < floor);
                     ensure!(
                         !early,
                         Immediate,
-                        "phone {phone} sent {fate:?} to {group} after asking for the removal of epoch {floor}"
+                        "phone {phone} sent {fate:?} to {group} ahead of its earlier addition or removal"
                     );
                 }
                 (Order::Create, _) => {}
