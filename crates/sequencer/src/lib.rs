@@ -22,6 +22,8 @@ mod job;
 mod layout;
 mod origin;
 mod output;
+#[allow(dead_code, reason = "the state is being moved onto it")]
+mod paged_map;
 mod reseats;
 mod sequencer;
 #[cfg(feature = "sim")]
