@@ -42,6 +42,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A repair lasts as long as it makes progress, and a holder that cannot look says nothing](repair-under-strain.md)
 - [Devices connect elsewhere before a relay lets them go](devices-move-before-a-relay-goes.md)
 - [An operator proves itself with a certificate of its own](operators-have-a-certificate.md)
+- [An order names its node by a random uid, and the operator's folder is only a copy](orders-name-a-uid.md)
 
 ## History
 

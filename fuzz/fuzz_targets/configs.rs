@@ -14,6 +14,7 @@ authority_key = "000000000000000000000000000000000000000000000000000000000000000
 tls_root = "-----BEGIN CERTIFICATE-----\nMAA=\n-----END CERTIFICATE-----\n"
 [[node]]
 id = 0
+uid = "0123456789abcdef"
 name = "a"
 region = "r"
 address = "a:1"

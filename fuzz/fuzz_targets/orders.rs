@@ -8,7 +8,8 @@ use hawser_protocol::{DeviceId, GroupId, Trust};
 use hawser_relay::admin::Order;
 use hawser_relay::federation::Member;
 
-const STATUS: &str = r#"{"name":"a","federation":"f","version":"1","time_ms":1,"ready":true,
+const STATUS: &str = r#"{"name":"a","uid":"0123456789abcdef",
+"federation":"f","version":"1","time_ms":1,"ready":true,
 "waiting_for":null,"awaited":["b"],"spare_nodes":0,"connections":0,"certificate_expires_s":1,
 "nodes":[{"id":0,"name":"a","region":"r","standing":"active","live":true,"serving":true,"votes":1}],
 "shards":[{"shard":0,"home":"r","leader":"a","term":1,"voter":true,"first_index":1,"applied":1,
@@ -18,13 +19,15 @@ thread_local!(static TRUST: Trust = Trust::from(&cast::device().1));
 
 fn seed() {
     let [name, region, address, peer_address, admin_address] = ["a:1"; 5].map(String::from);
-    let node = Member { id: 1, name, region, address, peer_address, admin_address, listed: true };
+    let (uid, listed) = (1.into(), true);
+    let node = Member { id: 1, uid, name, region, address, peer_address, admin_address, listed };
     let orders = [
         Order::Status,
-        Order::Add(node),
-        Order::Drain(1),
-        Order::Remove(1),
-        Order::DeclareDead(1),
+        Order::Add(node.clone()),
+        Order::Move(node),
+        Order::Drain(uid),
+        Order::Remove(uid),
+        Order::DeclareDead(uid),
         Order::Group(GroupId::default()),
         Order::Device(DeviceId::default()),
         Order::Person("ana".into()),

@@ -1,9 +1,11 @@
 //! `hawser admin`.
 
+mod addresses;
 mod certificates;
 mod console;
 mod inspect;
 mod nodes;
+mod reconcile;
 mod status;
 
 use std::path::PathBuf;
@@ -42,9 +44,20 @@ enum Command {
         #[command(flatten)]
         lifetime: Lifetime,
     },
+    /// Undo `certify` for nodes that were never added, and free their names
+    Forget {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
     /// Bring running nodes into the cluster, or back from draining or leaving
     Add {
         #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Give nodes new addresses. Run it before they move, or after
+    Move {
+        /// It takes devices at PORT (7400 by default), peers at PORT+1 and operators at PORT+2
+        #[arg(required = true, value_name = "NAME,HOST[:PORT]")]
         nodes: Vec<String>,
     },
     /// Move devices and leadership off nodes, which keep their votes and their history
@@ -98,14 +111,16 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
     match args.command {
         Command::Certify { nodes, lifetime } => {
-            certificates::certify(directory, &nodes, lifetime.valid_for)
+            certificates::certify(refreshed(directory)?, &nodes, lifetime.valid_for)
         }
         Command::Renew { nodes, lifetime } => {
-            certificates::renew(&directory, &nodes, lifetime.valid_for)
+            certificates::renew(&refreshed(directory)?, &nodes, lifetime.valid_for)
         }
-        Command::Status => status::show(&console(directory)?),
-        Command::Wait => status::wait(&console(directory)?),
+        Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
+        Command::Status => status::show(&mut console(directory)?),
+        Command::Wait => status::wait(&mut console(directory)?),
         Command::Add { nodes } => nodes::change(console(directory)?, all(Goal::Active, nodes)),
+        Command::Move { nodes } => addresses::change(console(directory)?, &nodes),
         Command::Drain { nodes } => nodes::change(console(directory)?, all(Goal::Drained, nodes)),
         Command::Remove { nodes } => nodes::change(console(directory)?, all(Goal::Removed, nodes)),
         Command::Replace { old, new } => {
@@ -119,4 +134,14 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::Person { person } => inspect::person(&console(directory)?, person),
         Command::Revoke { device } => inspect::revoke(&console(directory)?, device),
     }
+}
+
+/// The directory, brought up to date if the cluster can be asked. Certificates must be issuable
+/// without it: the cluster may be down, or the operator's own certificate expired.
+fn refreshed(directory: Directory) -> Result<Directory> {
+    let Ok(mut console) = Console::new(directory.clone(), false) else { return Ok(directory) };
+    if console.reconcile(&[])?.best().is_err() {
+        eprintln!("No node answers, so this directory has not been checked against the cluster.");
+    }
+    Ok(console.directory)
 }

@@ -67,6 +67,16 @@ pub(crate) fn node(spec: &str, default_port: u16) -> Result<NodePlan> {
     let [name, region, address] = spec.split(',').collect::<Vec<_>>()[..] else {
         bail!("write a node as NAME,REGION,HOST or NAME,REGION,HOST:PORT");
     };
+    node_at(name, region, address, default_port)
+}
+
+/// A node at `HOST` or `HOST:PORT`.
+pub(crate) fn node_at(
+    name: &str,
+    region: &str,
+    address: &str,
+    default_port: u16,
+) -> Result<NodePlan> {
     let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
         Some((host, port)) => (host, port.parse().ok()),
         None => (address, Some(default_port)),

@@ -31,6 +31,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             region: "here".into(),
             address,
             client_address: String::new(),
+            admin_address: String::new(),
+            uid: id.into(),
         });
     }
     let mut params = CertificateParams::default();
@@ -46,7 +48,12 @@ fn main() -> Result<(), Box<dyn Error>> {
             CertificateParams::new([node.name.clone()])?.signed_by(&key, &authority)?;
         let (authorities, chain) = (vec![authority.der().clone()], vec![certificate.der().clone()]);
         let tls = Tls { authorities, chain, key: key.serialize_der().try_into()? };
-        let site = Site { data_dir: dir.path().join(&node.name), listen: port.local_addr()?, tls };
+        let site = Site {
+            data_dir: dir.path().join(&node.name),
+            listen: port.local_addr()?,
+            dial: [].into(),
+            tls,
+        };
         let homes = vec!["here".into(); nodes.len()];
         drop(port);
         let config = Config {

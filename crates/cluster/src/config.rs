@@ -13,7 +13,7 @@ pub struct Config {
     /// This node, which must be among `nodes`.
     pub id: NodeId,
     /// The nodes that found the cluster, or by which to find it. Once founded, the cluster keeps
-    /// its own list; but an address given here overrides the replicated one.
+    /// its own list, and an address given here is dialled only if the one on that list fails.
     pub nodes: Vec<Node>,
     /// The home region of each shard. The same on every node, and fixed for the cluster's life.
     pub homes: Vec<String>,
@@ -72,7 +72,7 @@ pub enum ConfigError {
     /// This node's id is not in the list of nodes.
     #[error("node {0} is not in its own list of nodes")]
     NotListed(NodeId),
-    /// Two nodes share an id or a name.
+    /// Two nodes share an id, a uid or a name.
     #[error("node {0} has the id or the name of another")]
     Duplicate(NodeId),
     /// There are no shards, or too many.
@@ -84,11 +84,21 @@ pub enum ConfigError {
 }
 
 impl Config {
+    /// A checksum of the shards' homes, by which nodes and disks are found to disagree on them.
+    pub(crate) fn homes_checksum(&self) -> u32 {
+        crc32fast::hash(self.homes.join("\0").as_bytes())
+    }
+
+    /// This node's uid. The configuration must be valid.
+    pub(crate) fn uid(&self) -> u64 {
+        self.nodes.iter().find(|node| node.id == self.id).expect("a node lists itself").uid
+    }
+
     /// Checks that the configuration makes sense on its own.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+        let (mut ids, mut uids, mut names) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for node in &self.nodes {
-            if !ids.insert(node.id) || !names.insert(&node.name) {
+            if !ids.insert(node.id) || !uids.insert(node.uid) || !names.insert(&node.name) {
                 return Err(ConfigError::Duplicate(node.id));
             }
         }

@@ -10,7 +10,7 @@ use crate::ids::NodeId;
 use crate::lane::{Lane, Outbox};
 use crate::peer::Peer;
 use crate::placement::Placement;
-use crate::roster::{Change, ChangeError, Roster, Standing};
+use crate::roster::{Change, ChangeError, Node, Roster, Standing};
 use crate::storage::{DiskError, Job};
 use crate::wire::Beacon;
 
@@ -135,12 +135,28 @@ impl Context {
         2 * settled.count() < live.count()
     }
 
+    /// The nodes on the list, whatever their standing, and those that only the configuration has.
+    pub(crate) fn known_nodes(&self) -> impl Iterator<Item = &Node> {
+        let configured =
+            self.config.nodes.iter().filter(|it| self.roster.standing(it.id).is_none());
+        self.roster.nodes.values().map(|(node, _)| node).chain(configured)
+    }
+
     /// Takes up a committed list of nodes, if it is newer than ours.
     pub(crate) fn learn(&mut self, roster: &Roster) {
         if roster.version > self.roster.version {
+            // The configuration may have given a request's id to another node than the cluster did.
+            let mut requests = std::mem::take(&mut self.requests);
+            requests.retain(|change| {
+                let id = change.subject();
+                let (meant, listed) =
+                    (self.known_nodes().find(|it| it.id == id), roster.nodes.get(&id));
+                meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
+                    && matches!(roster.after(change), Ok(Some(_)))
+            });
+            self.requests = requests;
             self.roster = roster.clone();
             self.placement = Placement::new(roster, &self.config);
-            self.requests.retain(|change| matches!(roster.after(change), Ok(Some(_))));
             self.events.push_back(Event::NodesChanged);
             let founders = self.config.nodes.iter().filter(|node| roster.is_member(node.id));
             if self.config.may_found && 2 * founders.count() <= roster.members().count() {
@@ -163,7 +179,7 @@ impl Context {
             (next, _) => next?.is_some(),
         };
         // The operator's latest word on a node stands.
-        self.requests.retain(|earlier| earlier.subject() != change.subject());
+        self.requests.retain(|earlier| !change.supersedes(earlier));
         if needed {
             self.requests.push(change);
         }

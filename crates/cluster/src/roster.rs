@@ -16,6 +16,9 @@ use crate::ids::NodeId;
 pub struct Node {
     /// Its number.
     pub id: NodeId,
+    /// Random, and drawn when the node was made. Two people who make nodes without knowing of each
+    /// other may choose the same id and name, but not this. The list binds all three for good.
+    pub uid: u64,
     /// The DNS name in its certificate. It need not resolve.
     pub name: String,
     /// The region that it is in.
@@ -24,6 +27,8 @@ pub struct Node {
     pub address: String,
     /// Where the application's clients reach it. The cluster only passes this on.
     pub client_address: String,
+    /// Where operators reach it. The cluster only passes this on.
+    pub admin_address: String,
 }
 
 /// What the operator has made of a node. Leadership prefers them in this order.
@@ -58,8 +63,10 @@ impl Standing {
 /// A change to the list of nodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// Has a node join, gives one new addresses, or ends its draining or leaving.
+    /// Has a node join, or ends its draining or leaving. A member keeps its addresses.
     Add(Node),
+    /// Gives a node new addresses, and leaves its standing as it is.
+    Move(Node),
     /// Moves leadership and work off a node, which keeps its votes.
     Drain(NodeId),
     /// Has a node leave, or stop joining. A cold start still waits for it until its votes are gone.
@@ -78,7 +85,7 @@ pub enum ChangeError {
     /// The node was declared dead.
     #[error("node {0} was declared dead: give its replacement a new id")]
     Dead(NodeId),
-    /// The id belongs to a member with another name, or the name to one with another id.
+    /// The id, the name or the uid belongs to another node, which is or once was a member.
     #[error("node {0} already has that id or that name")]
     Taken(NodeId),
     /// The node has no votes and no work yet.
@@ -127,17 +134,18 @@ impl Roster {
         let known = |id| self.nodes.get(id).cloned().ok_or(ChangeError::Unknown(*id));
         let (node, standing) = match change {
             Change::Add(node) => {
-                let clash = |other: &&Node| (other.id == node.id) != (other.name == node.name);
-                if let Some(other) = self.members().find(clash) {
-                    return Err(ChangeError::Taken(other.id));
+                self.check_identity(node)?;
+                match known(&node.id) {
+                    Ok((_, Standing::Dead)) => return Err(ChangeError::Dead(node.id)),
+                    Ok((_, Standing::Removed)) | Err(_) => (node.clone(), Standing::Joining),
+                    Ok((_, Standing::Joining)) => return Ok(None),
+                    Ok((member, _)) => (member, Standing::Active),
                 }
-                if self.standing(node.id) == Some(Standing::Dead) {
-                    return Err(ChangeError::Dead(node.id));
-                }
-                (
-                    node.clone(),
-                    if self.votes(node.id) { Standing::Active } else { Standing::Joining },
-                )
+            }
+            Change::Move(node) => {
+                self.check_identity(node)?;
+                let (listed, standing) = known(&node.id)?;
+                (Node { region: listed.region, ..node.clone() }, standing)
             }
             Change::Drain(id) => match known(id)? {
                 (_, Standing::Removed | Standing::Dead) => return Err(ChangeError::Unknown(*id)),
@@ -161,6 +169,17 @@ impl Roster {
             return Err(ChangeError::Last(id));
         }
         Ok((next.nodes != self.nodes).then_some(next))
+    }
+
+    fn check_identity(&self, node: &Node) -> Result<(), ChangeError> {
+        let clashes = |other: &Node| {
+            let same = [other.id == node.id, other.uid == node.uid, other.name == node.name];
+            same.contains(&true) && same.contains(&false)
+        };
+        match self.nodes.values().find(|(other, _)| clashes(other)) {
+            Some((other, _)) => Err(ChangeError::Taken(other.id)),
+            None => Ok(()),
+        }
     }
 
     /// The next version, in which every node has finished joining or leaving, if any had not.
@@ -207,30 +226,49 @@ impl Roster {
 impl Node {
     fn encode(&self, out: &mut Writer) {
         out.node(self.id);
+        out.varint(self.uid);
         out.text(&self.name);
         out.text(&self.region);
         out.text(&self.address);
         out.text(&self.client_address);
+        out.text(&self.admin_address);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let (id, name, region) = (input.node()?, input.text()?, input.text()?);
-        Ok(Self { id, name, region, address: input.text()?, client_address: input.text()? })
+        Ok(Self {
+            id: input.node()?,
+            uid: input.varint()?,
+            name: input.text()?,
+            region: input.text()?,
+            address: input.text()?,
+            client_address: input.text()?,
+            admin_address: input.text()?,
+        })
     }
 }
 
 impl Change {
     pub(crate) fn subject(&self) -> NodeId {
         match self {
-            Self::Add(Node { id, .. }) | Self::Drain(id) | Self::Remove(id) => *id,
-            Self::DeclareDead(id) => *id,
+            Self::Add(node) | Self::Move(node) => node.id,
+            Self::Drain(id) | Self::Remove(id) | Self::DeclareDead(id) => *id,
         }
+    }
+
+    /// Whether both set the same node's standing, or both its addresses.
+    pub(crate) fn supersedes(&self, earlier: &Self) -> bool {
+        let is_move = |change: &Self| matches!(change, Self::Move(_));
+        self.subject() == earlier.subject() && is_move(self) == is_move(earlier)
     }
 
     pub(crate) fn encode(&self, out: &mut Writer) {
         let (tag, id) = match self {
             Self::Add(node) => {
                 out.byte(0);
+                return node.encode(out);
+            }
+            Self::Move(node) => {
+                out.byte(4);
                 return node.encode(out);
             }
             Self::Drain(id) => (1, id),
@@ -247,6 +285,7 @@ impl Change {
             1 => input.node().map(Self::Drain),
             2 => input.node().map(Self::Remove),
             3 => input.node().map(Self::DeclareDead),
+            4 => Node::decode(input).map(Self::Move),
             _ => Err(Malformed("change")),
         }
     }

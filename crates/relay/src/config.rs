@@ -10,7 +10,7 @@ use hawser_cluster::{NodeId, Timing};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
-use crate::federation::{Federation, split_address};
+use crate::federation::{Federation, Member, split_address};
 use crate::file::{self, FileError};
 use crate::gateway::{self, Limits};
 use crate::node;
@@ -153,6 +153,11 @@ impl Config {
         Ok(Self { file, federation, id })
     }
 
+    /// This node, as the federation's file describes it.
+    pub fn member(&self) -> &Member {
+        self.federation.node(&self.file.name).expect("loading has checked the name")
+    }
+
     /// How many gateway threads to run.
     pub fn gateways(&self) -> u8 {
         or_cores(self.file.threads.gateways, 2, 4)
@@ -167,17 +172,13 @@ impl Config {
     pub fn cluster(&self) -> hawser_cluster::Config {
         let (Federation { nodes, regions, .. }, table) = (&self.federation, &self.file.cluster);
         let known = nodes.iter().filter(|node| node.listed || node.id == self.id);
-        let nodes = known.map(|node| hawser_cluster::Node {
-            address: self.file.dial.get(&node.name).unwrap_or(&node.peer_address).clone(),
-            ..node.into()
-        });
-        let listed = self.federation.node(&self.file.name).is_some_and(|node| node.listed);
+        let listed = self.member().listed;
         let layout = self.federation.layout();
         let homes =
             (0..layout.shards()).map(|shard| regions[usize::from(layout.home(shard))].clone());
         hawser_cluster::Config {
             id: NodeId(self.id),
-            nodes: nodes.collect(),
+            nodes: known.map(Into::into).collect(),
             homes: homes.collect(),
             nodes_per_leader: table.nodes_per_leader,
             may_found: table.may_found && listed,

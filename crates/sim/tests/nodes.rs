@@ -20,6 +20,8 @@ fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
         region: region.clone(),
         address: format!("n{id}:1"),
         client_address: format!("n{id}:2"),
+        admin_address: format!("n{id}:3"),
+        uid: id.into(),
     };
     let (nodes, homes) = ((0..count).map(node).collect(), vec![region.clone()]);
     let config = Config {

@@ -1,11 +1,12 @@
-//! `hawser admin certify` and `renew`, which only write to the federation's directory.
+//! `hawser admin certify`, `forget` and `renew`, which only write to the federation's directory.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use hawser_relay::federation::Directory;
+use serde_json::json;
 
-use super::console::member;
+use super::console::{Console, member};
 use crate::init;
 
 pub(super) fn certify(
@@ -15,8 +16,13 @@ pub(super) fn certify(
 ) -> Result<()> {
     let plans = specs.iter().map(|spec| init::node(spec, 7400).context(format!("node \"{spec}\"")));
     let plans = plans.collect::<Result<Vec<_>>>()?;
-    let configs = plans.iter().map(|plan| directory.certify(plan, lifetime));
-    let configs = configs.collect::<Result<Vec<_>, _>>()?;
+    let unlisted = |name: &&String| directory.federation.node(name).is_some_and(|it| !it.listed);
+    if let Some(name) = plans.iter().map(|plan| &plan.name).find(unlisted) {
+        bail!(
+            "{name} is certified already; if it was never added, `hawser admin forget {name}` frees the name"
+        );
+    }
+    let configs = directory.certify(&plans, lifetime)?;
     println!("Copy each new node's folder to its machine, and start it:");
     for config in configs {
         println!("  hawser relay --config {}", config.display());
@@ -24,6 +30,24 @@ pub(super) fn certify(
     let names: Vec<_> = plans.iter().map(|plan| plan.name.as_str()).collect();
     println!("\nThen:\n  hawser admin add {}", names.join(" "));
     Ok(())
+}
+
+pub(super) fn forget(mut console: Console, names: &[String]) -> Result<()> {
+    let survey = console.reconcile(&[])?;
+    let (_, view) = survey.best().context("only the cluster knows which nodes it has had")?;
+    for name in names {
+        let node = member(&console.directory.federation, name)?;
+        let was_added = node.listed || view.nodes.iter().any(|it| it.entry.uid == node.uid);
+        ensure!(!was_added, "{name} is or was a member, so its name and id stay taken");
+    }
+    for name in names {
+        console.directory.forget(name)?;
+        console.say(
+            json!({ "node": name, "outcome": "is forgotten" }),
+            format!("{name} is forgotten."),
+        )?;
+    }
+    console.reconcile(&[]).map(drop)
 }
 
 pub(super) fn renew(directory: &Directory, names: &[String], lifetime: Duration) -> Result<()> {

@@ -3,12 +3,13 @@
 use std::io::{Write, stdout};
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_relay::admin::{Operator, Order, OrderError, Status};
 use hawser_relay::federation::{Directory, Federation, Member};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use super::reconcile;
 use crate::exit::{Stop, usage};
 
 pub(super) struct Console {
@@ -34,22 +35,61 @@ impl Console {
         self.operator.order(node, order)
     }
 
+    /// Surveys the cluster, and brings the directory up to date with it.
+    pub(super) fn reconcile(&mut self, others: &[String]) -> Result<Survey> {
+        loop {
+            let survey = self.survey(others);
+            let Ok((_, view)) = survey.best() else { return Ok(survey) };
+            let federation = &self.directory.federation;
+            let updates = reconcile::updates(federation, view, |it| survey.of(&it.name).is_some());
+            if updates.is_empty() {
+                return Ok(survey);
+            }
+            self.directory.update(&updates)?;
+            let news = updates.iter().map(|it| it.name.clone()).filter(|it| !others.contains(it));
+            match (self.directory.save(), Vec::from_iter(news).join(", ")) {
+                (Ok(()), news) if news.is_empty() => {}
+                (Ok(()), news) => eprintln!("Updated federation.toml from the cluster: {news}."),
+                // A directory that is read-only must not keep an operator from the cluster.
+                (Err(error), _) => eprintln!("federation.toml is out of date: {error}."),
+            }
+        }
+    }
+
+    /// Like [`Console::reconcile`], but a conflict is an error. Changes are ordered only after this.
+    pub(super) fn checked_survey(&mut self, others: &[String]) -> Result<Survey> {
+        let survey = self.reconcile(others)?;
+        let view = survey.best().ok().map(|(_, view)| view);
+        match view.and_then(|view| reconcile::conflict(&self.directory.federation, view)) {
+            Some(conflict) => Err(usage(conflict)),
+            None => Ok(survey),
+        }
+    }
+
     /// Asks the listed nodes, and these others, for their status.
     pub(super) fn survey(&self, others: &[String]) -> Survey {
         let nodes = self.directory.federation.nodes.iter();
         let nodes = nodes.filter(|node| node.listed || others.contains(&node.name));
         thread::scope(|scope| {
-            let ask = |node: &Member| (node.clone(), self.order(node, &Order::Status));
+            let ask = |node: &Member| (node.clone(), self.status(node));
             let asked: Vec<_> = nodes.map(|node| scope.spawn(move || ask(node))).collect();
             Survey(asked.into_iter().map(|it| it.join().expect("asking does not panic")).collect())
         })
+    }
+
+    fn status(&self, node: &Member) -> Result<Status, OrderError> {
+        let status: Status = self.order(node, &Order::Status)?;
+        match status.uid == node.uid {
+            true => Ok(status),
+            false => Err(OrderError::Refused("another node of that name answers there".into())),
+        }
     }
 
     /// A node that is up to date.
     pub(super) fn ready_node(&self) -> Result<Member> {
         let survey = self.survey(&[]);
         let (node, status) = survey.best()?;
-        anyhow::ensure!(status.ready, "no node is ready; see `hawser admin status`");
+        ensure!(status.ready, "no node is ready; see `hawser admin status`");
         Ok(node.clone())
     }
 

@@ -25,15 +25,17 @@ pub(super) enum Goal {
 
 pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>) -> Result<()> {
     let names: Vec<_> = goals.iter().map(|(name, _)| name.clone()).collect();
+    let before = console.directory.federation.clone();
+    let survey = console.checked_survey(&names)?;
     let find = |(name, goal): (String, Goal)| {
         Ok((member(&console.directory.federation, &name)?.clone(), goal))
     };
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
-    check(&console.survey(&names), &goals)?;
+    check(&survey, &goals)?;
 
     let mut said = String::new();
     loop {
-        let survey = console.survey(&names);
+        let survey = console.checked_survey(&names)?;
         let progress = match survey.best() {
             Ok(_) if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) => break,
             Ok((asked, view)) => pursue(&console, asked, view, &goals)?,
@@ -46,7 +48,6 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>) -> Result
         sleep(PAUSE);
     }
 
-    let before = console.directory.federation.clone();
     for (node, goal) in &goals {
         console.directory.set_listed(&node.name, goal.stays())?;
         let outcome = goal.outcome();
@@ -143,9 +144,9 @@ impl Goal {
     fn order(self, node: &Member) -> Order {
         match self {
             Self::Active => Order::Add(node.clone()),
-            Self::Drained => Order::Drain(node.id),
-            Self::Removed => Order::Remove(node.id),
-            Self::Dead { .. } => Order::DeclareDead(node.id),
+            Self::Drained => Order::Drain(node.uid),
+            Self::Removed => Order::Remove(node.uid),
+            Self::Dead { .. } => Order::DeclareDead(node.uid),
         }
     }
 

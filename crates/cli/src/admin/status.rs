@@ -6,9 +6,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use hawser_relay::admin::{NodeStatus, Order, Status};
+use hawser_relay::federation::Member;
 use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey};
+use super::reconcile;
 
 const HEADINGS: [&str; 9] =
     ["NODE", "ID", "REGION", "STANDING", "LEADS", "LAG", "DEVICES", "CERTIFICATE", "STATE"];
@@ -17,8 +19,11 @@ const HEADINGS: [&str; 9] =
 const PATIENCE: Duration = Duration::from_secs(6);
 const PAUSE: Duration = Duration::from_millis(100);
 
-pub(super) fn show(console: &Console) -> Result<()> {
+pub(super) fn show(console: &mut Console) -> Result<()> {
     let (survey, view) = &look(console)?;
+    for warning in warnings(console, survey, view) {
+        eprintln!("Warning: {warning}");
+    }
     let members = view.nodes.iter().filter(|node| node.standing.is_member() || node.votes > 0);
     let rows = members.map(|node| row(node, view, survey));
     let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
@@ -35,8 +40,22 @@ pub(super) fn show(console: &Console) -> Result<()> {
     console.say(json!({ "view": view, "nodes": Value::Object(Map::from_iter(answers)) }), text)
 }
 
+fn warnings(console: &Console, survey: &Survey, view: &Status) -> Vec<String> {
+    let misplaced = survey.0.iter().filter_map(|(node, answer)| {
+        let (Member { name, admin_address, .. }, listed) = (node, &view.node(&node.name)?.entry);
+        (view.ready && answer.is_ok() && listed.admin_address != *admin_address).then(|| {
+            format!(
+                "{name} answers at {admin_address}, but the cluster lists {}. Finish moving it, or \
+                 correct the list with `hawser admin move`.",
+                listed.admin_address
+            )
+        })
+    });
+    reconcile::conflict(&console.directory.federation, view).into_iter().chain(misplaced).collect()
+}
+
 /// For scripts: waits for every node at once, and for history to be safe under the present list.
-pub(super) fn wait(console: &Console) -> Result<()> {
+pub(super) fn wait(console: &mut Console) -> Result<()> {
     let mut said = String::new();
     loop {
         let lacking = match look(console) {
@@ -71,9 +90,9 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
 }
 
 /// Every node's answer, and the best of their views.
-fn look(console: &Console) -> Result<(Survey, Status)> {
+fn look(console: &mut Console) -> Result<(Survey, Status)> {
     let asked = Instant::now();
-    let survey = console.survey(&[]);
+    let survey = console.reconcile(&[])?;
     let (node, view) = survey.best()?;
     let view = confirm(view.clone(), asked, || console.order(node, &Order::Status).ok());
     Ok((survey, view))
@@ -171,7 +190,7 @@ mod tests {
             "history": { "spare_nodes": 1, "settled": settled }, "history_age_ms": age_ms,
         });
         let status = json!({
-            "name": "", "federation": "", "version": "", "time_ms": 0, "ready": true, "awaited": [],
+            "name": "", "uid": "0000000000000000", "federation": "", "version": "", "time_ms": 0, "ready": true, "awaited": [],
             "spare_nodes": 1, "connections": 0, "certificate_expires_s": 0, "nodes": [], "shards": [shard],
         });
         serde_json::from_value(status).unwrap()

@@ -42,7 +42,8 @@ fn drain_as(
     let tls = ClientConnection::new(config.into(), "n0".try_into().unwrap()).unwrap();
     let socket = std::net::TcpStream::connect(&fleet.federation.nodes[0].admin_address)?;
     let (mut stream, mut answer) = (StreamOwned::new(tls, socket), String::new());
-    write!(stream, "POST {path} HTTP/1.1\r\nContent-Length: 11\r\n\r\n{{\"drain\":1}}")?;
+    let order = serde_json::to_string(&Order::Drain(fleet.federation.nodes[1].uid)).unwrap();
+    write!(stream, "POST {path} HTTP/1.1\r\nContent-Length: {}\r\n\r\n{order}", order.len())?;
     stream.read_to_string(&mut answer).map(|_| answer)
 }
 

@@ -105,6 +105,22 @@ impl Fleet {
         clock.write_all_at(&((days * 86_400e9) as i64).to_ne_bytes(), 0).unwrap();
     }
 
+    /// The address for devices that the node with this number has, or would have.
+    pub(crate) fn address(&self, node: usize) -> String {
+        format!("{}:{}", self.host, 7400 + 10 * node)
+    }
+
+    /// Has a node listen, when it next starts, where the node numbered `place` would.
+    pub(crate) fn relocate(&self, node: usize, place: usize) {
+        let config = fs::read_to_string(self.path(node, "relay.toml")).unwrap();
+        let config = config.replace(&format!(":74{node}"), &format!(":74{place}"));
+        fs::write(self.path(node, "relay.toml"), config).unwrap();
+    }
+
+    pub(crate) fn log(&self, node: usize) -> String {
+        fs::read_to_string(self.path(node, "log.txt")).unwrap_or_default()
+    }
+
     pub(crate) fn path(&self, node: usize, name: &str) -> PathBuf {
         self.dir.path().join(format!("nodes/n{node}/{name}"))
     }
@@ -231,8 +247,7 @@ impl Drop for Fleet {
             drop((process.kill(), process.wait()));
         }
         for node in (0..self.processes.len()).filter(|_| died || std::thread::panicking()) {
-            let log = fs::read_to_string(self.path(node, "log.txt")).unwrap_or_default();
-            eprintln!("--- n{node}\n{log}");
+            eprintln!("--- n{node}\n{}", self.log(node));
         }
         assert!(!died || std::thread::panicking(), "a relay exited by itself");
     }

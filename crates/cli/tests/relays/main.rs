@@ -8,6 +8,7 @@ mod crashes;
 mod faults;
 mod files;
 mod fleet;
+mod folders;
 mod foreign;
 mod history;
 mod hostile;

@@ -9,7 +9,7 @@ use crate::event::Event;
 use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::peer::Peer;
-use crate::roster::{Node, Standing};
+use crate::roster::Standing;
 use crate::storage::DiskError;
 use crate::wire::{Beacon, Item};
 
@@ -98,11 +98,7 @@ impl Cluster {
         });
         let unlisted = config.nodes.iter().filter(|node| roster.standing(node.id).is_none());
         let wanted = listed.map(|(node, _)| node).chain(unlisted).filter(|it| it.id != config.id);
-        let with_address = |node: &Node| {
-            let local = config.nodes.iter().find(|it| it.id == node.id && it.name == node.name);
-            Node { address: local.unwrap_or(node).address.clone(), ..node.clone() }
-        };
-        self.links = wanted.map(with_address).collect();
+        self.links = wanted.cloned().collect();
 
         context.peers.retain(|&node, peer| {
             let kept = self.links.iter().any(|link| link.id == node);

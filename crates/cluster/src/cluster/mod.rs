@@ -257,6 +257,11 @@ impl Cluster {
         self.context.roster.standing(node)
     }
 
+    /// The node with this uid, if it is or was a member, or if the configuration lists it.
+    pub fn find_node(&self, uid: u64) -> Option<&Node> {
+        self.context.known_nodes().find(|node| node.uid == uid)
+    }
+
     /// Asks for a change to the list of nodes. Any node may ask, and it goes on asking for as long
     /// as it runs; [`status`](Self::status) shows when the change has been made.
     pub fn change_nodes(&mut self, change: Change) -> Result<(), ChangeError> {

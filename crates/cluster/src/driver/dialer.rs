@@ -1,11 +1,15 @@
 //! When and where to dial each peer. Names are looked up on threads of their own, since a slow
 //! resolver must not hold up the log. While one is slow or failing, its last answer is dialled.
+//!
+//! A peer's address comes from the cluster's list. That list may be older than this node's
+//! configuration, as when the peer moved while this node was down, so the two are tried in turn.
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::roster::Node;
@@ -15,40 +19,63 @@ const LONGEST_RETRY: Duration = Duration::from_millis(300);
 /// How long a dial waits for the resolver, if it has answered before.
 const LOOKUP: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
-pub(super) struct Dialer(BTreeMap<(NodeId, Lane), Attempts>);
+pub(super) struct Dialer {
+    /// Addresses that replace all others, by the peer's name.
+    overrides: BTreeMap<String, String>,
+    /// The addresses in the configuration, by the peer's uid.
+    configured: BTreeMap<u64, String>,
+    attempts: BTreeMap<(NodeId, Lane), Attempts>,
+}
 
 #[derive(Default)]
 struct Attempts {
     count: u32,
     next: Option<Instant>,
+    /// One for the listed address, and one for the configured one.
+    resolvers: [Resolver; 2],
+}
+
+#[derive(Default)]
+struct Resolver {
     lookup: Option<(Instant, JoinHandle<Vec<SocketAddr>>)>,
     /// The name, and the last addresses that it had.
     known: (String, Vec<SocketAddr>),
 }
 
 impl Dialer {
+    pub(super) fn new(config: &Config, overrides: BTreeMap<String, String>) -> Self {
+        let configured = config.nodes.iter().map(|node| (node.uid, node.address.clone())).collect();
+        Self { overrides, configured, attempts: BTreeMap::new() }
+    }
+
     /// The address to dial now, if it is time to and the address is known.
     pub(super) fn poll(&mut self, node: &Node, lane: Lane, now: Instant) -> Option<SocketAddr> {
-        let attempts = self.0.entry((node.id, lane)).or_default();
+        let attempts = self.attempts.entry((node.id, lane)).or_default();
         if attempts.next > Some(now) {
             return None;
         }
-        let addresses = match node.address.parse() {
+        let names = match (self.overrides.get(&node.name), self.configured.get(&node.uid)) {
+            (Some(only), _) => &[only][..],
+            (None, Some(configured)) if *configured != node.address => &[&node.address, configured],
+            (None, _) => &[&node.address],
+        };
+        let (round, turn) =
+            (attempts.count as usize / names.len(), attempts.count as usize % names.len());
+        let addresses = match names[turn].parse() {
             Ok(address) => vec![address],
-            Err(_) => attempts.resolve(&node.address, now)?,
+            Err(_) => attempts.resolvers[turn].resolve(names[turn], now)?,
         };
         attempts.count += 1;
         attempts.next = Some(now + (FIRST_RETRY * attempts.count).min(LONGEST_RETRY));
-        addresses.into_iter().cycle().nth((attempts.count as usize - 1) % 64)
+        addresses.into_iter().cycle().nth(round % 64)
     }
 
     pub(super) fn succeeded(&mut self, node: NodeId, lane: Lane) {
-        self.0.entry((node, lane)).or_default().count = 0;
+        self.attempts.entry((node, lane)).or_default().count = 0;
     }
 }
 
-impl Attempts {
+impl Resolver {
     /// `None` while the answer is worth waiting for.
     fn resolve(&mut self, name: &str, now: Instant) -> Option<Vec<SocketAddr>> {
         if self.known.0 != name {
@@ -81,13 +108,13 @@ mod tests {
         let ((release, hang), now) = (std::sync::mpsc::channel(), Instant::now());
         let lookup = Some((now, thread::spawn(move || hang.recv().unwrap())));
         let known = (name.into(), addresses.clone());
-        let mut attempts = Attempts { lookup, known, ..Attempts::default() };
-        assert_eq!(attempts.resolve(name, now), None);
-        assert_eq!(attempts.resolve(name, now + LOOKUP).as_ref(), Some(&addresses));
+        let mut resolver = Resolver { lookup, known };
+        assert_eq!(resolver.resolve(name, now), None);
+        assert_eq!(resolver.resolve(name, now + LOOKUP).as_ref(), Some(&addresses));
 
         release.send(Vec::new()).unwrap();
-        while attempts.lookup.is_some() {
-            assert_eq!(attempts.resolve(name, now + LOOKUP).as_ref(), Some(&addresses));
+        while resolver.lookup.is_some() {
+            assert_eq!(resolver.resolve(name, now + LOOKUP).as_ref(), Some(&addresses));
         }
     }
 }

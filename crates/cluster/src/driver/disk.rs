@@ -23,7 +23,7 @@ use crate::ids::ShardId;
 use crate::storage::{DiskError, Done, Job, Recovered, StoredShard, Write};
 
 /// The version of everything under `log/`. Any other is refused.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.
 const PURGE_INTERVAL: Duration = Duration::from_secs(15);
@@ -68,7 +68,10 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
     let (mut writer, snapshots) = (Engine::open(dir)?, SnapshotFiles::open(dir)?);
     let engine = writer.engine().clone();
     let (id, count) = (config.id, config.homes.len());
-    let identity = format!("format {FORMAT}, node {id}, {count} shards");
+    let (uid, homes) = (config.uid(), config.homes_checksum());
+    let identity = format!(
+        "format {FORMAT}, node {id} (uid {uid:016x}), {count} shards (regions {homes:08x})"
+    );
     if let Some(found) = engine.identity().filter(|found| found != identity.as_bytes()) {
         let found = String::from_utf8_lossy(&found);
         return Err(DiskError::Unsuitable(format!("it is for {found}, not {identity}")));

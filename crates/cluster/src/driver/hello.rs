@@ -3,8 +3,10 @@
 use bytes::Bytes;
 
 use crate::codec::{Malformed, Reader, Writer};
+use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::Lane;
+use crate::roster::Node;
 use crate::wire::VERSION;
 
 #[derive(Clone, Copy)]
@@ -12,7 +14,11 @@ pub(crate) struct Hello {
     pub(super) from: NodeId,
     pub(super) to: NodeId,
     pub(super) lane: Lane,
+    /// The sender's.
+    pub(super) uid: u64,
     pub(super) shards: u16,
+    /// See [`Config::homes_checksum`].
+    pub(super) homes: u32,
 }
 
 /// Why a peer that holds a certificate from our authority is turned away.
@@ -22,6 +28,10 @@ pub(crate) enum Refusal {
     Version(u8),
     #[error("it has {theirs} shards, and this node {ours}")]
     Shards { theirs: u16, ours: u16 },
+    #[error("its list of regions differs from this node's, in their names or their order")]
+    Regions,
+    #[error("it has the id and the name of node {0}, but was certified separately")]
+    Namesake(NodeId),
     #[error("it says that it is node {0}, which is not a member")]
     Stranger(NodeId),
     #[error("it is node {0} looking for node {1}: an address is wrong")]
@@ -33,13 +43,41 @@ pub(crate) enum Refusal {
 }
 
 impl Hello {
+    /// What a node says of itself. `to` and `lane` are to be filled in for each connection.
+    pub(super) fn new(config: &Config) -> Self {
+        Self {
+            from: config.id,
+            to: config.id,
+            lane: Lane::Log,
+            uid: config.uid(),
+            shards: config.homes.len() as u16,
+            homes: config.homes_checksum(),
+        }
+    }
+
+    /// Checks that a peer is the node that the list names, and that it has the same shards.
+    pub(super) fn check(&self, peer: &Self, listed: &Node) -> Result<(), Refusal> {
+        if peer.uid != listed.uid {
+            return Err(Refusal::Namesake(listed.id));
+        }
+        if peer.shards != self.shards {
+            return Err(Refusal::Shards { theirs: peer.shards, ours: self.shards });
+        }
+        if peer.homes != self.homes {
+            return Err(Refusal::Regions);
+        }
+        Ok(())
+    }
+
     pub(super) fn encode(&self) -> Bytes {
         let mut out = Writer::default();
         out.byte(VERSION);
         out.node(self.from);
         out.node(self.to);
         out.byte(self.lane as u8);
+        out.varint(self.uid);
         out.varint(self.shards.into());
+        out.varint(self.homes.into());
         out.finish()
     }
 
@@ -51,6 +89,8 @@ impl Hello {
         }
         let (from, to) = (input.node()?, input.node()?);
         let lane = *Lane::ALL.get(usize::from(input.byte()?)).ok_or(Malformed("lane"))?;
-        Ok(Self { from, to, lane, shards: input.short()? })
+        let (uid, shards) = (input.varint()?, input.short()?);
+        let homes = input.varint()?.try_into().map_err(|_| Malformed("checksum"))?;
+        Ok(Self { from, to, lane, uid, shards, homes })
     }
 }

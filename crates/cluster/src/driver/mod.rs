@@ -12,12 +12,14 @@ mod network;
 mod snapshots;
 mod tls;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
+use self::dialer::Dialer;
 use self::disk::Disk;
 use self::network::Network;
 pub use self::tls::Tls;
@@ -32,6 +34,8 @@ pub struct Site {
     pub data_dir: PathBuf,
     /// Where to listen for peers.
     pub listen: SocketAddr,
+    /// Where to dial particular peers, by name, whatever addresses the cluster has for them.
+    pub dial: BTreeMap<String, String>,
     /// How to prove who this node is, and to check its peers.
     pub tls: Tls,
 }
@@ -86,7 +90,7 @@ impl Driver {
         let seed = tls.random_seed()?;
         let listener = mio::net::TcpListener::bind(site.listen)
             .map_err(|error| DriverError::Listen(site.listen, error))?;
-        let network = Network::new(poll, listener, tls, &config)?;
+        let network = Network::new(poll, listener, tls, &config, Dialer::new(&config, site.dial))?;
         let (store, cluster) = disk::recover(&site.data_dir, &config, seed)?;
         let wake = waker.clone();
         let disk = Disk::start(store, move || wake.wake())?;

@@ -34,8 +34,7 @@ pub(super) struct Network {
     events: Events,
     listener: TcpListener,
     tls: Authenticator,
-    id: NodeId,
-    shards: u16,
+    hello: Hello,
 
     /// Tokens are never reused, so the lowest is the oldest.
     links: BTreeMap<Token, Link>,
@@ -65,6 +64,7 @@ impl Network {
         mut listener: TcpListener,
         tls: Authenticator,
         config: &Config,
+        dialer: Dialer,
     ) -> io::Result<Self> {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
@@ -72,14 +72,13 @@ impl Network {
             events: Events::with_capacity(1024),
             listener,
             tls,
-            id: config.id,
-            shards: config.homes.len() as u16,
+            hello: Hello::new(config),
 
             links: BTreeMap::new(),
             last_token: LISTENER,
             routes: BTreeMap::new(),
             unread: Vec::new(),
-            dialer: Dialer::default(),
+            dialer,
             next_tend: Instant::now(),
             last_complaint: None,
             buffer: vec![0; 128 << 10].into(),
@@ -178,22 +177,21 @@ impl Network {
         cluster: &mut Cluster,
         now: Instant,
     ) -> Result<(), Refusal> {
-        let Hello { from, to, lane, shards } = Hello::decode(frame)?;
+        let hello @ Hello { from, to, lane, .. } = Hello::decode(frame)?;
         let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
         let node = cluster.links().iter().find(|node| node.id == from);
-        let verified =
-            self.tls.verify(link.connection.tls(), &node.ok_or(Refusal::Stranger(from))?.name);
+        let node = node.ok_or(Refusal::Stranger(from))?;
+        let verified = self.tls.verify(link.connection.tls(), &node.name);
         verified.map_err(|error| Refusal::Impostor(from, error))?;
-        if to != self.id || link.route.is_some_and(|route| route != (from, lane)) {
+        if to != self.hello.from || link.route.is_some_and(|route| route != (from, lane)) {
             return Err(Refusal::Misdialled(from, to));
         }
-        if shards != self.shards {
-            return Err(Refusal::Shards { theirs: shards, ours: self.shards });
-        }
         if link.route.is_none() {
+            // This goes out even to a peer that is then refused, so that both log the reason.
             // A failure to write shows again when the link is next flushed.
-            let _ = link.connection.send(&Hello { from: to, to: from, lane, shards }.encode());
+            let _ = link.connection.send(&Hello { to: from, lane, ..self.hello }.encode());
         }
+        self.hello.check(&hello, node)?;
         (link.route, link.up, link.heard) = (Some((from, lane)), true, now);
         if let Some(&old) = self.routes.get(&(from, lane)).filter(|old| **old != token) {
             self.close(old, &io::Error::other("the peer has dialled again"), cluster, now);
@@ -246,7 +244,7 @@ impl Network {
     }
 
     fn dial(&mut self, cluster: &Cluster, now: Instant) {
-        let own = self.id;
+        let own = self.hello.from;
         for node in cluster.links().iter().filter(|node| node.id > own) {
             for lane in Lane::ALL {
                 if !self.routes.contains_key(&(node.id, lane))
@@ -262,8 +260,7 @@ impl Network {
     fn connect(&mut self, node: &Node, lane: Lane, to: SocketAddr, now: Instant) -> io::Result<()> {
         let tls = self.tls.dial(&node.name).map_err(io::Error::other)?;
         let (token, mut connection) = self.register(TcpStream::connect(to)?, tls)?;
-        connection
-            .send(&Hello { from: self.id, to: node.id, lane, shards: self.shards }.encode())?;
+        connection.send(&Hello { to: node.id, lane, ..self.hello }.encode())?;
         self.routes.insert((node.id, lane), token);
         self.links.insert(
             token,

@@ -5,7 +5,7 @@
 //! ```
 //! # use hawser_cluster::{sim::*, *};
 //! # use std::time::Duration;
-//! # let node = Node { id: NodeId(0), name: "a".into(), region: "r".into(), address: "".into(), client_address: "".into() };
+//! # let node = Node { id: NodeId(0), uid: 0, name: "a".into(), region: "r".into(), address: "".into(), client_address: "".into(), admin_address: "".into() };
 //! # let (nodes, homes, timing) = (vec![node], vec!["r".into()], Timing::default());
 //! # let nodes_per_leader = std::num::NonZeroU8::MIN;
 //! # let config = Config { id: NodeId(0), nodes, homes, nodes_per_leader, may_found: true, timing };

@@ -60,6 +60,8 @@ impl Rack {
         let ports: Vec<_> = (0..count).map(bind).map(Result::unwrap).collect();
         let node = |(id, port): (u16, &TcpListener)| Node {
             client_address: String::new(),
+            admin_address: String::new(),
+            uid: id.into(),
             id: NodeId(id),
             name: format!("relay-{id}"),
             region: "quay".into(),
@@ -98,7 +100,8 @@ impl Rack {
 
     pub(crate) fn start_with(&mut self, node: usize, tls: Tls) -> Result<(), DriverError> {
         let config = Config { id: NodeId(node as u16), ..self.config.clone() };
-        let site = Site { data_dir: self.dir(node), listen: self.address(node), tls };
+        let site =
+            Site { data_dir: self.dir(node), listen: self.address(node), dial: [].into(), tls };
         let (driver, cluster) = Driver::open(config, site)?;
         let (entries, applied, restores, received) = Default::default();
         self.nodes[node] = Some(Running { driver, cluster, entries, applied, restores, received });

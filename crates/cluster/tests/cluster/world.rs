@@ -19,7 +19,8 @@ pub(crate) const fn secs(count: u64) -> Duration {
 
 pub(crate) fn node(id: u16) -> Node {
     let (name, region) = (format!("relay-{id}"), (id % 3).to_string());
-    Node { id: NodeId(id), name, region, address: String::new(), client_address: String::new() }
+    let [address, client_address, admin_address] = Default::default();
+    Node { id: NodeId(id), uid: id.into(), name, region, address, client_address, admin_address }
 }
 
 /// Round trips are 70, 80 and 150 ms between regions, and half a millisecond within one.

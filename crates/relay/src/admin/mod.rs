@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::operator::{Operator, OrderError};
 pub use self::status::{NodeStatus, ShardStatus, Standing, Status};
-use crate::federation::Member;
+use crate::federation::{Member, Uid};
 
 /// Where orders are posted. It names their version.
 pub(crate) const PATH: &str = "/v1/order";
@@ -27,12 +27,14 @@ pub enum Order {
     Status,
     /// Has a node join, or ends its draining or leaving.
     Add(Member),
+    /// Gives a node new addresses.
+    Move(Member),
     /// Moves devices and leadership off a node, which keeps its votes and its history.
-    Drain(u16),
+    Drain(Uid),
     /// Has a node leave, once history is safe without it.
-    Remove(u16),
+    Remove(Uid),
     /// Strikes a node off at once, and for good.
-    DeclareDead(u16),
+    DeclareDead(Uid),
     /// Answered with a [`GroupReport`], if there is such a group.
     Group(GroupId),
     /// Answered with a [`DeviceReport`].

@@ -5,11 +5,15 @@ use std::time::Duration;
 use hawser_archive::{DiskSpace, Health};
 use serde::{Deserialize, Serialize};
 
+use crate::federation::{Member, Uid};
+
 /// One node's view, at one instant.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {
     /// The node whose view it is.
     pub name: String,
+    /// That node's uid.
+    pub uid: Uid,
     /// Its federation.
     pub federation: String,
     /// The release that it runs.
@@ -43,6 +47,8 @@ pub struct NodeStatus {
     pub name: String,
     /// Its region.
     pub region: String,
+    /// All that the cluster's list says of it, as `federation.toml` should.
+    pub entry: Member,
     /// What the operator has made of it.
     pub standing: Standing,
     /// Whether the two are in touch, both ways.

@@ -20,7 +20,7 @@ const HEADER: &str =
 # `name`, `regions` and `shards_per_region` must never change.\n\n";
 
 /// The directory that [`found`](super::found()) made. Certifying needs its `authority` folder.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Directory {
     /// Where it is.
     pub path: PathBuf,
@@ -64,20 +64,49 @@ impl Directory {
         ["operator.crt", "operator.key"].map(|name| self.path.join("operator").join(name))
     }
 
-    /// Makes a new node's folder, and returns its config file. It is not listed until it is added.
+    /// Makes folders for all of these new nodes or for none, and returns their config files.
+    /// They are not listed until they are added.
     pub fn certify(
         &mut self,
-        node: &NodePlan,
+        nodes: &[NodePlan],
         lifetime: Duration,
-    ) -> Result<PathBuf, DirectoryError> {
-        let mut grown = self.federation.clone();
-        let last = grown.nodes.iter().map(|node| node.id).max().unwrap_or(0);
-        grown.nodes.push(node.member(last.wrapping_add(1), false));
-        grown.check().map_err(DirectoryError::Plan)?;
-        self.federation = grown;
-        let config = self.equip(node, lifetime)?;
+    ) -> Result<Vec<PathBuf>, DirectoryError> {
+        self.edit(|members| {
+            let last = members.iter().map(|node| node.id).max().unwrap_or(0);
+            let new =
+                (1..).zip(nodes).map(|(nth, node)| node.member(last.wrapping_add(nth), false));
+            members.extend(new);
+        })?;
+        let configs = nodes.iter().map(|node| self.equip(node, lifetime));
+        let configs = configs.collect::<Result<_, _>>()?;
         self.save()?;
-        Ok(config)
+        Ok(configs)
+    }
+
+    /// Drops a node that the cluster has never had, and deletes the files that were made for it.
+    pub fn forget(&mut self, name: &str) -> Result<(), DirectoryError> {
+        self.edit(|members| members.retain(|node| node.name != name))?;
+        let folder = self.folder(name);
+        for path in ["node.key", "node.crt", "relay.toml", FILE].map(|file| folder.join(file)) {
+            match fs::remove_file(&path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(DirectoryError::Write(path, error));
+                }
+                _ => {}
+            }
+        }
+        // The folder stays if it holds anything else.
+        drop(fs::remove_dir(folder));
+        self.save()
+    }
+
+    /// Adds nodes, or replaces their descriptions, in memory. [`Directory::save`] writes them.
+    pub fn update(&mut self, nodes: &[Member]) -> Result<(), DirectoryError> {
+        self.edit(|members| {
+            members.retain(|old| nodes.iter().all(|new| new.uid != old.uid));
+            members.extend_from_slice(nodes);
+            members.sort_by_key(|node| node.id);
+        })
     }
 
     /// Notes whether a node is in the cluster, for invitations and for nodes that start.
@@ -114,12 +143,21 @@ impl Directory {
     }
 
     /// Writes the public file here, and in the folder of every node that still has one here.
-    pub(super) fn save(&self) -> Result<(), DirectoryError> {
+    pub fn save(&self) -> Result<(), DirectoryError> {
         let text =
             HEADER.to_owned() + &toml::to_string(&self.federation).expect("it is plain data");
         let folders = self.federation.nodes.iter().map(|node| self.folder(&node.name));
         let mut folders = [self.path.clone()].into_iter().chain(folders).filter(|it| it.is_dir());
         folders.try_for_each(|folder| write(&folder.join(FILE), &text, PUBLIC))
+    }
+
+    /// Changes the nodes in memory, if the result makes sense.
+    fn edit(&mut self, change: impl FnOnce(&mut Vec<Member>)) -> Result<(), DirectoryError> {
+        let mut edited = self.federation.clone();
+        change(&mut edited.nodes);
+        edited.check().map_err(DirectoryError::Plan)?;
+        self.federation = edited;
+        Ok(())
     }
 
     fn root(&self) -> Result<Root, DirectoryError> {

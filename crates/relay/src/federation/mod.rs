@@ -62,6 +62,8 @@ pub struct Federation {
 pub struct Member {
     /// Its number, which no other node may ever have.
     pub id: u16,
+    /// What orders name it by.
+    pub uid: Uid,
     /// The DNS name in its certificate. It need not resolve.
     pub name: String,
     /// One of the federation's regions.
@@ -74,6 +76,45 @@ pub struct Member {
     pub admin_address: String,
     /// Whether it is in the cluster, as against not added yet, or removed.
     pub listed: bool,
+}
+
+/// A node's random identifier. Two copies of a federation's directory can give out the same id
+/// and the same name, but not the same uid.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Uid(#[serde(with = "hex")] [u8; 8]);
+
+impl From<u64> for Uid {
+    fn from(uid: u64) -> Self {
+        Self(uid.to_be_bytes())
+    }
+}
+
+impl From<Uid> for u64 {
+    fn from(uid: Uid) -> Self {
+        Self::from_be_bytes(uid.0)
+    }
+}
+
+impl Member {
+    /// Whether these are two nodes that have the same id or name, so that only one can be a member.
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        self.uid != other.uid
+            && (self.id == other.id || self.name.eq_ignore_ascii_case(&other.name))
+    }
+
+    /// The description of a node on the cluster's own list.
+    pub(crate) fn from_cluster(node: &hawser_cluster::Node, listed: bool) -> Self {
+        Self {
+            id: node.id.0,
+            uid: node.uid.into(),
+            name: node.name.clone(),
+            region: node.region.clone(),
+            address: node.client_address.clone(),
+            peer_address: node.address.clone(),
+            admin_address: node.admin_address.clone(),
+            listed,
+        }
+    }
 }
 
 impl Federation {
@@ -147,9 +188,12 @@ impl Federation {
         ensure(!self.root().is_empty(), "`tls_root` must be a certificate in PEM".into())?;
         ensure(!self.nodes.is_empty(), "there must be at least one `node`".into())?;
         let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::from([OPERATOR.to_owned()]));
-        for Member { id, name, region, address, peer_address, admin_address, .. } in &self.nodes {
-            let new = ids.insert(id) && names.insert(name.to_lowercase());
-            ensure(new, format!("node {name} has the `id` or the `name` of another"))?;
+        let mut uids = BTreeSet::new();
+        for Member { id, uid, name, region, address, peer_address, admin_address, .. } in
+            &self.nodes
+        {
+            let new = ids.insert(id) && uids.insert(uid) && names.insert(name.to_lowercase());
+            ensure(new, format!("node {name} has the `id`, the `uid` or the `name` of another"))?;
             let dns = DnsName::try_from(name.as_str()).is_ok();
             ensure(dns, format!("the `name` \"{name}\" must have the form of a DNS name"))?;
             let known = self.regions.contains(region);
@@ -171,10 +215,12 @@ impl From<&Member> for hawser_cluster::Node {
     fn from(node: &Member) -> Self {
         Self {
             id: hawser_cluster::NodeId(node.id),
+            uid: node.uid.into(),
             name: node.name.clone(),
             region: node.region.clone(),
             address: node.peer_address.clone(),
             client_address: node.address.clone(),
+            admin_address: node.admin_address.clone(),
         }
     }
 }

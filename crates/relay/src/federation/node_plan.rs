@@ -59,9 +59,11 @@ impl NodePlan {
         }
     }
 
+    /// Describes the node, under a new uid.
     pub(super) fn member(&self, id: u16, listed: bool) -> Member {
         Member {
             id,
+            uid: rand::random::<u64>().into(),
             name: self.name.clone(),
             region: self.region.clone(),
             address: self.address.clone(),

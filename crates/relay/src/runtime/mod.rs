@@ -64,7 +64,9 @@ impl Relay {
         let (listen, data_dir) = (&config.file.listen, &config.file.data_dir);
         let devices = Listener::bind("devices", listen.devices)?;
         let admin = Listener::bind("admin", listen.admin)?;
-        let site = Site { data_dir: data_dir.join("log"), listen: listen.peers, tls: peers_tls };
+        let dial = config.file.dial.clone();
+        let site =
+            Site { data_dir: data_dir.join("log"), listen: listen.peers, dial, tls: peers_tls };
         let (driver, cluster) = Driver::open(config.cluster(), site)?;
         let disk = FileDisk::open(data_dir.join("archive"))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;

@@ -80,7 +80,8 @@ pub(crate) struct Image {
 pub(crate) fn peer(shape: &Shape, server: usize) -> hawser_cluster::Node {
     let (name, region) = (format!("node{server}"), format!("region{}", shape.region(server)));
     let (address, client_address) = (format!("{name}:7001"), format!("{name}:443"));
-    hawser_cluster::Node { id: NodeId(server as u16), name, region, address, client_address }
+    let (id, uid, admin_address) = (NodeId(server as u16), server as u64, String::new());
+    hawser_cluster::Node { id, uid, name, region, address, client_address, admin_address }
 }
 
 impl Server {

@@ -81,6 +81,10 @@ fn changes_that_make_no_sense_are_refused() {
         refusal(Change::Add(Node { id: NodeId(5), ..node(0) })),
         ChangeError::Taken(NodeId(0))
     );
+    let namesake = Node { uid: 77, ..node(0) };
+    assert_eq!(refusal(Change::Add(namesake.clone())), ChangeError::Taken(NodeId(0)));
+    assert_eq!(refusal(Change::Move(namesake)), ChangeError::Taken(NodeId(0)));
+    assert_eq!(refusal(Change::Move(node(5))), ChangeError::Unknown(NodeId(5)));
 }
 
 /// The node that is to summon the others may have that last entry, and not know it as committed.

@@ -6,6 +6,7 @@ use super::http::Response;
 use super::report::Report;
 use crate::admin::Order;
 use crate::config::Config;
+use crate::federation::Uid;
 use crate::node::Node;
 use crate::runtime::shared::Shared;
 
@@ -21,15 +22,22 @@ pub(super) fn obey(
         Err(error) => return Some(Response::text(400, format!("unknown order: {error}"))),
     };
     let change = |change| shared.visit(|node| change_nodes(node, change));
+    let change_one = |uid: Uid, change: fn(NodeId) -> Change| {
+        shared.visit(move |node| match node.cluster().find_node(uid.into()) {
+            Some(found) => change_nodes(node, change(found.id)),
+            None => Response::text(409, "the cluster has never had that node"),
+        })
+    };
     match order {
         Order::Status => Some(Response::json(&report()?.status)),
         Order::Add(node) if !config.federation.regions.contains(&node.region) => {
             Some(Response::text(409, format!("there is no region {}", node.region)))
         }
         Order::Add(node) => change(Change::Add((&node).into())),
-        Order::Drain(id) => change(Change::Drain(NodeId(id))),
-        Order::Remove(id) => change(Change::Remove(NodeId(id))),
-        Order::DeclareDead(id) => change(Change::DeclareDead(NodeId(id))),
+        Order::Move(node) => change(Change::Move((&node).into())),
+        Order::Drain(uid) => change_one(uid, Change::Drain),
+        Order::Remove(uid) => change_one(uid, Change::Remove),
+        Order::DeclareDead(uid) => change_one(uid, Change::DeclareDead),
         Order::Group(id) => {
             Some(Response::json(&shared.visit(move |node| node.inspect_group(id))?))
         }

@@ -9,6 +9,7 @@ use hawser_cluster::{ColdStart, NodeId};
 
 use crate::admin::{NodeStatus, ShardStatus, Status};
 use crate::config::Config;
+use crate::federation::Member;
 use crate::node::{self, Node};
 use crate::runtime::shared::{Figures, Shared};
 use crate::runtime::tls::Certificate;
@@ -54,6 +55,7 @@ impl Report {
         let gateways: Vec<_> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
         let status = Status {
             name: config.file.name.clone(),
+            uid: config.member().uid,
             federation: config.federation.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             time_ms: inside.time_ms,
@@ -129,6 +131,7 @@ impl Inside {
             id: it.node.id.0,
             name: it.node.name.clone(),
             region: it.node.region.clone(),
+            entry: Member::from_cluster(&it.node, it.standing.votes()),
             standing: it.standing.into(),
             live: it.live,
             serving: it.serving,

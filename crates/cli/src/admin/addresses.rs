@@ -1,0 +1,74 @@
+//! `hawser admin move`.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use hawser_relay::admin::{Order, OrderError, Status};
+use hawser_relay::federation::{Federation, Member, NodePlan};
+use serde_json::json;
+
+use super::console::{Console, member};
+use crate::exit::usage;
+use crate::init;
+
+const PAUSE: Duration = Duration::from_millis(300);
+
+pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
+    console.checked_survey(&[])?;
+    let moved = specs.iter().map(|spec| moved(&console.directory.federation, spec));
+    let moved = moved.collect::<Result<Vec<_>>>()?;
+    // The cluster would take addresses that no `federation.toml` could then hold.
+    console.directory.clone().update(&moved)?;
+
+    for attempt in 0.. {
+        let survey = console.checked_survey(&[])?;
+        let (asked, view) = survey.best()?;
+        let pending = Vec::from_iter(moved.iter().filter(|node| !shows(view, node)));
+        if view.ready && pending.is_empty() {
+            break;
+        }
+        for node in pending {
+            if let Err(OrderError::Refused(why)) =
+                console.order::<()>(asked, &Order::Move(node.clone()))
+            {
+                bail!("{}: {why}", node.name);
+            }
+        }
+        if attempt == 10 {
+            eprintln!("Waiting: the cluster has yet to record the change, which takes a majority.");
+        }
+        sleep(PAUSE);
+    }
+
+    console.directory.update(&moved)?;
+    console.directory.save()?;
+    for Member { name, address, peer_address, admin_address, .. } in &moved {
+        console.say(
+            json!({ "node": name, "devices": address, "peers": peer_address, "admin": admin_address }),
+            format!("{name} is listed for devices at {address}, peers at {peer_address} and operators at {admin_address}."),
+        )?;
+    }
+    eprintln!(
+        "See that `[listen]` in its relay.toml agrees, and start it there.\n\
+         Copy federation.toml to every node, which finds the others by it if it loses its disk."
+    );
+    Ok(())
+}
+
+/// The node that `NAME,HOST[:PORT]` names, with those addresses.
+fn moved(federation: &Federation, spec: &str) -> Result<Member> {
+    let mistake = || usage("write a node as NAME,HOST or NAME,HOST:PORT");
+    let (name, address) =
+        spec.split_once(',').filter(|it| !it.1.contains(',')).ok_or_else(mistake)?;
+    let node = member(federation, name)?.clone();
+    let NodePlan { address, peer_address, admin_address, .. } =
+        init::node_at(name, &node.region, address, 7400).context(format!("node \"{spec}\""))?;
+    Ok(Member { address, peer_address, admin_address, ..node })
+}
+
+/// Whether the cluster's list needs no change. A node that was never added is not on it.
+fn shows(view: &Status, node: &Member) -> bool {
+    let listed = view.nodes.iter().map(|it| &it.entry).find(|it| it.uid == node.uid);
+    listed.is_none_or(|listed| *listed == Member { listed: listed.listed, ..node.clone() })
+}

@@ -1,0 +1,45 @@
+//! Comparing the operator's directory with the cluster's own list of nodes.
+//!
+//! The cluster's list is the authority, and `federation.toml` is a copy that may be out of date:
+//! several operators may each have one. What the copy lacks is taken from the cluster. A node that
+//! was certified here under an id or a name that the cluster has given to another is a conflict,
+//! which only the operator can resolve.
+
+use hawser_relay::admin::Status;
+use hawser_relay::federation::{Federation, Member};
+
+/// The cluster's entries that the directory should take up. `answers` says whether a node has just
+/// been reached at the directory's address for it, which is then kept.
+pub(super) fn updates(
+    federation: &Federation,
+    view: &Status,
+    answers: impl Fn(&Member) -> bool,
+) -> Vec<Member> {
+    let update = |entry: &Member| {
+        let Some(ours) = federation.nodes.iter().find(|node| node.uid == entry.uid) else {
+            let is_free = !federation.nodes.iter().any(|node| node.clashes_with(entry));
+            return is_free.then(|| entry.clone());
+        };
+        let new =
+            Member { listed: entry.listed, ..if answers(ours) { ours } else { entry }.clone() };
+        // A node that has not caught up may have an older list than ours. It is still right about
+        // which nodes there have been, since an identity never changes.
+        (view.ready && new != *ours).then_some(new)
+    };
+    view.nodes.iter().filter_map(|node| update(&node.entry)).collect()
+}
+
+/// Says which of the directory's nodes can never be members, if any, and what to do.
+pub(super) fn conflict(federation: &Federation, view: &Status) -> Option<String> {
+    let clashes = |node: &&Member| view.nodes.iter().any(|it| it.entry.clashes_with(node));
+    let names = Vec::from_iter(federation.nodes.iter().filter(clashes).map(|it| it.name.as_str()));
+    (!names.is_empty()).then(|| {
+        format!(
+            "this directory was out of date when it certified {}: the cluster has other nodes with \
+             those ids or names.\nDrop them, and certify them again if they are wanted:\n  \
+             hawser admin forget {}",
+            names.join(", "),
+            names.join(" ")
+        )
+    })
+}

@@ -1,0 +1,186 @@
+//! The operator's folder, and copies of it that have fallen behind the cluster.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use hawser_relay::admin::{Operator, Order, OrderError};
+use hawser_relay::federation::{Directory, Federation};
+use tempfile::TempDir;
+
+use crate::fleet::{Fleet, HAWSER, PATIENCE, eventually};
+use crate::member::Member;
+
+/// A copy of a fleet's folder, as a second operator would have.
+struct Copy(TempDir);
+
+impl Copy {
+    fn of(fleet: &Fleet) -> Self {
+        let copy = TempDir::new().unwrap();
+        let parts =
+            ["authority", "operator", "federation.toml"].map(|it| fleet.dir.path().join(it));
+        assert!(
+            Command::new("cp").arg("-r").args(parts).arg(copy.path()).status().unwrap().success()
+        );
+        Self(copy)
+    }
+
+    fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    fn admin(&self, args: &[&str]) -> Output {
+        let mut command = Command::new("timeout");
+        command.args([&PATIENCE.as_secs().to_string(), HAWSER, "admin", "--federation"]);
+        command.arg(self.path()).args(args).output().unwrap()
+    }
+
+    #[track_caller]
+    fn ok(&self, args: &[&str]) {
+        let output = self.admin(args);
+        assert!(output.status.success(), "{args:?}: {output:?}");
+    }
+
+    #[track_caller]
+    fn refuses(&self, args: &[&str], saying: &str) {
+        let output = self.admin(args);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(saying), "{args:?}: {output:?}");
+    }
+
+    fn federation(&self) -> Federation {
+        Federation::load(&self.path().join("federation.toml")).unwrap()
+    }
+}
+
+fn standings(fleet: &Fleet) -> Vec<String> {
+    let nodes = fleet.status(0)["nodes"].take();
+    nodes.as_array().unwrap().iter().map(|it| it["standing"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn an_order_from_a_stale_folder_never_falls_on_another_node() {
+    let mut fleet = Fleet::start(3, "");
+    let copy = Copy::of(&fleet);
+    // Neither folder can know of the other's new nodes, so both give out the ids 3, 4 and 5.
+    copy.ok(&["certify", "x,r0,127.0.0.1:1", "y,r1,127.0.0.1:11", "n5,r2,127.0.0.1:21"]);
+    (3..6).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "n3", "n4", "n5"]);
+
+    copy.refuses(&["declare-dead", "y"], "hawser admin forget x y n5");
+    copy.refuses(&["remove", "x"], "hawser admin forget x y n5");
+    // This one has even the name of a member.
+    copy.refuses(&["drain", "n5"], "hawser admin forget x y n5");
+    copy.ok(&["status"]);
+    assert_eq!(standings(&fleet), ["active"; 6]);
+
+    copy.ok(&["forget", "x", "y", "n5"]);
+    copy.refuses(&["remove", "x"], "no node is named x");
+    copy.ok(&["drain", "n5"]);
+    assert_eq!(standings(&fleet)[5], "draining");
+}
+
+#[test]
+fn the_cluster_itself_refuses_a_node_that_it_does_not_have() {
+    let mut fleet = Fleet::start(3, "");
+    let copy = Copy::of(&fleet);
+    let spec = format!("n3,r0,{}", fleet.address(4));
+    copy.ok(&["certify", &spec]);
+    fleet.spare();
+    fleet.admin(&["add", "n3"]);
+
+    let namesake = copy.federation().node("n3").unwrap().clone();
+    let operator = Operator::load(&Directory::open(copy.path()).unwrap()).unwrap();
+    let uid = namesake.uid;
+    let changes = [Order::Drain(uid), Order::Remove(uid), Order::DeclareDead(uid)];
+    for order in changes.into_iter().chain([Order::Add(namesake.clone()), Order::Move(namesake)]) {
+        let answer = operator.order::<()>(&fleet.federation.nodes[0], &order);
+        assert!(matches!(answer, Err(OrderError::Refused(_))), "{order:?}: {answer:?}");
+    }
+
+    // Nor can it stand in for the member, with a good certificate for that name and at its address.
+    fleet.end(3, "KILL");
+    fs::remove_dir_all(fleet.path(3, "data")).unwrap();
+    for file in ["node.crt", "node.key", "federation.toml"] {
+        fs::copy(copy.path().join("nodes/n3").join(file), fleet.path(3, file)).unwrap();
+    }
+    fleet.launch(3);
+    eventually("a refusal", || fleet.log(0).contains("was certified separately").then_some(()));
+    assert_eq!(fleet.get(3, "/readyz").unwrap().0, 503);
+}
+
+#[test]
+fn a_stale_folder_learns_of_new_nodes_before_it_gives_out_an_id() {
+    let mut fleet = Fleet::start(1, "");
+    let copy = Copy::of(&fleet);
+    (1..3).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "n1", "n2"]);
+    copy.ok(&["certify", "x,r0,127.0.0.1:1"]);
+    let mut nodes = copy.federation().nodes;
+    assert_eq!(nodes.pop().map(|x| (x.id, x.listed)), Some((3, false)));
+    assert_eq!(nodes, Directory::open(fleet.dir.path()).unwrap().federation.nodes);
+    copy.refuses(&["remove", "x"], "never had that node");
+
+    // It also goes on working once the only node that it first knew has gone.
+    fleet.admin(&["remove", "n0"]);
+    fleet.end(0, "KILL");
+    copy.ok(&["wait"]);
+    assert!(!copy.federation().nodes[0].listed);
+}
+
+#[test]
+fn a_mistake_in_certify_costs_no_name() {
+    let mut fleet = Fleet::start(1, "");
+    fleet.admin_refuses(&["certify", "n1,r0,127.0.0.1:1", "n2,nowhere,127.0.0.1:11"], "`region`");
+    fleet.admin(&["certify", "n1,r0,mistyped.invalid"]);
+    fleet.admin_refuses(&["certify", "n1,r0,127.0.0.1:1"], "hawser admin forget n1");
+    fleet.admin(&["forget", "n1"]);
+    fleet.spare();
+    fleet.admin(&["add", "n1"]);
+    fleet.admin(&["remove", "n1"]);
+    fleet.admin_refuses(&["forget", "n1"], "is or was a member");
+}
+
+#[test]
+fn a_node_moves_to_a_new_address_and_its_peers_devices_and_operators_follow() {
+    let mut fleet = Fleet::start(3, "");
+    let copy = Copy::of(&fleet);
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    // The node with the highest id dials nobody, so it gets back in only if its peers follow it.
+    fleet.end(2, "KILL");
+    fleet.admin(&["move", &format!("n2,{}", fleet.address(7))]);
+    fleet.relocate(2, 7);
+    fleet.launch(2);
+    copy.ok(&["wait"]);
+    assert_eq!(copy.federation().nodes[2].address, fleet.address(7));
+    ada.ok(&["send", "Quay", "one"]);
+    bram.expect("Quay", &["ada: one"]);
+
+    // Devices were invited to the old address, and now only the new one takes them.
+    copy.ok(&["drain", "n0", "n1"]);
+    ada.ok(&["send", "Quay", "two"]);
+    bram.expect("Quay", &["ada: one", "ada: two"]);
+}
+
+#[test]
+fn a_cluster_that_has_lost_all_its_addresses_resumes_at_those_in_the_file() {
+    let mut fleet = Fleet::start(3, "");
+    let mut directory = Directory::open(fleet.dir.path()).unwrap();
+    for (index, node) in directory.federation.nodes.iter_mut().enumerate() {
+        fleet.end(index, "KILL");
+        fleet.relocate(index, index + 5);
+        for address in [&mut node.address, &mut node.peer_address, &mut node.admin_address] {
+            *address = address.replace(&format!(":74{index}"), &format!(":74{}", index + 5));
+        }
+    }
+    directory.save().unwrap();
+    (0..3).for_each(|node| fleet.launch(node));
+    fleet.admin(&["wait"]);
+    let warnings =
+        |fleet: &Fleet| String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
+    assert!(warnings(&fleet).contains("hawser admin move"));
+    let specs = [0, 1, 2].map(|node| format!("n{node},{}", fleet.address(node + 5)));
+    fleet.admin(&["move", &specs[0], &specs[1], &specs[2]]);
+    eventually("the list to be corrected", || warnings(&fleet).is_empty().then_some(()));
+}
