@@ -1,5 +1,7 @@
 //! Thirty days, on real processes whose clocks are moved.
 
+use std::time::SystemTime;
+
 use serde_json::Value;
 
 use crate::fleet::{FORGETFUL, Fleet, eventually};
@@ -27,6 +29,14 @@ pub(crate) fn skip_to(fleet: &Fleet, days: f64) {
     archived(fleet);
     let before = applied();
     fleet.skip_to(days);
+    // Any entry advances a log, so that alone does not show that the nodes have followed the leap.
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let due_ms = now_ms + (days * 86_400e3) as u64;
+    for node in 0..3 {
+        eventually("the time", || {
+            (fleet.status(node)["time_ms"].as_u64()? >= due_ms).then_some(())
+        });
+    }
     eventually("sweeps", || {
         applied().iter().zip(&before).all(|(now, then)| now > then).then_some(())
     });
