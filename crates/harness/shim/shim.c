@@ -13,6 +13,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -34,7 +35,7 @@
   })
 
 enum { UNDO = 1, UNDO_ZEROS = 2, SAFE = 3 };
-enum { CHUNK = 1 << 20, AT_CURSOR = -1 };
+enum { CHUNK = 1 << 20, AT_CURSOR = -1, LEAP_SECONDS = 40 * 86400 };
 
 // UNDO: the file was `size` long, with the `length` bytes that follow at `offset`.
 // UNDO_ZEROS: the same, but the bytes were zeros, and do not follow.
@@ -44,7 +45,9 @@ struct entry {
 };
 
 struct ailments {
-  char slow_disk, full_disk, wrong_clock;
+  char slow_disk, full_disk, wall_clock_ahead, wall_clock_behind;
+  // How many more times the monotonic clock has leapt forward than back.
+  int32_t monotonic_leaps;
 };
 
 static const struct ailments healthy;
@@ -75,16 +78,39 @@ __attribute__((constructor)) static void start(void) {
   }
 }
 
+static time_t monotonic_error(void) { return (time_t)ailments->monotonic_leaps * LEAP_SECONDS; }
+
 int clock_gettime(clockid_t clock, struct timespec *now) {
   int result = REAL(clock_gettime)(clock, now);
   if (!result && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
-    if (ailments->wrong_clock) now->tv_sec += 40 * 86400;
+    now->tv_sec += (ailments->wall_clock_ahead - ailments->wall_clock_behind) * LEAP_SECONDS;
     int64_t nanoseconds = now->tv_sec * 1000000000LL + now->tv_nsec;
     if (clock_offset) nanoseconds += *clock_offset;
     now->tv_sec = nanoseconds / 1000000000;
     now->tv_nsec = nanoseconds % 1000000000;
   }
+  if (!result && clock == CLOCK_MONOTONIC) now->tv_sec += monotonic_error();
   return result;
+}
+
+// Rust's timed waits give the kernel a deadline on the monotonic clock, whose leaps the kernel
+// has not seen.
+long syscall(long number, ...) {
+  long arguments[6];
+  va_list rest;
+  va_start(rest, number);
+  for (int i = 0; i < 6; i++) arguments[i] = va_arg(rest, long);
+  va_end(rest);
+  struct timespec deadline;
+  int operation = arguments[1] & ~FUTEX_PRIVATE_FLAG;
+  if (number == SYS_futex && operation == FUTEX_WAIT_BITSET && arguments[3]) {
+    deadline = *(struct timespec *)arguments[3];
+    deadline.tv_sec -= monotonic_error();
+    if (deadline.tv_sec < 0) deadline.tv_sec = 0;
+    arguments[3] = (long)&deadline;
+  }
+  return REAL(syscall)(number, arguments[0], arguments[1], arguments[2], arguments[3],
+                       arguments[4], arguments[5]);
 }
 
 // One system call, so that entries of different threads do not mix.

@@ -246,11 +246,17 @@ pub enum FaultKind {
     FullDisk,
     /// The wall clock is 40 days ahead.
     WrongClock,
+    /// The wall clock is 40 days behind.
+    WallClockBack,
+    /// The monotonic clock leaps 40 days forward, and stays there.
+    MonotonicForward,
+    /// The monotonic clock leaps 40 days back, and stays there.
+    MonotonicBack,
 }
 
 impl FaultKind {
     /// Every kind.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 12] = [
         Self::Kill,
         Self::PowerLoss,
         Self::Pause,
@@ -260,6 +266,9 @@ impl FaultKind {
         Self::SlowDisk,
         Self::FullDisk,
         Self::WrongClock,
+        Self::WallClockBack,
+        Self::MonotonicForward,
+        Self::MonotonicBack,
     ];
 
     /// Its name in workloads and reports.
@@ -274,6 +283,9 @@ impl FaultKind {
             "slow_disk",
             "full_disk",
             "wrong_clock",
+            "wall_clock_back",
+            "monotonic_forward",
+            "monotonic_back",
         ][self as usize]
     }
 }

@@ -211,16 +211,17 @@ impl<'a> Director<'a> {
 
     fn revive(&self, kind: FaultKind, victim: usize, images: &[Image]) -> io::Result<()> {
         let node = &self.stage.nodes[victim];
-        if kind == FaultKind::FullDisk && node.is_running() {
-            return Err(io::Error::other(format!("{} carried on with a full disk", node.name)));
+        let ailment = Ailment::of(kind);
+        if ailment.is_some_and(Ailment::is_fatal) && node.is_running() {
+            return Err(io::Error::other(format!("{} did not exit", node.name)));
         }
-        if let Some(ailment) = Ailment::of(kind) {
+        if let Some(ailment) = ailment {
             node.set_ailing(ailment, false)?;
         }
         if kind == FaultKind::Pause {
             node.thaw();
-        } else if !matches!(kind, FaultKind::SlowDisk | FaultKind::WrongClock) {
-            if !matches!(kind, FaultKind::Kill | FaultKind::FullDisk) {
+        } else if ailment.is_none_or(Ailment::is_fatal) {
+            if kind != FaultKind::Kill && ailment.is_none() {
                 self.stage.network.weather().forget_connections(victim);
                 node.kill();
             }

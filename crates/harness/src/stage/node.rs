@@ -44,7 +44,7 @@ struct Life {
     /// Earlier processes' CPU time, and the largest of their peaks.
     spent: Usage,
     unplanned_exits: u32,
-    /// Whether its disk is full, so that it ought to exit with an error.
+    /// Whether it has an ailment on which it ought to exit with an error.
     doomed: bool,
 }
 
@@ -94,7 +94,7 @@ impl Node {
     }
 
     pub(super) fn set_ailing(&self, ailment: Ailment, on: bool) -> io::Result<()> {
-        if ailment == Ailment::FullDisk {
+        if ailment.is_fatal() {
             self.life().doomed = on;
         }
         ailment.set(on, &self.ailments())

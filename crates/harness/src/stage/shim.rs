@@ -23,22 +23,46 @@ pub(super) struct Shim {
 pub(super) enum Ailment {
     SlowDisk,
     FullDisk,
-    WrongClock,
+    WallClockAhead,
+    WallClockBehind,
+    MonotonicForward,
+    MonotonicBack,
 }
+
+/// Where `monotonic_leaps` is in `struct ailments`, and the size of the whole.
+const LEAPS_OFFSET: u64 = 4;
+const AILMENTS_BYTES: u64 = 8;
 
 impl Ailment {
     pub(super) fn of(kind: FaultKind) -> Option<Self> {
         match kind {
             FaultKind::SlowDisk => Some(Self::SlowDisk),
             FaultKind::FullDisk => Some(Self::FullDisk),
-            FaultKind::WrongClock => Some(Self::WrongClock),
+            FaultKind::WrongClock => Some(Self::WallClockAhead),
+            FaultKind::WallClockBack => Some(Self::WallClockBehind),
+            FaultKind::MonotonicForward => Some(Self::MonotonicForward),
+            FaultKind::MonotonicBack => Some(Self::MonotonicBack),
             _ => None,
         }
     }
 
-    /// Switches it on or off, for the process that follows `file`.
+    /// Whether a relay that has it must exit with an error.
+    pub(super) fn is_fatal(self) -> bool {
+        matches!(self, Self::FullDisk | Self::MonotonicBack)
+    }
+
+    /// Switches it on or off, for the process that follows `file`. A leap of the monotonic clock is
+    /// not undone, since that would be another leap.
     pub(super) fn set(self, on: bool, file: &Path) -> io::Result<()> {
-        File::options().write(true).open(file)?.write_all_at(&[on.into()], self as u64)
+        let file = File::options().read(true).write(true).open(file)?;
+        let leap = match self {
+            Self::MonotonicForward => i32::from(on),
+            Self::MonotonicBack => -i32::from(on),
+            _ => return file.write_all_at(&[on.into()], self as u64),
+        };
+        let mut leaps = [0; 4];
+        file.read_exact_at(&mut leaps, LEAPS_OFFSET)?;
+        file.write_all_at(&(i32::from_ne_bytes(leaps) + leap).to_ne_bytes(), LEAPS_OFFSET)
     }
 }
 
@@ -63,7 +87,7 @@ impl Shim {
 
     /// Makes the process follow [`Ailment::set`]. Only a watched disk can ail.
     pub(super) fn follow_ailments(&self, command: &mut Command, file: &Path) -> io::Result<()> {
-        File::options().create(true).append(true).open(file)?.set_len(3)?;
+        File::options().create(true).append(true).open(file)?.set_len(AILMENTS_BYTES)?;
         command.env("LD_PRELOAD", &self.library).env("HAWSER_SHIM_AILMENTS", file);
         Ok(())
     }
