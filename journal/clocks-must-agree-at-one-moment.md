@@ -24,7 +24,7 @@ We built only the last.
 
 The agreed time is the latest that a majority of *all voters* showed at one moment
 ([`clock.rs`](../crates/cluster/src/clock.rs)). One of those clocks was sound, so the time is not ahead. With no such majority the
-last agreed time runs on. A node neither begins to lead nor takes its first devices until it has one.
+last agreed time ran on, until [that proved unsafe](agreed-time-is-not-extrapolated.md). A node neither begins to lead nor takes its first devices until it has one.
 
 It costs two numbers in each beacon. With a bare majority alive, the slowest clock among them wins. The logs' own time is still a
 floor under that, so things may expire late, but not early.

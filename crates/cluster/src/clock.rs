@@ -4,7 +4,10 @@
 //! therefore believed only if a majority of all voters showed it, or a later one, *at one moment*.
 //! Readings that are merely recent will not do, as clocks may go wrong in turn. So each comes with
 //! a span throughout which its clock is known to have run steadily, and the spans must overlap.
-//! While no majority can be found, the last agreed time runs on.
+//!
+//! The agreed time is always a value that some wall clock reported. This node's monotonic clock may
+//! leap too, so it only bridges the gap between two reports, and never adds more than
+//! [`EXTRAPOLATION_MAX`]. While no majority can be found, the agreed time stands still.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -13,6 +16,9 @@ use crate::ids::NodeId;
 
 /// A clock that strays this far from its course has been set.
 const STEP: Duration = Duration::from_secs(1);
+/// A reading is extrapolated by the monotonic clock only while it is no older than this. An older
+/// one counts for just what it said, so a longer leap of that clock adds nothing at all.
+const EXTRAPOLATION_MAX: Duration = Duration::from_millis(500);
 /// More than sound clocks differ by.
 const FAR: Duration = Duration::from_secs(60);
 /// No reading is used for so long that it matters whether its clock was steady before this.
@@ -35,7 +41,7 @@ pub(crate) struct Reading {
     steady: RangeInclusive<Instant>,
 }
 
-/// A time of day at some instant, from which it runs on.
+/// What a wall clock showed, and when this node learned of it.
 #[derive(Clone, Copy, Debug)]
 struct Time(Instant, Duration);
 
@@ -67,7 +73,13 @@ impl Telling {
 
 impl Time {
     fn at(self, now: Instant) -> Duration {
-        self.1 + now.saturating_duration_since(self.0)
+        let age = now.saturating_duration_since(self.0);
+        if age <= EXTRAPOLATION_MAX { self.1 + age } else { self.1 }
+    }
+
+    /// Whether both of this machine's clocks have advanced alike between this reading and `later`.
+    fn is_in_step_with(self, later: Self) -> bool {
+        (self.1 + later.0.saturating_duration_since(self.0)).abs_diff(later.1) < STEP
     }
 }
 
@@ -75,7 +87,7 @@ impl Clock {
     /// Takes this machine's time, and says whether its clock has been set.
     pub(crate) fn read(&mut self, now: Instant, time: Duration) -> bool {
         let first = self.own.map(|(first, _)| first);
-        let steady = first.filter(|first| first.at(now).abs_diff(time) < STEP);
+        let steady = first.filter(|first| first.is_in_step_with(Time(now, time)));
         self.own = Some((steady.unwrap_or(Time(now, time)), Time(now, time)));
         if first.is_some() && steady.is_none() {
             self.set_at = Some(now);
@@ -91,15 +103,17 @@ impl Clock {
         })
     }
 
-    /// The agreed time, or this machine's if none has been agreed yet.
+    /// The agreed time, or zero if none has been agreed yet.
     pub(crate) fn time(&self, now: Instant) -> Duration {
-        let own = self.own.map(|(_, latest)| latest);
-        self.agreed.or(own).map_or(Duration::ZERO, |time| time.at(now))
+        self.agreed.map_or(Duration::ZERO, |time| time.at(now))
     }
 
     /// Whether there are signs of a leap that has not been agreed yet.
     pub(crate) fn may_leap(&self, now: Instant) -> bool {
-        self.disputed || self.set_at.is_some_and(|at| now < at + STEP)
+        // A node that wakes from a long pause has not reviewed the clocks yet.
+        let own_is_ahead = self.own.is_some_and(|(_, own)| own.at(now) > self.time(now) + FAR);
+        let was_just_set = self.set_at.is_some_and(|at| now < at + STEP);
+        !self.confirmed || self.disputed || own_is_ahead || was_just_set
     }
 
     /// Whether a telling that has just come is worth a review at once.
@@ -132,11 +146,11 @@ impl Clock {
             let (nodes, times): (Vec<_>, Vec<_>) = steady.map(|(n, it)| (*n, it.time)).unzip();
             let counts = Vec::from_iter(1..=nodes.len());
             let too_few = counts.partition_point(|count| !is_quorum(&nodes[..*count]));
-            times.get(too_few).map(|time| time.at(now))
+            times.get(too_few).copied()
         };
-        let latest = moments.into_iter().filter_map(shown_at).max();
+        let latest = moments.into_iter().filter_map(shown_at).max_by_key(|time| time.at(now));
         self.confirmed = latest.is_some();
-        self.agreed = latest.map(|time| Time(now, time)).or(self.agreed);
+        self.agreed = latest.or(self.agreed);
         let is_near = |it: &Reading| it.time.at(now).abs_diff(self.time(now)) <= FAR;
         let near = readings.iter().filter(|(_, it)| is_near(it)).map(|(node, _)| *node);
         self.close = is_quorum(&Vec::from_iter(near));

@@ -98,6 +98,8 @@ pub enum Update {
     },
     /// A device must be cut off.
     Revoked(DeviceId),
+    /// The cluster's time, in milliseconds since the Unix epoch.
+    Time(u64),
     /// The relays that devices should use.
     Relays(Arc<[Relay]>),
     /// Advise some devices to move.
@@ -131,6 +133,7 @@ impl Update {
             Self::Publish(_)
             | Self::Canvass { .. }
             | Self::Revoked(_)
+            | Self::Time(_)
             | Self::Relays(_)
             | Self::Parting
             | Self::Stalled(_)

@@ -31,6 +31,8 @@ fn every_promise_holds_under_every_fault() {
         "device: files found expired",
         "device: seats lost",
         "fault: a disk is lost the moment that another node is ready",
+        "fault: a monotonic clock leaps back",
+        "fault: a monotonic clock leaps forward",
         "fault: a node is lost for good",
         "fault: a phone dies just after a write",
         "fault: Blackout",

@@ -103,7 +103,8 @@ impl Network {
 
     /// Waits for input until `deadline`, and gives what comes to `cluster`.
     pub(super) fn receive(&mut self, cluster: &mut Cluster, deadline: Instant) -> io::Result<()> {
-        let wait = deadline.saturating_duration_since(Instant::now());
+        // The limit wakes the node even if the clock has gone back since the deadline was set.
+        let wait = deadline.saturating_duration_since(Instant::now()).min(cluster.link_timeout());
         if self.unread.is_empty() && !wait.is_zero() {
             // `Poll` would round the wait up to whole milliseconds. An error just ends it early.
             let events = PollFd::new(self.poll.registry(), PollFlags::IN);

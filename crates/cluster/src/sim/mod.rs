@@ -28,6 +28,7 @@
 //!   between or after. A write is atomic, as the real log's checksums make it.
 //! - A disk may be slow, fail, be emptied, or be put back from a backup of any age.
 //! - A node may be frozen, and then gets all that piled up meanwhile.
+//! - A machine's monotonic clock may leap either way, and then runs on from there.
 
 mod disk;
 
@@ -102,6 +103,13 @@ struct Machine {
     next_dial: Option<Instant>,
     /// When the disk will be free for another snapshot job.
     files_free: Option<Instant>,
+    /// How far its monotonic clock is ahead of the simulated time.
+    clock_error_ms: i64,
+}
+
+fn shifted(instant: Instant, by_ms: i64) -> Instant {
+    let by = Duration::from_millis(by_ms.unsigned_abs());
+    if by_ms < 0 { instant - by } else { instant + by }
 }
 
 /// Every node's disk and links, and the clock.
@@ -144,6 +152,25 @@ impl Hardware {
         self.now
     }
 
+    /// What a node's monotonic clock shows. It is the simulated time unless it has leapt.
+    pub fn clock(&self, node: NodeId) -> Instant {
+        shifted(self.now, self.clock_error_ms(node))
+    }
+
+    /// The simulated time at which a node's monotonic clock will show `deadline`, or the present.
+    pub fn time_of(&self, node: NodeId, deadline: Instant) -> Instant {
+        shifted(deadline, -self.clock_error_ms(node)).max(self.now)
+    }
+
+    /// Makes a node's monotonic clock leap. Timers that are already set still run for their length.
+    pub fn leap_clock(&mut self, node: NodeId, by_ms: i64) {
+        self.machine(node).clock_error_ms += by_ms;
+    }
+
+    fn clock_error_ms(&self, node: NodeId) -> i64 {
+        self.machines.get(&node).map_or(0, |machine| machine.clock_error_ms)
+    }
+
     /// How many frames, and how many bytes, all nodes have sent.
     pub fn sent(&self) -> (u64, u64) {
         self.sent
@@ -159,7 +186,7 @@ impl Hardware {
         &mut self.machine(node).disk
     }
 
-    /// Starts a node from its disk.
+    /// Starts a node from its disk, with a sound monotonic clock.
     pub fn boot(&mut self, config: Config) -> Result<Cluster, StartError> {
         let (node, now, seed) = (config.id, self.now, self.rng.u64(..));
         let machine = self.machine(node);
@@ -237,12 +264,12 @@ impl Hardware {
 
     /// Takes a cluster's frames and jobs, and sets its timer. Call it after any use of the cluster.
     pub fn collect(&mut self, cluster: &mut Cluster) {
-        let (node, now) = (cluster.id(), self.now);
+        let (node, now, clock) = (cluster.id(), self.now, self.clock(cluster.id()));
         if self.machine(node).next_dial <= Some(now) {
             self.machine(node).next_dial = Some(now + DIAL_INTERVAL);
             self.dial(cluster);
         }
-        while let Some(job) = cluster.poll_job(now) {
+        while let Some(job) = cluster.poll_job(clock) {
             let latency = self.disk(node).latency;
             let mut at = now + self.up_to(latency);
             if !matches!(job, Job::Write(_)) {
@@ -252,10 +279,10 @@ impl Hardware {
             }
             self.schedule(at, node, Kind::Job(job));
         }
-        while let Some(frame) = cluster.poll_frame(now) {
+        while let Some(frame) = cluster.poll_frame(clock) {
             self.transmit(node, frame);
         }
-        let at = cluster.poll_timeout().max(now);
+        let at = self.time_of(node, cluster.poll_timeout());
         if self.machine(node).timer.is_none_or(|timer| at < timer) {
             self.machine(node).timer = Some(at);
             self.schedule(at, node, Kind::Timeout);
@@ -272,7 +299,7 @@ impl Hardware {
     }
 
     fn dial(&mut self, cluster: &mut Cluster) {
-        let (node, now) = (cluster.id(), self.now);
+        let (node, now, clock) = (cluster.id(), self.now, self.clock(cluster.id()));
         for peer in cluster.links().iter().map(|peer| peer.id).collect::<Vec<_>>() {
             let state = match (self.machine(peer).connected, self.chance(self.weather.hiccups)) {
                 (true, false) => LinkState::Ready,
@@ -282,7 +309,9 @@ impl Hardware {
             if state == LinkState::Down {
                 self.schedule(now + (self.delay)(peer, node), node, Kind::Link(peer, state));
             } else {
-                Lane::ALL.into_iter().for_each(|lane| cluster.handle_link(now, peer, lane, state));
+                Lane::ALL
+                    .into_iter()
+                    .for_each(|lane| cluster.handle_link(clock, peer, lane, state));
             }
         }
     }

@@ -29,6 +29,20 @@ fn an_unknown_key_is_named_and_nothing_runs() {
 }
 
 #[test]
+fn no_leap_of_a_minority_of_clocks_expires_anything() {
+    let clocks = workload("workloads/clocks.toml");
+    let run = Outcome::of(load().arg("run").arg(clocks)).exited_with(0);
+    assert_eq!(run.figure("/owed_at_end") + run.figure("/relay/unplanned_exits"), 0.0);
+    assert!(run.figure("/deliveries/catch_up") > 0.0);
+    let report = run.report();
+    let faults = report["faults"].as_array().unwrap().iter();
+    let struck = faults.filter(|fault| !fault["nodes"].as_array().unwrap().is_empty());
+    let kinds: BTreeSet<_> = struck.map(|fault| fault["kind"].as_str().unwrap()).collect();
+    let all = ["monotonic_back", "monotonic_forward", "wall_clock_back", "wrong_clock"];
+    assert_eq!(kinds, all.into());
+}
+
+#[test]
 fn every_kind_of_fault_strikes_and_breaks_no_promise() {
     let ordeal = workload("crates/harness/tests/ordeal.toml");
     let report = Outcome::of(load().arg("run").arg(ordeal)).exited_with(0).report();

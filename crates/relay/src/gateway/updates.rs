@@ -40,6 +40,7 @@ impl Gateway {
                     self.refuse(now, id, Reason::Revoked.because("this device has been revoked"));
                 }
             }
+            Update::Time(time_ms) => self.cluster_time_ms = time_ms,
             Update::Relays(relays) => self.announce(now, &relays),
             Update::Refer { relay, count, .. } => self.refer(now, relay, count),
             Update::Parting => self.service = Service::Closed,

@@ -1,6 +1,7 @@
 //! The few faults that a node cannot carry on through.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 /// Why a node must stop. The others carry on without it.
 #[derive(Debug, thiserror::Error)]
@@ -16,6 +17,9 @@ pub enum NodeError {
     /// This node's history differs from the cluster's.
     #[error("{0}: empty this node's data directory, and start it again")]
     Diverged(hawser_archive::Fault),
+    /// No timer of this process would fire until the clock had caught up again.
+    #[error("this machine's monotonic clock went back by {0:.1?}: start the relay again")]
+    ClockWentBack(Duration),
 }
 
 impl NodeError {

@@ -47,6 +47,8 @@ pub use self::stats::Stats;
 use crate::link::{Command, Publication, Update};
 
 const TICK: Duration = Duration::from_millis(250);
+/// Every timer is late by as much as the monotonic clock goes back. Beyond this the node stops.
+const CLOCK_SETBACK_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Shard {
@@ -89,9 +91,10 @@ pub struct Node {
     lookups: Lookups,
     service: Service,
     started: Instant,
+    /// Its `wall_ms` is the cluster's time, never this machine's.
     now: Now,
-    /// The latest time in the logs, and when this node first saw it there.
-    logged: Now,
+    /// How far the monotonic clock has gone back, if that is more than the node can tolerate.
+    clock_went_back: Option<Duration>,
     pulse: Pulse,
     gateway_lag: Duration,
     balance: Balance,
@@ -111,7 +114,11 @@ impl Node {
     pub fn new(now: Now, settings: Settings, cluster: Cluster, seed: u64) -> Self {
         let (me, shards) = (archive_id(cluster.id()), settings.layout.shards());
         let mut node = Self {
-            sequencer: Sequencer::new(now, settings.layout, settings.trust.clone()),
+            sequencer: Sequencer::new(
+                Now { wall_ms: 0, ..now },
+                settings.layout,
+                settings.trust.clone(),
+            ),
             archive: Archive::new(settings.archive.clone(), me, shards, seed),
             shards: (0..shards).map(|_| Shard::default()).collect(),
             neighbours: Vec::new(),
@@ -121,8 +128,8 @@ impl Node {
             lookups: Lookups::new(seed),
             service: Service::Closed,
             started: now.instant,
-            now,
-            logged: Now { wall_ms: 0, ..now },
+            now: Now { wall_ms: 0, ..now },
+            clock_went_back: None,
             pulse: Pulse::new(now, settings.pulse_ms.clone()),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
@@ -180,18 +187,24 @@ impl Node {
 
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
     pub fn handle_time(&mut self, now: Now) {
-        self.cluster.handle_wall_clock(now.instant, Duration::from_millis(now.wall_ms));
-        // Of a bare majority the cluster believes the slowest clock, but the logs can show that to be wrong.
-        let logged_ms = self.sequencer.logged_ms();
-        if logged_ms != self.logged.wall_ms {
-            self.logged = Now { wall_ms: logged_ms, ..now };
+        let setback = self.now.instant.saturating_duration_since(now.instant);
+        if setback > CLOCK_SETBACK_MAX {
+            self.clock_went_back = Some(setback);
         }
-        let least = Duration::from_millis(logged_ms) + (now.instant - self.logged.instant);
-        let agreed = self.cluster.wall_time(now.instant).max(least);
-        self.now = Now { wall_ms: agreed.as_millis() as u64, ..now };
+        let now = Now { instant: now.instant + setback, ..now };
+        self.cluster.handle_wall_clock(now.instant, Duration::from_millis(now.wall_ms));
+        // Among a bare majority the slowest clock wins, but the logs may already show a later time.
+        let agreed_ms = self.cluster.wall_time(now.instant).as_millis() as u64;
+        self.now = Now { wall_ms: agreed_ms.max(self.sequencer.logged_ms()), ..now };
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap(now.instant));
         self.pulse.handle_time(now);
         self.archive.tick(now.instant - self.started);
+    }
+
+    /// The time by which the node dates entries and judges what has expired, in milliseconds since
+    /// the Unix epoch. A majority of wall clocks has shown it. It is zero until one is known.
+    pub fn time_ms(&self) -> u64 {
+        self.now.wall_ms
     }
 
     /// Once any log has a time, that is a floor under a slow clock. The first has none.
@@ -236,6 +249,9 @@ impl Node {
 
     /// Acts on the cluster's events, and on whatever has fallen due.
     pub fn advance(&mut self) -> Result<(), NodeError> {
+        if let Some(setback) = self.clock_went_back {
+            return Err(NodeError::ClockWentBack(setback));
+        }
         self.drain_events()?;
         if self.sequencer.deadline() <= self.now.instant {
             self.sequencer.handle_timeout(self.now);
@@ -361,6 +377,9 @@ impl Node {
 
     fn tick(&mut self) {
         self.next_tick = self.now.instant + TICK;
+        if self.service != Service::Closed {
+            self.updates.push_back(Update::Time(self.now.wall_ms));
+        }
         self.pulse.adapt(self.cluster.commit_delay() + self.gateway_lag);
         for shard in 0..self.settings.layout.shards() {
             let state = &mut self.shards[usize::from(shard)];

@@ -42,7 +42,7 @@ pub(super) fn run(
     {
         driver.flush(node.cluster_mut());
         let rested = node.deadline().min(began + rest.min(node.pulse().saturating_sub(BRISK) / 5));
-        std::thread::sleep(rested.saturating_duration_since(Instant::now()));
+        std::thread::sleep(rested.saturating_duration_since(Instant::now()).min(rest));
         let idle = backlog.is_empty() && shared.node.may_sleep();
         let deadline = if idle { node.deadline() } else { Instant::now() };
         driver.turn(node.cluster_mut(), Some(deadline))?;

@@ -114,9 +114,18 @@ fn silent_connections_are_told_why_and_then_given_up() {
     assert_eq!(rig.wait(Duration::from_secs(50)), [stranger]);
     assert_unharmed(&mut rig, lively);
     assert_eq!(rig.wait(Duration::from_secs(50)), [idle]);
-    rig.now.wall_ms += 86_400_000;
+    rig.gateway.handle_update(rig.now, Update::Time(rig.now.wall_ms + 86_400_000));
     assert_eq!(rig.wait(Duration::from_secs(5)), [lively], "its certificate has expired");
     assert_eq!(rig.gateway.stats().sessions, 0);
+}
+
+#[test]
+fn a_gateways_own_wall_clock_expires_no_certificate() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let session = greeted(&mut rig).session;
+    rig.now.wall_ms += 4000 * 86_400_000;
+    assert_eq!(rig.wait(Duration::from_secs(5)), []);
+    assert_unharmed(&mut rig, session);
 }
 
 #[test]

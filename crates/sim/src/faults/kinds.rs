@@ -22,6 +22,8 @@ pub(super) enum Fault {
     FullDisk,
     SlowJobs,
     WrongClock,
+    /// A monotonic clock leaps either way, alone or with the wall clock.
+    MonotonicLeap,
     DaysPass,
     AddNode,
     RetireNode,
@@ -33,10 +35,10 @@ pub(super) enum Fault {
 }
 
 #[rustfmt::skip]
-pub(super) const FAULTS: [Fault; 27] = {
+pub(super) const FAULTS: [Fault; 28] = {
     use Fault::*;
     [Kill, PowerCut, Blackout, Handover, Pause, Wipe, Rollback, Defection, LoseMinority, BitRot,
      Partition, OneWayCut, Flapping, BadWeather, SlowDisk, BrokenDisk, FullDisk, SlowJobs, WrongClock,
-     DaysPass, AddNode, RetireNode, DeclareDead, PhoneCrash, PhoneLinkReset, PhoneLinkSilent,
+     MonotonicLeap, DaysPass, AddNode, RetireNode, DeclareDead, PhoneCrash, PhoneLinkReset, PhoneLinkSilent,
      PhoneLinkSlow]
 };

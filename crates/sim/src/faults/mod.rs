@@ -271,9 +271,7 @@ impl Faults {
                 crowd.iter().for_each(|server| self.agenda.add(end, Sequel::MendDisks(*server)));
             }
             Fault::WrongClock => {
-                let minority = 2 * (self.wrong_clocks.len() + 1) < operator.voters();
-                let sound = !self.wrong_clocks.contains_key(&server);
-                (sound && minority).then_some(())?;
+                self.may_have_wrong_clock(operator, server).then_some(())?;
                 let error_ms =
                     world.dice.of([60_000, 3_600_000, 40 * DAY_MS, 4000 * DAY_MS]) as i64;
                 let wrong_ms = error_ms * world.dice.of([1, -1]);
@@ -285,6 +283,24 @@ impl Faults {
                     self.agenda.add(end, Sequel::PassClock(server, heir));
                     self.agenda.add(end + spell, Sequel::MendClock(heir));
                 }
+            }
+            Fault::MonotonicLeap => {
+                // A leap of under half a second cannot be told from the passing of time.
+                let size_ms = world.dice.of([700, 2000, 60_000, 40 * DAY_MS, 4000 * DAY_MS]) as i64;
+                let leap_ms = size_ms * world.dice.of([1, 1, -1]);
+                world.hardware.leap_clock(NodeId(server as u16), leap_ms);
+                let way = if leap_ms < 0 { "back" } else { "forward" };
+                world.coverage.hit(&format!("fault: a monotonic clock leaps {way}"));
+                // To the node, both clocks leaping together look just like a long pause.
+                if self.may_have_wrong_clock(operator, server) && world.dice.one_in(2) {
+                    let clock_ms = &mut world.servers[server].clock_ms;
+                    self.wrong_clocks.insert(server, *clock_ms);
+                    *clock_ms += leap_ms;
+                    self.agenda.add(end, Sequel::MendClock(server));
+                    world.coverage.hit("fault: both of a node's clocks leap together");
+                }
+                // A node whose clock went back exits.
+                self.agenda.add(end, Sequel::Restart(server));
             }
             Fault::DaysPass => {
                 let jump_ms =
@@ -374,6 +390,12 @@ impl Faults {
             Sequel::MendClock(server) => _ = self.mend_clock(world, server),
             Sequel::MendPhoneLink(phone) => world.phones[phone].jitter = Duration::ZERO,
         }
+    }
+
+    /// Whether its wall clock is sound, and the wrong ones would still be a minority with it.
+    fn may_have_wrong_clock(&self, operator: &Operator, server: usize) -> bool {
+        let minority = 2 * (self.wrong_clocks.len() + 1) < operator.voters();
+        minority && !self.wrong_clocks.contains_key(&server)
     }
 
     /// Returns how wrong it was, if it was.

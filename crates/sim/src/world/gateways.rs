@@ -38,9 +38,9 @@ impl World {
     }
 
     pub(super) fn wake_porter(&mut self, server: usize, index: usize) {
-        let now = self.clock(server);
+        let (now, true_now) = (self.clock(server), self.now());
         let porter = &mut self.process(server).porters[index];
-        if porter.alarm.rings(now.instant) {
+        if porter.alarm.rings(true_now) {
             porter.mail.drain(..).for_each(|update| porter.gateway.handle_update(now, update));
             let expired = porter.gateway.handle_timeout(now);
             expired.into_iter().for_each(|session| self.close_session(server, session));
@@ -121,7 +121,7 @@ impl World {
             self.mail_node(server, Mail::Command(command));
         }
         let deadline = self.process(server).porters[index].gateway.deadline();
-        self.wake_porter_at(server, index, deadline.max(now.instant));
+        self.wake_porter_at(server, index, self.time_of(server, deadline));
     }
 
     fn wake_porter_at(&mut self, server: usize, index: usize, at: Instant) {

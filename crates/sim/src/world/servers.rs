@@ -10,7 +10,7 @@ use hawser_protocol::GroupId;
 use hawser_relay::Now;
 use hawser_relay::gateway::Gateway;
 use hawser_relay::link::{Command, SessionId, Update};
-use hawser_relay::node::{Class, Done, Node, Settings};
+use hawser_relay::node::{Class, Done, Node, NodeError, Settings};
 
 use super::{Alarm, ServerStep, World};
 use crate::dice::{Dice, ms};
@@ -126,7 +126,7 @@ impl World {
         if self.servers[server].process.is_some() {
             return;
         }
-        let (shape, now) = (&self.shape, self.clock(server));
+        let shape = &self.shape;
         let mut nodes = self.configured.clone();
         nodes.extend((!nodes.contains(&server)).then_some(server));
         let home = |shard| format!("region{}", shape.layout.home(shard));
@@ -157,7 +157,7 @@ impl World {
         if let Some(former) = self.servers[server].former.take() {
             cluster.plant_old_ids(former.cluster());
         }
-        let mut node = Node::new(now, settings, cluster, self.dice.number());
+        let mut node = Node::new(self.clock(server), settings, cluster, self.dice.number());
         node.take_unpublished();
         let porters = (0..self.shape.gateways).map(|index| self.porter(server, index)).collect();
         let machine = &mut self.servers[server];
@@ -212,11 +212,16 @@ impl World {
 
     pub(super) fn clock(&self, server: usize) -> Now {
         let wall_ms = self.true_ms().saturating_add_signed(self.servers[server].clock_ms);
-        Now { instant: self.now(), wall_ms }
+        Now { instant: self.hardware.clock(NodeId(server as u16)), wall_ms }
+    }
+
+    /// When a server's monotonic clock will show `deadline`.
+    pub(super) fn time_of(&self, server: usize, deadline: Instant) -> Instant {
+        self.hardware.time_of(NodeId(server as u16), deadline)
     }
 
     pub(super) fn give(&mut self, server: usize, input: Input) {
-        let (_span, now) = (self.span(server), self.now());
+        let (_span, now) = (self.span(server), self.clock(server).instant);
         input.give_to(self.process(server).node.cluster_mut(), now);
         self.wake_node(server);
     }
@@ -268,7 +273,7 @@ impl World {
 
     /// One round of the node's thread.
     fn turn(&mut self, server: usize) -> Verdict {
-        let (now, plant) = (self.clock(server), self.shape.plant);
+        let (now, latest_ms, plant) = (self.clock(server), self.latest_ms(), self.shape.plant);
         let Process { node, mail, .. } = self.process(server);
         node.cluster_mut().handle_timeout(now.instant);
         if node.cluster().failure().is_some() {
@@ -283,9 +288,17 @@ impl World {
                 Mail::Done(done) => node.handle_done(*done),
             }
         }
-        if let Err(error) = node.advance() {
-            broken!(OneLog, "node {server} stops: {error}");
+        match node.advance() {
+            Ok(()) => {}
+            Err(NodeError::ClockWentBack(_)) => {
+                self.coverage.hit("recovery: a node whose monotonic clock went back exits");
+                self.stop(server, End::Killed);
+                return Ok(());
+            }
+            Err(error) => broken!(OneLog, "node {server} stops: {error}"),
         }
+        let ahead_ms = node.time_ms().saturating_sub(latest_ms);
+        ensure!(ahead_ms == 0, Retained, "node {server}'s time is {ahead_ms} ms in the future");
         if plant == Some(Plant::ReadyBeforeRepair) {
             node.cluster_mut().set_completeness(Completeness::Complete);
         }
@@ -311,7 +324,7 @@ impl World {
         let node = &mut self.servers[server].process.as_mut().expect("it is running").node;
         self.hardware.collect(node.cluster_mut());
         let deadline = node.deadline().max(now.instant + ms(1) / 10);
-        self.wake_node_at(server, deadline);
+        self.wake_node_at(server, self.time_of(server, deadline));
         Ok(())
     }
 

@@ -46,6 +46,17 @@ fn clocks_that_go_wrong_in_turn_are_never_a_majority() {
 }
 
 #[test]
+fn a_leap_of_a_nodes_monotonic_clock_adds_nothing_to_its_agreed_time() {
+    let mut world = World::serving(21, 3, 1);
+    world.run(secs(1));
+    let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed());
+    for leap in [ms(600), secs(2), secs(40 * 86_400)] {
+        let time = world.cluster(NodeId(0)).wall_time(now + leap);
+        assert!((truth - secs(1)..=truth).contains(&time), "after a leap of {leap:?}");
+    }
+}
+
+#[test]
 fn a_minority_of_wrong_clocks_is_outvoted_though_most_sound_ones_are_gone() {
     let mut world = World::serving(20, 5, 1);
     for (from, to) in (3..5).flat_map(|from| (0..3).map(move |to| (from, to))) {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Share};
 use hawser_cluster::{ColdStart, NodeId};
@@ -83,7 +83,7 @@ impl Inside {
         Self {
             ready: node.is_serving(),
             share: archive.share(),
-            time_ms: node.cluster().wall_time(Instant::now()).as_millis() as u64,
+            time_ms: node.time_ms(),
             egress_delay: node.cluster().egress_delay(),
             history: history.collect(),
             disks: cluster.nodes.iter().map(|it| node.disk_space(it.node.id)).collect(),

@@ -1,0 +1,48 @@
+# The agreed time is a value that clocks reported, and is not extrapolated
+
+## The problem
+
+Nodes [voted on their wall clocks](clocks-must-agree-at-one-moment.md), but then advanced the result by their own monotonic clock,
+with no limit, in three places: the agreed time between reviews, each peer's last reading, and the floor that the logs' own time
+gives. Adding 40 days to `CLOCK_MONOTONIC` on one leader of five therefore dated its next entry 40 days ahead. History that had been
+acknowledged seconds earlier expired, and the other nodes took that entry's time as their floor for good. Neither the simulator nor the
+load generator could move a monotonic clock, so neither had seen it.
+
+We added the fault to both before changing anything. Of the simulator's first 60 seeds, 7 failed: records dated 40 or 4,000 days ahead, and
+valid certificates and invitations refused as expired. On real relays, `workloads/clocks.toml` broke P1, P4, P9, P10, P11 and P12, with
+4,592 deliveries still owed at the end. (For that run its backward leaps of the monotonic clock were replaced, since the old relay did not exit on them.)
+
+A gateway also closed connections by its machine's own wall clock, so a clock years ahead disconnected every device there, again and again.
+
+## Options
+
+Only the last was built.
+
+- **Have a sitting leader check that it still knows the time before each entry.** The check would have to notice the leap before the
+  next review does, and every other reader of the time would need it too. It would also stop writes whenever beacons are late, which is under overload.
+- **Compare the two clocks, and distrust a node on which they diverge.** It misses both clocks leaping together, which looks exactly like a pause.
+- **Let the logs' floor run on, but as a node's vote instead of after the vote.** It would keep time moving when a bare majority is
+  alive and one of those is slow. But a node whose monotonic clock had leapt would then stay a wrong voter until the next entry, an hour
+  later on an idle cluster, so leaps in turn could add up to a majority.
+- **Never extrapolate far.**
+
+## The choice
+
+A reading counts for what it said plus its age while that age is at most 500 ms, and otherwise for just what it said. The agreed time *is* one of
+the readings, so the allowance is not applied again at each review. The floor is the logs' latest time as it stands. A node that has no agreed time
+reports zero, and never its own clock. Gateways are given the node's time four times a second.
+
+So a longer leap of a monotonic clock adds nothing, and a shorter one less than half a second, whatever the node is doing and with no check to forget.
+Cutting the age off, rather than capping it, is what lets the simulator demand that no node's time is ahead by even a millisecond.
+
+The cost is that time stands still when no majority of clocks can be found, or when the slowest of a bare majority is behind the logs. Leaders count that
+as doubt, so what they acknowledge meanwhile is [kept for thirty days from when time moves again](thirty-days-from-the-acknowledgement.md). As for any
+stop, a standstill of under two hours is not made up.
+
+A monotonic clock that goes *back* cannot move the time, but no timer fires until it has caught up. The node would keep its devices and send no beacons. We could
+route every reading of the clock through a corrector, but libraries read it too. The kernel has broken its contract, so the relay exits, and its supervisor starts it again.
+
+## What went wrong
+
+The first version tolerated a step back of under a second, but passed it on to the archive, which subtracted durations and panicked (1 seed of 200).
+The node's own instant now never decreases. After that, 1,500 fresh seeds passed, with 913 leaps forward and 412 back.
