@@ -103,7 +103,8 @@ impl Stage {
                 .unwrap();
             let held = Held { commits: &[built.pending], ..Held::default() };
             writers.iter_mut().for_each(|writer| assert_eq!(writer.apply(&valid, held), Ok(true)));
-            Body::Commit(CommitBody { commit: built.commit.into(), ..CommitBody::default() })
+            let body = CommitBody { commit: built.commit.into(), ..CommitBody::default() };
+            Body::Commit(body.signed(self.identities[n as usize].key()))
         };
         (0..COMMITS).map(rotate).collect()
     }

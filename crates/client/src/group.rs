@@ -45,6 +45,7 @@ use feed::Feed;
 use member::Member;
 use offers::Offers;
 use outbox::Outbox;
+use reseat::Evidence;
 use senders::Senders;
 use turns::Turns;
 pub use view::{GroupView, Status};
@@ -72,6 +73,8 @@ pub(crate) struct Group {
     known: Option<Box<Known>>,
     /// Whether the current tree will not do for rejoining, so the earliest that is kept is wanted.
     delving: bool,
+    /// Why it may reseat the others, until it sees anyone do so.
+    evidence: Option<Evidence>,
     senders: Senders,
     outbox: Outbox,
     wishes: Wishes,
@@ -93,8 +96,8 @@ enum Standing {
     Watching {
         roster: Roster,
         blind: bool,
-        /// The epoch whose commit or Welcome was unsound, if that is why.
-        unreadable: Option<u64>,
+        /// Whether that is because a commit or Welcome was unsound.
+        unreadable: bool,
     },
     /// Its cursor has expired, and it needs the current tree before it can watch. It last knew of
     /// this epoch.

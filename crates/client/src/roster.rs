@@ -65,6 +65,11 @@ impl Roster {
     ) -> Result<Verdict, Denial> {
         let Judged { commit, change } =
             rules::judge_commit(trust, &self.public, &body.commit, &body.proposals, time_ms)?;
+        if !body.is_signed_by(commit.committer().node().signature_key()) {
+            return Err(
+                Reason::Invalid.because("these are not the bytes that its committer signed")
+            );
+        }
         let rules::Change {
             committer,
             added,

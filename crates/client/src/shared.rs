@@ -50,7 +50,8 @@ impl Shared {
         time_ms: u64,
         trust: &Trust,
     ) -> Result<Arc<Verdict>, Denial> {
-        let handshakes = || std::iter::once(&body.commit).chain(&body.proposals);
+        let handshakes =
+            || [&body.signature, &body.welcome, &body.commit].into_iter().chain(&body.proposals);
         let mut head = roster.public().state_hash().to_vec();
         let lengths = handshakes().map(|handshake| handshake.len() as u64);
         let numbers = [time_ms, body.repair.into(), body.proposals.len() as u64];

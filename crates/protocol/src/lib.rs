@@ -11,6 +11,7 @@
 mod attachment;
 mod authority;
 mod certificate;
+mod commit;
 pub mod fields;
 mod id;
 mod identity;

@@ -1,7 +1,7 @@
 //! Everything that Hawser signs outside MLS, in one place so that no two can be confused.
 
 use bytes::Bytes;
-use hawser_mls::{Deferred, SignaturePublicKey, SigningKey};
+use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 
 use crate::wire::{Addition, Certificate, Challenge, Grant, GroupId, Removal, Revocation};
 
@@ -46,6 +46,14 @@ impl Statement {
             .number(addition.epoch)
             .fixed(&addition.device.to_bytes())
             .sized(leaf_key)
+    }
+
+    /// The commit itself names its group and epoch.
+    pub(crate) fn commit(commit: &[u8], proposals: &[Bytes], welcome: &[u8]) -> Self {
+        let mut cited: Vec<_> = proposals.iter().map(|proposal| hash(&[proposal])).collect();
+        cited.sort_unstable();
+        let head = Self::new("hawser commit").fixed(&hash(&[commit])).fixed(&hash(&[welcome]));
+        head.fixed(cited.as_flattened())
     }
 
     pub(crate) fn revocation(revocation: &Revocation) -> Self {

@@ -29,11 +29,11 @@ fn an_mls_rs_member_joins_talks_commits_and_agrees() {
     let fleet = Fleet::start(3, "");
     let [ada, bram] = [("ada", 0), ("bram", 1)].map(|(name, at)| Member::enrol(&fleet, name, at));
     let mut line = Line::dial(&fleet, 2).unwrap();
-    let client = enrol(&fleet.invite(&["rusty"]), &mut line);
+    let (client, key) = enrol(&fleet.invite(&["rusty"]), &mut line);
     ada.ok(&["create", "Quay", "bram", "rusty"]);
     ada.ok(&["send", "Quay", "can you read this?"]);
 
-    let (mut rusty, name) = Foreigner::join(&client, line);
+    let (mut rusty, name) = Foreigner::join(&client, key, line);
     assert_eq!(name, "Quay");
     assert_eq!(rusty.next_message(), "ada: can you read this?");
     rusty.say("loud and clear");
@@ -63,8 +63,11 @@ fn an_mls_rs_member_joins_talks_commits_and_agrees() {
 
 /// `SignWithLabel`, over fields that each follow their length.
 fn sign(key: &SignatureSecretKey, label: &str, fields: [&[u8]; 2]) -> Vec<u8> {
-    let content =
-        fields.map(|field| [&(field.len() as u64).to_be_bytes(), field].concat()).concat();
+    let sized = fields.map(|field| [&(field.len() as u64).to_be_bytes(), field].concat());
+    sign_content(key, label, sized.concat())
+}
+
+fn sign_content(key: &SignatureSecretKey, label: &str, content: Vec<u8>) -> Vec<u8> {
     let signed = (format!("MLS 1.0 {label}").into_bytes(), content).mls_encode_to_vec().unwrap();
     suite().sign(key, &signed).unwrap()
 }
@@ -73,7 +76,10 @@ fn suite() -> impl CipherSuiteProvider<Error: std::fmt::Debug> {
     AwsLcCryptoProvider::default().cipher_suite_provider(SUITE).unwrap()
 }
 
-fn enrol(invitation: &Invitation, line: &mut Line) -> Client<impl MlsConfig + use<>> {
+fn enrol(
+    invitation: &Invitation,
+    line: &mut Line,
+) -> (Client<impl MlsConfig + use<>>, SignatureSecretKey) {
     let ((secret, public), grant) = (suite().signature_key_generate().unwrap(), &invitation.grant);
     let one_time = [&invitation.secret[..], &grant.invitation_key].concat().into();
     let signature = sign(&one_time, "hawser certificate", [&grant.signature, &public]).into();
@@ -101,14 +107,14 @@ fn enrol(invitation: &Invitation, line: &mut Line) -> Client<impl MlsConfig + us
         .identity_provider(BasicIdentityProvider)
         .mls_rules(DefaultMlsRules::new().with_commit_options(commits))
         .extension_type(POLICY.into())
-        .signing_identity(SigningIdentity::new(credential, public), secret, SUITE)
+        .signing_identity(SigningIdentity::new(credential, public), secret.clone(), SUITE)
         .build();
     let package =
         client.generate_key_package_message(<_>::default(), <_>::default(), None).unwrap();
     let one_time = vec![package.to_bytes().unwrap().into()];
     line.send(vec![Stock { batch: 1, one_time, ..Stock::default() }.into()]);
     assert!(matches!(hear(line), Kind::Shelf(shelf) if shelf.one_time == 1));
-    client
+    (client, secret)
 }
 
 /// No relay fails in this test, so nothing should be refused or need repeating.
@@ -126,6 +132,7 @@ struct Foreigner<C: MlsConfig> {
     line: Line,
     group: GroupId,
     keys: Group<C>,
+    key: SignatureSecretKey,
     device: [u8; 16],
     /// Its last message's number, and the last of them that the log holds.
     sent: u64,
@@ -134,7 +141,7 @@ struct Foreigner<C: MlsConfig> {
 }
 
 impl<C: MlsConfig> Foreigner<C> {
-    fn join(client: &Client<C>, mut line: Line) -> (Self, String) {
+    fn join(client: &Client<C>, key: SignatureSecretKey, mut line: Line) -> (Self, String) {
         let Kind::Seat(seat) = hear(&mut line) else { panic!("a Seat was due") };
         let group = seat.group;
         line.send(vec![Enter { group, epoch: seat.epoch, rejoin: false }.into()]);
@@ -145,9 +152,9 @@ impl<C: MlsConfig> Foreigner<C> {
         line.send(vec![Follow { group, next: entry.record + 1 }.into()]);
 
         let name = info.group_info_extensions.get(NAME.into()).unwrap().extension_data;
-        let key = certificate(keys.current_member_signing_identity().unwrap()).grant.invitation_key;
-        let device = key[..16].try_into().unwrap();
-        let member = Self { line, group, keys, device, sent: 0, saved: 0, turn: None };
+        let id = certificate(keys.current_member_signing_identity().unwrap()).grant.invitation_key;
+        let device = id[..16].try_into().unwrap();
+        let member = Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None };
         (member, String::from_utf8(name).unwrap())
     }
 
@@ -240,10 +247,16 @@ impl<C: MlsConfig> Foreigner<C> {
             }
         }
         let built = builder.build().unwrap();
+        let commit = built.commit_message.to_bytes().unwrap();
+        let hash = |bytes: &[u8]| suite().hash(bytes).unwrap();
+        let mut cited: Vec<_> = turn.proposals.iter().map(|proposal| hash(proposal)).collect();
+        cited.sort();
+        let content = [hash(&commit), hash(&[]), cited.concat()].concat();
         let commit = Commit {
+            signature: sign_content(&self.key, "hawser commit", content).into(),
             group: self.group,
             epoch: turn.epoch,
-            commit: built.commit_message.to_bytes().unwrap().into(),
+            commit: commit.into(),
             proposals: turn.proposals.clone(),
             group_info: built.external_commit_group_info.unwrap().to_bytes().unwrap().into(),
             ..Commit::default()

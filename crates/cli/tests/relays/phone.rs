@@ -219,7 +219,9 @@ impl Phone {
             proposals: Vec::new(),
             welcome: built.welcome.unwrap_or_default().into(),
             group_info: built.group_info.into(),
+            ..Commit::default()
         }
+        .signed(self.identity.key())
     }
 
     pub(crate) fn commit(&mut self, proposals: Vec<Proposal>) {

@@ -160,7 +160,7 @@ impl Member {
             return Err(Pass::Unfit(unfit.collect()));
         }
         let proposals = built.used.iter().map(|at| cited[*at].clone()).collect();
-        Draft::check(built, proposals, &self.roster, cx).map_err(Pass::Failed)
+        Draft::check(built, proposals, false, &self.roster, cx).map_err(Pass::Failed)
     }
 }
 
@@ -175,11 +175,14 @@ impl Draft {
     pub(super) fn check(
         mut built: BuiltCommit,
         proposals: Vec<Bytes>,
+        reseats: bool,
         roster: &Roster,
         cx: &Scope,
     ) -> Result<Self, Denial> {
         let commit = std::mem::take(&mut built.commit).into();
-        let body = CommitBody { commit, proposals, ..CommitBody::default() };
+        let welcome = built.welcome.clone().filter(|_| reseats).unwrap_or_default().into();
+        let body = CommitBody { commit, proposals, welcome, ..CommitBody::default() };
+        let body = body.signed(cx.device.identity.key());
         let name = roster.judge(&body, cx.device.log_ms(), &cx.device.trust)?.name;
         Ok(Self { built, body, name })
     }
@@ -200,6 +203,7 @@ impl Draft {
             proposals: body.proposals,
             welcome: built.welcome.unwrap_or_default().into(),
             group_info: built.group_info.into(),
+            signature: body.signature,
         };
         let upload =
             Upload { epoch: turn.epoch + 1, commit: Some(name), wishes, repair: turn.repair };
@@ -222,7 +226,13 @@ pub(super) fn external_commit(
         let (me, trust, rng) = (device.identity.mls(), &device.trust, device.chance.rng());
         let built =
             hawser_mls::Group::external_commit(roster.public(), &info, &me, &[], now, trust, rng)?;
-        Draft::check(built, Vec::new(), roster, cx)?.offer(basis, Vec::new(), turn, offers, cx);
+        Draft::check(built, Vec::new(), false, roster, cx)?.offer(
+            basis,
+            Vec::new(),
+            turn,
+            offers,
+            cx,
+        );
     }
     offers.commit.iter().for_each(|offer| offer.send(cx));
     Ok(())

@@ -12,6 +12,7 @@ use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
 use super::outbox::Echo;
+use super::reseat::Evidence;
 use super::senders::Senders;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
@@ -127,6 +128,9 @@ impl Group {
             // Whom this device may add was judged when each package came.
             self.claims = super::Claims::default();
         }
+        if !change.reseated.is_empty() {
+            self.evidence = None;
+        }
         self.departing.retain(|device| verdict.next.contains(*device));
         match &mut self.standing {
             _ if change.reseated.binary_search(&me).is_ok() => {
@@ -159,6 +163,7 @@ impl Group {
                         self.watch(verdict.next.clone(), record.number, GapCause::Restored, cx);
                     }
                     Err(_) => {
+                        self.evidence = Some(Evidence::new(epoch, cx));
                         self.watch(verdict.next.clone(), record.number, GapCause::Unreadable, cx)
                     }
                 }

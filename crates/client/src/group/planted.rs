@@ -14,6 +14,7 @@ impl Group {
             epoch: offered.epoch + 1,
             commit: offered.commit,
             proposals: offered.proposals,
+            signature: offered.signature,
             ..CommitBody::default()
         };
         let (number, time_ms) = (self.feed.cursor, cx.device.log_ms());

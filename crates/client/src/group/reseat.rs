@@ -2,11 +2,15 @@
 //!
 //! One member removes every other leaf and adds it again, in one commit whose Welcome travels in
 //! its record. Seats, sequence numbers and the policy carry on.
+//!
+//! That puts every leaf under a last-resort key, whose secret is kept for months. So a device does
+//! it only with [`Evidence`] of its own, and never on the relay's word.
 
 use bytes::Bytes;
 use hawser_mls::{CommitRequest, Extensions, KeyPackage, Proposal, hash};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{Certificate, CommitBody, Message, Record, Turn};
+use serde::{Deserialize, Serialize};
 
 use super::content::NAME_EXTENSION;
 use super::draft::{Draft, Pass};
@@ -20,6 +24,30 @@ use crate::shelf::Shelf;
 
 /// One package that expired on the way to the relay would have the whole commit refused.
 const MARGIN_MS: u64 = 10 * 60 * 1000;
+
+/// How long evidence is acted on, by the device's own clock. Recovery takes seconds, and a relay
+/// must not be able to save a reseat for a moment of its choosing.
+const EVIDENCE_MS: u64 = 60 * 60 * 1000;
+
+/// That this device could not use a commit, though it had the keys to and a member had signed every
+/// byte. It justifies one reseat, by anyone.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Evidence {
+    /// The epoch that the commit began.
+    epoch: u64,
+    found_ms: u64,
+}
+
+impl Evidence {
+    pub(super) fn new(epoch: u64, cx: &Scope) -> Self {
+        Self { epoch, found_ms: cx.device.now_ms }
+    }
+
+    /// The epoch that could not be entered, unless that was too long ago.
+    pub(super) fn epoch(self, cx: &Scope) -> Option<u64> {
+        (cx.device.now_ms.abs_diff(self.found_ms) < EVIDENCE_MS).then_some(self.epoch)
+    }
+}
 
 impl Member {
     /// Answers a Turn that holds the other members' key packages.
@@ -54,7 +82,8 @@ impl Member {
             unfit.dedup();
             unfit.into_iter().rev().for_each(|pair| drop(pairs.swap_remove(pair)));
         };
-        let draft = Draft::check(built, Vec::new(), &self.roster, cx).map_err(|_| Pass::Idle)?;
+        let draft =
+            Draft::check(built, Vec::new(), true, &self.roster, cx).map_err(|_| Pass::Idle)?;
         draft.offer(hash(&[b"reseat"]), Vec::new(), turn, offers, cx);
         offers.commit.iter().for_each(|offer| offer.send(cx));
         Ok(())
@@ -84,11 +113,17 @@ impl Group {
     ) {
         let roster = verdict.next.clone();
         // A device that has lost count of its messages, or may have a twin, still has to rejoin.
-        if matches!(self.standing, Standing::Watching { unreadable: None, .. }) {
+        if matches!(self.standing, Standing::Watching { unreadable: false, .. }) {
             return self.watch_commit(record, verdict, cx);
         }
         let Some((member, name)) = open_welcome(&body.welcome, &roster, record.time_ms, shelf, cx)
         else {
+            // The relay chose the package, and could have chosen one whose secret is long gone.
+            let added = verdict.commit.added().iter();
+            let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
+            if own.any(|own| shelf.secrets().any(|(_, held)| held.reference() == own.key_package)) {
+                self.evidence = Some(Evidence::new(roster.epoch(), cx));
+            }
             return self.watch(roster, record.number, unopened(record.time_ms, cx), cx);
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);

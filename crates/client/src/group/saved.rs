@@ -10,6 +10,7 @@ use super::feed::Feed;
 use super::member::{Footing, Member};
 use super::offers::Offers;
 use super::outbox::Counters;
+use super::reseat::Evidence;
 use super::{Group, Standing};
 use crate::context::Scope;
 use crate::roster::Roster;
@@ -25,6 +26,7 @@ struct Header {
     counters: Counters,
     last_wish: WishId,
     departing: BTreeSet<DeviceId>,
+    evidence: Option<Evidence>,
     standing: SavedStanding,
 }
 
@@ -32,7 +34,7 @@ struct Header {
 enum SavedStanding {
     Invited,
     Member(Footing),
-    Watching { blind: bool, unreadable: Option<u64> },
+    Watching { blind: bool, unreadable: bool },
     Lost { epoch: u64 },
     Removed,
 }
@@ -71,14 +73,24 @@ impl Group {
     /// The group with these parts, which must be in order.
     pub(crate) fn load(parts: &[(Part, &[u8])], cx: &mut Scope) -> Result<Self, LoadError> {
         let [(Part::Header, header), parts @ ..] = parts else { return Err(LoadError::Damaged) };
-        let Header { name, cursor, read_ms, current_ms, counters, last_wish, departing, standing } =
-            decode(header)?;
+        let Header {
+            name,
+            cursor,
+            read_ms,
+            current_ms,
+            counters,
+            last_wish,
+            departing,
+            evidence,
+            standing,
+        } = decode(header)?;
         let mut group = Self {
             name,
             feed: Feed::at(cursor),
             read_ms,
             current_ms,
             departing,
+            evidence,
             ..Self::default()
         };
         (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
@@ -132,6 +144,7 @@ impl Group {
             counters: self.outbox.counters,
             last_wish: self.wishes.last_id,
             departing: self.departing.clone(),
+            evidence: self.evidence,
             standing,
         }
     }

@@ -131,7 +131,7 @@ impl Group {
         self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
         self.read_ms = entry.time_ms;
         if lost {
-            return self.stand(Standing::Watching { roster, blind: true, unreadable: None }, cx);
+            return self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
         }
         self.outbox.renumber(0, cx);
         let Some((member, name)) = open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
@@ -146,7 +146,7 @@ impl Group {
 
     /// The keys are of no more use from this record on, so the device will rejoin.
     pub(super) fn watch(&mut self, roster: Roster, from: u64, cause: GapCause, cx: &mut Scope) {
-        let unreadable = (cause == GapCause::Unreadable).then(|| roster.epoch());
+        let unreadable = cause == GapCause::Unreadable;
         self.stand(Standing::Watching { roster, blind: false, unreadable }, cx);
         cx.event(GroupEvent::Gap { from, cause });
     }
@@ -163,9 +163,11 @@ impl Group {
                 member.announce(record.number, record.time_ms, via, cx);
                 Standing::Member(Box::new(member))
             }
-            None => {
-                Standing::Watching { roster, blind: self.is_blind(), unreadable: self.unreadable() }
-            }
+            None => Standing::Watching {
+                roster,
+                blind: self.is_blind(),
+                unreadable: self.is_unreadable(),
+            },
         };
         self.stand(standing, cx);
     }
@@ -193,8 +195,8 @@ impl Group {
         matches!(self.standing, Standing::Lost { .. } | Standing::Watching { blind: true, .. })
     }
 
-    pub(super) fn unreadable(&self) -> Option<u64> {
-        if let Standing::Watching { unreadable, .. } = self.standing { unreadable } else { None }
+    fn is_unreadable(&self) -> bool {
+        matches!(self.standing, Standing::Watching { unreadable: true, .. })
     }
 
     fn restart_at(&mut self, cursor: u64) {

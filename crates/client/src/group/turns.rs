@@ -95,6 +95,7 @@ impl Group {
             let answer = match turn.reseat.is_empty() {
                 _ if !self.is_warranted(&turn.remove, &turn.warrants, cx) => Err(Pass::Unwarranted),
                 true => member.commit(&self.name, &agenda, &turn, &mut self.offers, cx),
+                false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
                 false => member.reseat(&self.name, &turn, &mut self.offers, cx),
             };
             match answer {
@@ -171,7 +172,7 @@ impl Group {
     }
 
     fn rejoin(&mut self, cx: &mut Scope) {
-        let Standing::Watching { roster, blind, unreadable } = &mut self.standing else { return };
+        let Standing::Watching { roster, blind, .. } = &mut self.standing else { return };
         if let (_, Some(turn)) = self.turns.invitations(roster.epoch()) {
             match external_commit(roster, &turn, &mut self.offers, cx) {
                 Ok(()) if std::mem::take(blind) => {
@@ -190,7 +191,8 @@ impl Group {
                 Err(_) => pass(cx),
             }
         }
-        let agenda = Agenda { unreadable: *unreadable, ..Agenda::default() };
+        let agenda =
+            Agenda { unreadable: self.evidence.and_then(|it| it.epoch(cx)), ..Agenda::default() };
         self.turns.ask(Need::Rejoin, &agenda, Vec::new(), roster.epoch(), cx);
     }
 }

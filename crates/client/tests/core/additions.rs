@@ -216,6 +216,8 @@ fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_wis
 /// not add the outsider. The relay kept its Addition.
 fn taken_back() -> (World, GroupId, Newcomer, Bytes) {
     let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    // Phone 0 has grounds for a reseat, which the relay keeps for later.
+    crate::poison::poison_unreported(&mut world, 0, group);
     world.intercept = Box::new(|request| {
         let denial = Reason::NoKeyPackage.because("it has published none");
         matches!(request.kind, Some(Kind::Claim(_))).then(|| vec![request.about().refuse(denial)])
@@ -238,8 +240,10 @@ fn a_reseat_with_the_askers_old_leaf_revives_no_addition() {
     let (mut numbers, time_ms) = (world.relay.records(group).len() as u64.., world.now_ms);
     world.intercept = Box::new(move |request| match &request.kind {
         Some(Kind::Ask(_)) => Some(vec![turns.pop()?.into()]),
-        Some(Kind::Commit(Commit { commit, .. })) => {
-            let body = Body::Commit(CommitBody { commit: commit.clone(), ..CommitBody::default() });
+        Some(Kind::Commit(commit)) => {
+            let Commit { commit, welcome, signature, .. } = commit.clone();
+            let body =
+                Body::Commit(CommitBody { commit, welcome, signature, ..CommitBody::default() });
             Some(vec![Record { group, number: numbers.next()?, time_ms, body: Some(body) }.into()])
         }
         _ => None,
@@ -247,6 +251,7 @@ fn a_reseat_with_the_askers_old_leaf_revives_no_addition() {
     world.grant(0, group, Wish::Rotate);
     world.grant(0, group, Wish::Rotate);
     assert_eq!(world.view(0, group).epoch(), Some(epoch + 2));
+    assert!(world.phones[0].events(group).any(crate::poison::is_reseat));
     assert_eq!(world.view(0, group).members().len(), 2);
 }
 

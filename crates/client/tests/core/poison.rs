@@ -1,8 +1,11 @@
 //! A commit that the relay cannot fault and members cannot read costs a gap, not the group.
 
-use hawser_client::{GapCause, GroupEvent, Status, Wish};
+use bytes::Bytes;
+use hawser_client::{GapCause, GroupEvent, Lie, Status, Via, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{CommitBody, notice, record::Body, request};
+use hawser_protocol::wire::{
+    Commit, CommitBody, Need, Record, Request, Turn, notice, record::Body, request,
+};
 
 use crate::world::World;
 
@@ -23,7 +26,7 @@ fn had_gap(world: &World, phone: usize, group: GroupId) -> bool {
 }
 
 /// The last byte is the membership tag's, which only members can check.
-fn spoil(commit: &mut bytes::Bytes) {
+fn spoil(commit: &mut Bytes) {
     let mut bytes = commit.to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     *commit = bytes.into();
@@ -31,12 +34,13 @@ fn spoil(commit: &mut bytes::Bytes) {
 
 /// The phone commits a rotation that nobody can read.
 fn poison(world: &mut World, phone: usize, group: GroupId) {
-    let epoch = world.view(phone, group).epoch();
+    let (epoch, key) = (world.view(phone, group).epoch(), world.key(phone));
     world.intercept = Box::new(move |request| {
         if let Some(request::Kind::Commit(commit)) = &mut request.kind
             && Some(commit.epoch) == epoch
         {
             spoil(&mut commit.commit);
+            *commit = commit.clone().signed(&key);
         }
         None
     });
@@ -45,18 +49,222 @@ fn poison(world: &mut World, phone: usize, group: GroupId) {
 
 /// The phone alone finds the next commit unreadable, as if it lied or its path secret were bad.
 fn poison_for(world: &mut World, victim: usize, group: GroupId) {
-    let epoch = world.view(0, group).epoch().unwrap() + 1;
+    spoil_next_for(world, victim, group);
+    world.grant(0, group, Wish::Rotate);
+    world.settle();
+}
+
+fn spoil_next_for(world: &mut World, victim: usize, group: GroupId) {
+    let (epoch, key) = (world.view(0, group).epoch().unwrap() + 1, world.key(0));
     world.tamper = Box::new(move |phone, mut notice| {
         if let Some(notice::Kind::Record(record)) = &mut notice.kind
             && let Some(Body::Commit(body)) = &mut record.body
             && (phone, body.epoch) == (victim, epoch)
         {
             spoil(&mut body.commit);
+            *body = body.clone().signed(&key);
         }
         vec![notice]
     });
-    world.grant(0, group, Wish::Rotate);
+}
+
+/// The same, but the relay never hears the report, so the victim rejoins and is not asked to reseat.
+pub(crate) fn poison_unreported(world: &mut World, victim: usize, group: GroupId) {
+    world.intercept = Box::new(|request| {
+        if let Some(request::Kind::Ask(ask)) = &mut request.kind {
+            ask.unreadable = 0;
+        }
+        None
+    });
+    poison_for(world, victim, group);
+    world.intercept = Box::new(|_| None);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+}
+
+pub(crate) fn is_reseat(event: &GroupEvent) -> bool {
+    let reseats = |via: &Via| matches!(via, Via::Commit(change) if !change.reseated.is_empty());
+    matches!(event, GroupEvent::Entered(entered) if reseats(&entered.via))
+}
+
+/// The last-resort key package that each phone but one first published.
+fn last_resorts(world: &World, but: usize) -> Vec<Bytes> {
+    let stocked = |(phone, request): &(usize, Request)| match &request.kind {
+        Some(request::Kind::Stock(it)) if *phone != but => Some(it.last_resort.clone()),
+        _ => None,
+    };
+    world.requests.iter().filter_map(stocked).filter(|package| !package.is_empty()).collect()
+}
+
+/// Whether a phone offers any commit when a lying relay invites it to reseat the others.
+fn obeys_an_order_to_reseat(world: &mut World, phone: usize, group: GroupId) -> bool {
+    let (epoch, reseat) = (world.view(phone, group).epoch().unwrap(), last_resorts(world, phone));
+    let turn = Turn { group, epoch, reseat, ..Turn::default() };
+    world.tamper = Box::new(move |to, notice| match to == phone {
+        true => vec![notice, turn.clone().into()],
+        false => vec![notice],
+    });
+    let before = world.requests.len();
+    world.send(2, group, "anything");
+    world.run(200);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.requests[before..].iter().any(|(_, it)| matches!(it.kind, Some(request::Kind::Commit(_))))
+}
+
+#[test]
+fn a_device_reseats_only_a_group_that_it_has_seen_poisoned() {
+    let (mut world, group) = World::with_group(4);
+    (1..4).for_each(|phone| _ = world.grant(phone, group, Wish::Rotate));
+    assert!(!obeys_an_order_to_reseat(&mut world, 1, group), "a healthy device signed a reseat");
+    poison_unreported(&mut world, 1, group);
+    assert!(obeys_an_order_to_reseat(&mut world, 1, group));
+}
+
+#[test]
+fn evidence_of_poison_outlasts_a_restart_but_not_a_reseat_nor_an_hour() {
+    let (mut world, group) = World::with_group(4);
+    poison_unreported(&mut world, 1, group);
+    world.crash(1);
     world.settle();
+    assert!(obeys_an_order_to_reseat(&mut world, 1, group));
+    world.run(3_600_000);
+    assert!(!obeys_an_order_to_reseat(&mut world, 1, group));
+
+    poison_unreported(&mut world, 1, group);
+    poison_for(&mut world, 3, group);
+    assert_eq!(reseats(&world, group), 1);
+    for phone in [1, 3] {
+        assert!(!obeys_an_order_to_reseat(&mut world, phone, group));
+    }
+}
+
+#[test]
+fn a_tag_that_the_relay_spoils_is_an_alarm_and_costs_no_keys() {
+    // The membership tag ends the commit, and the confirmation tag comes just before it.
+    for from_end in [1, 40] {
+        let (mut world, group) = World::with_group(4);
+        let mut lied = false;
+        world.tamper = Box::new(move |phone, mut notice| {
+            if let (1, Some(notice::Kind::Record(record))) = (phone, &mut notice.kind)
+                && let Some(Body::Commit(body)) = &mut record.body
+                && !std::mem::replace(&mut lied, true)
+            {
+                let mut bytes = body.commit.to_vec();
+                bytes[body.commit.len() - from_end] ^= 1;
+                body.commit = bytes.into();
+            }
+            vec![notice]
+        });
+        world.grant(0, group, Wish::Rotate);
+        let alarm =
+            |it: &GroupEvent| matches!(it, GroupEvent::Alarm { lie: Lie::BadCommit(_), .. });
+        assert!(world.phones[1].events(group).any(alarm));
+        assert_eq!((had_gap(&world, 1, group), reseats(&world, group)), (false, 0));
+        assert!(!obeys_an_order_to_reseat(&mut world, 1, group));
+        world.verify_agreement(group);
+    }
+}
+
+#[test]
+fn a_welcome_that_the_relay_spoils_is_no_ground_for_a_reseat() {
+    let (mut world, group) = World::with_group(3);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(notice::Kind::Entry(entry)) = &mut notice.kind {
+            spoil(&mut entry.welcome);
+        }
+        vec![notice]
+    });
+    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    assert_eq!((had_gap(&world, newcomer, group), reseats(&world, group)), (true, 0));
+    assert!(!obeys_an_order_to_reseat(&mut world, newcomer, group));
+    world.verify_agreement(group);
+}
+
+#[test]
+fn a_reseat_whose_welcome_its_author_spoils_is_ground_for_another() {
+    let (mut world, group) = World::with_group(8);
+    let key = world.key(1);
+    world.intercept = Box::new(move |request| {
+        if let Some(request::Kind::Commit(it)) = &mut request.kind
+            && !it.welcome.is_empty()
+            && it.is_signed_by(key.public_key().as_bytes(), true)
+        {
+            spoil(&mut it.welcome);
+            let (commit, welcome) = (it.commit.clone(), it.welcome.clone());
+            it.signature =
+                CommitBody { commit, welcome, ..CommitBody::default() }.signed(&key).signature;
+        }
+        None
+    });
+    world.go_offline(7);
+    poison_for(&mut world, 1, group);
+    assert_eq!(reseats(&world, group), 2);
+    world.send(2, group, "after");
+    world.go_online(7);
+    world.settle();
+    assert_eq!(world.phones[7].heard(group), ["after"]);
+}
+
+/// Each phone's first one-time package has been used to join, so its secret is gone.
+fn spent_packages(world: &World, but: usize) -> Vec<Bytes> {
+    let first = |phone| {
+        world.requests.iter().find_map(|(from, request)| match &request.kind {
+            Some(request::Kind::Stock(it)) if *from == phone => it.one_time.first().cloned(),
+            _ => None,
+        })
+    };
+    (1..world.phones.len()).filter(|phone| *phone != but).filter_map(first).collect()
+}
+
+fn swap_the_packages_of_reseats(world: &mut World, packages: Vec<Bytes>) {
+    let mut earlier = std::mem::replace(&mut world.tamper, Box::new(|_, notice| vec![notice]));
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind
+            && !turn.reseat.is_empty()
+        {
+            turn.reseat.clone_from(&packages);
+        }
+        earlier(phone, notice)
+    });
+}
+
+#[test]
+fn the_relay_refuses_a_reseat_by_other_packages_than_it_offered() {
+    let (mut world, group) = World::with_group(4);
+    (1..4).for_each(|phone| _ = world.grant(phone, group, Wish::Rotate));
+    let packages = spent_packages(&world, 1);
+    spoil_next_for(&mut world, 1, group);
+    swap_the_packages_of_reseats(&mut world, packages);
+    world.grant(0, group, Wish::Rotate);
+    let refused = |it: &GroupEvent| matches!(it, GroupEvent::CommitRefused { .. });
+    assert!(world.phones[1].first_shown(refused).is_some());
+    assert_eq!(reseats(&world, group), 0);
+}
+
+#[test]
+fn a_reseat_by_a_package_whose_secret_is_gone_is_no_ground_for_another() {
+    let (mut world, group) = World::with_group(4);
+    (1..4).for_each(|phone| _ = world.grant(phone, group, Wish::Rotate));
+    poison_unreported(&mut world, 1, group);
+    let (epoch, reseat) = (world.view(1, group).epoch().unwrap(), spent_packages(&world, 1));
+    world.tell(1, Turn { group, epoch, reseat, ..Turn::default() });
+    world.run(100);
+    let signed = world.requests.iter().rev().find_map(|(_, request)| match request.kind.clone() {
+        Some(request::Kind::Commit(Commit { commit, welcome, signature, .. })) => {
+            Some(CommitBody { commit, welcome, signature, ..CommitBody::default() })
+        }
+        _ => None,
+    });
+    let (number, before) = (world.view(3, group).cursor(), world.requests.len());
+    world.tell(3, Record { group, number, time_ms: world.now_ms, body: signed.map(Body::Commit) });
+    world.run(100);
+    assert!(had_gap(&world, 3, group));
+    let reports = world.requests[before..].iter().filter_map(|(_, it)| match &it.kind {
+        Some(request::Kind::Ask(ask)) if ask.need() == Need::Rejoin => Some(ask.unreadable),
+        _ => None,
+    });
+    assert_eq!(reports.max(), Some(0));
 }
 
 #[test]

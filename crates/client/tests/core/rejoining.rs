@@ -145,7 +145,8 @@ fn an_unreadable_welcome_leads_to_a_rejoin() {
 fn a_commit_that_only_members_can_fault_leads_to_a_rejoin() {
     let (mut world, group) = World::with_group(3);
     // The last byte is the membership tag's.
-    world.tamper = Box::new(|phone, mut notice| {
+    let key = world.key(0);
+    world.tamper = Box::new(move |phone, mut notice| {
         if let (1, Some(Kind::Record(record))) = (phone, &mut notice.kind)
             && let Some(hawser_protocol::wire::record::Body::Commit(body)) = &mut record.body
             && body.epoch == 2
@@ -153,6 +154,7 @@ fn a_commit_that_only_members_can_fault_leads_to_a_rejoin() {
             let mut bytes = body.commit.to_vec();
             *bytes.last_mut().unwrap() ^= 1;
             body.commit = bytes.into();
+            *body = body.clone().signed(&key);
         }
         vec![notice]
     });

@@ -54,6 +54,7 @@ impl Poison {
         let flaw = match self.spoil {
             Spoil::MembershipTag => {
                 flip_last_bit(&mut commit.commit)?;
+                *commit = commit.clone().signed(key);
                 Flaw::Tag
             }
             Spoil::ConfirmationTag => Flaw::Tag,

@@ -163,7 +163,9 @@ impl Desk {
             + RESEAT_OPERATIONS * turn.reseat.len();
         let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
         let (remove, reseat) = (turn.remove.clone(), task == Task::Reseat);
-        let grant = Grant { remove, repair: turn.repair, reseat, optional: task == Task::Add };
+        let packages = turn.reseat.clone();
+        let grant =
+            Grant { remove, repair: turn.repair, reseat, packages, optional: task == Task::Add };
         turn.lease_ms = self.turns.lease(holder, grant, usual, now).as_millis() as u32;
         turn
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use hawser_mls::{Extension, GroupInfo, Member, PublicGroup, ValidatedCommit, Welcome};
+use hawser_mls::{Extension, GroupInfo, KeyPackage, Member, PublicGroup, ValidatedCommit, Welcome};
 use hawser_protocol::limits::{
     GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, LEAF_OVERHEAD_BYTES, TREE_BYTES,
 };
@@ -68,6 +68,14 @@ pub(super) fn commit(
     public.verify_group_info(&rejoinable(group_info)?)?;
     // Members that are reseated find their Welcome in the record itself.
     let welcomes = welcomes(&commit, welcome)?.filter(|_| change.reseated.is_empty());
+    // The leader goes on to refuse a reseat that it did not invite.
+    let reseats = offer.grant.reseat && !change.reseated.is_empty();
+    if !offer.commit.is_signed_by(commit.committer().node().signature_key(), reseats) {
+        return Err(Reason::Invalid.because("the committer has not signed these exact bytes"));
+    }
+    if reseats {
+        check_packages(&commit, &offer.grant.packages)?;
+    }
     Ok(Verdict {
         change,
         certificates: certificates(commit.added().iter().map(|added| &added.member)),
@@ -75,6 +83,17 @@ pub(super) fn commit(
         exported: offer.checkpoint.then(|| public.to_checkpoint().into()),
         public,
     })
+}
+
+/// A member that is reseated by a package whose secret it no longer has cannot tell who is at
+/// fault, and so would not reseat the others in turn.
+fn check_packages(commit: &ValidatedCommit, offered: &[Bytes]) -> Result<(), Denial> {
+    let reference = |package: &Bytes| Some(KeyPackage::from_bytes(package).ok()?.reference());
+    let offered: HashSet<_> = offered.iter().filter_map(reference).collect();
+    match commit.added().iter().all(|added| offered.contains(&added.key_package)) {
+        true => Ok(()),
+        false => Err(Reason::Invalid.because("a reseat may use only the key packages of its turn")),
+    }
 }
 
 pub(super) fn creation(

@@ -73,7 +73,7 @@ impl Sequencer {
 
     fn accept(&mut self, offer: Offer, verdict: Verdict) -> Result<(), Denial> {
         let Offer {
-            commit: Commit { group, epoch, commit, proposals, welcome, group_info },
+            commit: Commit { group, epoch, commit, proposals, welcome, group_info, signature },
             grant,
             ..
         } = offer;
@@ -103,8 +103,17 @@ impl Sequencer {
         let (added, removed) = (change.added.clone(), change.removed.clone());
         let (committer, epoch) = (change.committer, epoch + 1);
         let welcome = if change.reseated.is_empty() { Bytes::new() } else { welcome };
-        let body =
-            CommitBody { committer, epoch, commit, proposals, added, removed, repair, welcome };
+        let body = CommitBody {
+            committer,
+            epoch,
+            commit,
+            proposals,
+            added,
+            removed,
+            repair,
+            welcome,
+            signature,
+        };
         self.append(group, Body::Commit(body), Some(Box::new(transition)))?;
         let tree = Arc::new(Tree::new(public, start));
         self.desk(group)?.proposed = Some(Proposed { tree, change: Some(change), repair_bytes });

@@ -30,11 +30,15 @@ fn a_commit_comes_with_all_that_is_needed_to_use_it() {
     let (good, other) = (dock.build(0, vec![add]), dock.build(0, vec![]));
     let mut flipped = good.commit.to_vec();
     flipped[200] ^= 1;
+    let mut retagged = good.commit.to_vec();
+    *retagged.last_mut().unwrap() ^= 1;
     let records = dock.node.records.len();
     for (sender, bad) in [
         (0, Commit { commit: flipped.into(), ..good.clone() }),
         (0, Commit { welcome: Default::default(), ..good.clone() }),
         (0, Commit { group_info: other.group_info, ..good.clone() }),
+        (0, Commit { signature: other.signature, ..good.clone() }),
+        (0, Commit { commit: retagged.into(), ..good.clone() }),
         (1, good.clone()),
     ] {
         assert!(dock.refusal(sender, bad).is_some_and(Reason::is_final));
@@ -105,5 +109,5 @@ fn external_commit(dock: &mut Dock, phone: usize, entry: &Entry) -> Commit {
     let info = GroupInfo::from_bytes(&entry.group_info).unwrap();
     let public = PublicGroup::new(&info, Some(&entry.tree), trust).unwrap();
     let built = Group::external_commit(&public, &info, &identity.mls(), b"", now, trust, rng);
-    upload(&built.unwrap(), entry.epoch, vec![])
+    upload(&built.unwrap(), entry.epoch, vec![]).signed(identity.key())
 }

@@ -95,7 +95,8 @@ impl Phone {
         let group = self.group.as_ref().expect("a member");
         let epoch = group.epoch().0;
         let built = group.commit(request, unix_time(time_ms), &self.trust, &mut self.rng).unwrap();
-        let commit = upload(&built, epoch, turn.proposals.clone());
+        let cited = built.used.iter().map(|at| turn.proposals[*at].clone()).collect();
+        let commit = upload(&built, epoch, cited).signed(self.identity.key());
         self.commits.push(built.pending);
         commit
     }
@@ -133,5 +134,6 @@ pub(crate) fn upload(built: &BuiltCommit, epoch: u64, proposals: Vec<Bytes>) -> 
         proposals,
         welcome: built.welcome.clone().unwrap_or_default().into(),
         group_info: built.group_info.clone().into(),
+        signature: Bytes::new(),
     }
 }

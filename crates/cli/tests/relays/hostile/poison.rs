@@ -140,17 +140,20 @@ fn a_bad_group_info_costs_everyone_a_gap_once_it_is_used() {
 fn false_reports_evict_nobody_and_cause_one_reseat_however_often_they_are_made() {
     let mut quay = quay();
     for (round, liar) in [0, 0, 1, 0, 1].into_iter().enumerate() {
-        // It spoils its own copy of the next commit, and so reports that in all sincerity.
+        // Its copy of the next commit is spoilt and signed, and so it reports that in all sincerity.
+        let committer = quay.handsets[2].identity.clone();
         let (mut spoilt, gaps) = (false, quay.gaps(liar).len());
         quay.handsets[liar].tamper = Box::new(move |mut notice| {
             if let Kind::Record(record) = &mut notice
                 && let Some(Body::Commit(body)) = &mut record.body
                 && body.welcome.is_empty()
+                && body.committer == committer.device()
                 && !std::mem::replace(&mut spoilt, true)
             {
                 let mut commit = body.commit.to_vec();
                 *commit.last_mut().unwrap() ^= 1;
                 body.commit = commit.into();
+                *body = body.clone().signed(committer.key());
             }
             vec![notice]
         });

@@ -143,6 +143,12 @@ impl World {
         self.phones[phone].device.id()
     }
 
+    /// A phone's signing key, from its disk, for a test that plays that member.
+    pub(crate) fn key(&self, phone: usize) -> SigningKey {
+        let (seed, _) = postcard::take_from_bytes(&self.phones[phone].disk[&vec![1]]).unwrap();
+        SigningKey::from_bytes(seed).unwrap()
+    }
+
     pub(crate) fn view(&self, phone: usize, group: GroupId) -> GroupView<'_> {
         self.phones[phone].device.group(group).unwrap()
     }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use hawser_client::{Action, Device, Event, GroupEvent, LinkId};
 use hawser_protocol::About;
 use hawser_protocol::wire::{
-    DeviceFrame, Message, Reason, Referral, RelayFrame, Resumed, Stalled, Subject, request::Kind,
+    DeviceFrame, Message, Notice, Reason, Referral, RelayFrame, Resumed, Stalled, Subject,
+    request::Kind,
 };
 
 use super::World;
@@ -67,9 +68,14 @@ impl World {
     /// Has a phone's relay advise it to move to this node.
     pub(crate) fn refer(&mut self, index: usize, node: usize) {
         let relay = self.federation.relays[node].name.clone();
+        self.tell(index, Referral { relay });
+    }
+
+    /// Has a phone's relay send it a notice.
+    pub(crate) fn tell(&mut self, index: usize, notice: impl Into<Notice> + Clone) {
         let open = self.links.iter().filter(|(_, link)| link.phone == index);
         for session in open.map(|(session, _)| *session).collect::<Vec<_>>() {
-            self.relay.tell(session, Referral { relay: relay.clone() });
+            self.relay.tell(session, notice.clone());
         }
         self.flush();
     }
