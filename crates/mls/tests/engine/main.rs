@@ -4,5 +4,6 @@ mod crew;
 mod dealing;
 mod history;
 mod messages;
+mod outsider;
 mod saving;
 mod staging;
