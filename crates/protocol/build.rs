@@ -16,8 +16,17 @@ const NEVER_OPTIONAL: [&str; 8] = [
     ".hawser.v1.Addition",
 ];
 /// These are also kept in relays' snapshots and devices' databases.
-const STORED: [&str; 8] =
-    ["DeviceId", "GroupId", "Policy", "Warrants", "Removal", "Revocation", "Federation", "Relay"];
+const STORED: [&str; 9] = [
+    "GroupName",
+    "DeviceId",
+    "GroupId",
+    "Policy",
+    "Warrants",
+    "Removal",
+    "Revocation",
+    "Federation",
+    "Relay",
+];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

@@ -19,6 +19,8 @@ export interface Overview {
 export interface Summary {
   id: string;
   name: string;
+  /** What whoever added this device calls the group, if no admin has signed that. */
+  unverifiedName: string | null;
   status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed";
   muted: boolean;
   unread: number;

@@ -12,6 +12,7 @@ mod draft;
 mod feed;
 mod log;
 mod member;
+mod name;
 mod newcomers;
 mod offers;
 mod outbox;
@@ -39,10 +40,11 @@ use crate::roster::Roster;
 use crate::wish::{Hold, Wish, WishId};
 use claims::Claims;
 pub(crate) use content::Content;
-pub use content::NAME_BYTES;
 use doubt::Known;
 use feed::Feed;
 use member::Member;
+pub use name::NAME_BYTES;
+use name::Name;
 use offers::Offers;
 use outbox::Outbox;
 use reseat::Evidence;
@@ -56,7 +58,7 @@ const NO_EPOCH: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(crate) struct Group {
-    name: String,
+    name: Name,
     standing: Standing,
     feed: Feed,
     /// The time of the last record that was read.

@@ -125,6 +125,12 @@ impl Roster {
         self.member(device).map(peer)
     }
 
+    /// Admins name a group, or anyone if it has none.
+    pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
+        self.policy.admins.is_empty()
+            || self.peer(device).is_some_and(|peer| self.policy.is_admin(&peer.person))
+    }
+
     pub(crate) fn peers(&self) -> impl Iterator<Item = Peer> {
         self.public.members().map(peer)
     }

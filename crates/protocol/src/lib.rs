@@ -17,6 +17,7 @@ mod id;
 mod identity;
 mod invitation;
 pub mod limits;
+mod name;
 mod payload;
 mod planted;
 mod policy;

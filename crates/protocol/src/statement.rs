@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 
-use crate::wire::{Addition, Certificate, Challenge, Grant, GroupId, Removal, Revocation};
+use crate::wire::{
+    Addition, Certificate, Challenge, Grant, GroupId, GroupName, Removal, Revocation,
+};
 
 /// The bytes under a signature.
 pub(crate) struct Statement {
@@ -54,6 +56,10 @@ impl Statement {
         cited.sort_unstable();
         let head = Self::new("hawser commit").fixed(&hash(&[commit])).fixed(&hash(&[welcome]));
         head.fixed(cited.as_flattened())
+    }
+
+    pub(crate) fn name(group: GroupId, name: &GroupName) -> Self {
+        Self::new("hawser name").fixed(&group.to_bytes()).sized(name.text.as_bytes())
     }
 
     pub(crate) fn revocation(revocation: &Revocation) -> Self {

@@ -43,6 +43,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
     json!({
         "id": group.id().to_string(),
         "name": group.name(),
+        "unverifiedName": group.unverified_name(),
         "status": group.status().name(),
         "muted": habits.muted,
         "unread": unread.count,

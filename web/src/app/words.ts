@@ -1,6 +1,6 @@
 // How things are put to people.
 
-import type { Enclosure, Message, Notice, People, Policy, Row } from "../model";
+import type { Enclosure, Message, Notice, People, Policy, Row, Summary } from "../model";
 
 const DAY_MS = 86_400_000;
 const clock = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
@@ -28,6 +28,9 @@ export const isPhoto = (file: Enclosure) => /^image\/(jpeg|png|gif)$/.test(file.
 /** A message's words, or else what it carries. */
 export const gist = ({ text, file }: Message) =>
   text || (file && (isPhoto(file) ? "Photo" : file.name));
+
+export const title = ({ name, unverifiedName }: Summary) =>
+  name || (unverifiedName ? `Name not verified: ${unverifiedName}` : "New group");
 
 export const sentence = (text: string) => `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 

@@ -2,7 +2,7 @@ import { ChevronLeft, Megaphone, ShieldAlert, ShieldCheck, UserX } from "lucide-
 import { useState } from "react";
 import { hasKeyboard, useArrival } from "../app/focus";
 import { isIn, may } from "../app/rights";
-import { count } from "../app/words";
+import { count, title } from "../app/words";
 import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
@@ -33,7 +33,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         <a className="title" href={`#/group/${group.id}/details`} title="Group details">
           <Avatar name={group.name} kind="group small" />
           <span className="lines">
-            <h1 {...useArrival(!hasKeyboard || !posting)}>{group.name || "New group"}</h1>
+            <h1 {...useArrival(!hasKeyboard || !posting)}>{title(group)}</h1>
             <small>{STATUS[group.status] ?? (group.topic || count(group.devices, "device"))}</small>
           </span>
         </a>

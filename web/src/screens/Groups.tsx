@@ -2,7 +2,7 @@ import { AtSign, BellOff, SearchX, ShieldAlert, SquarePen, Users } from "lucide-
 import { useState } from "react";
 import { useQuery } from "../app/device";
 import { useArrival } from "../app/focus";
-import { preview, when } from "../app/words";
+import { preview, title, when } from "../app/words";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
@@ -61,7 +61,7 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
       <Avatar name={name} kind="group" />
       <span className="lines">
         <span>
-          <strong>{name || "New group"}</strong>
+          <strong>{title(group)}</strong>
           {group.status === "unconfirmed" && (
             <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
           )}

@@ -53,7 +53,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     }
     let (group, client) = (args.which.find(session).await?, &session.client);
     let look = |it: hawser_client::GroupView| {
-        (text::line(it.name()), it.unsent().map(|(id, _)| (Errand::Message(id), "")).collect())
+        (text::title(it), it.unsent().map(|(id, _)| (Errand::Message(id), "")).collect())
     };
     client.conversation(group).await?;
     let mut reader = client.follow(Some(group), read::back(client, group, HISTORY).await?);
@@ -87,7 +87,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             next = alerts.next() => {
                 let (there, alert) = next?;
                 if there != group {
-                    let name = session.view(there, |it| it.name().to_owned()).await?;
+                    let name = session.view(there, text::title).await?;
                     chat.show(format!("      {}", habits::line(&name, &alert)))?;
                 }
                 if there != group || alert.mention {

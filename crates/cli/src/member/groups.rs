@@ -52,7 +52,8 @@ fn matching(device: &Device, wanted: &str) -> Vec<GroupId> {
         return device.group(id).iter().map(GroupView::id).collect();
     }
     let fits = |group: &GroupView| {
-        (!wanted.is_empty() && group.name().to_lowercase() == wanted)
+        (!wanted.is_empty()
+            && group.unverified_name().unwrap_or(group.name()).to_lowercase() == wanted)
             || (wanted.len() >= 6 && group.id().to_string().starts_with(wanted))
     };
     device.groups().filter(fits).map(|group| group.id()).collect()
@@ -99,7 +100,7 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     let describe = |group: GroupView| {
         let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
         let (status, devices) = (group.status().name().into(), group.member_count());
-        let row = [line(group.name()), short(group.id()), status, devices.to_string(), epoch];
+        let row = [text::title(group), short(group.id()), status, devices.to_string(), epoch];
         (row, group.id(), shape::group(group))
     };
     let mut groups: Vec<_> =
@@ -134,7 +135,7 @@ pub(super) async fn show(group: GroupId, session: &Session) -> Result<()> {
 }
 
 pub(super) fn describe(group: GroupView) -> String {
-    let (name, topic) = (line(group.name()), line(group.topic()));
+    let (name, topic) = (text::title(group), line(group.topic()));
     let title = format!("{BOLD}{name}{BOLD:#} ({})\n{topic}", group.id()).trim_end().to_owned();
     let (Some(epoch), Some(policy)) = (group.epoch(), group.policy()) else {
         return format!("{title}\nThis device's status: {}.", group.status().name());

@@ -56,7 +56,7 @@ pub(super) async fn notify(session: &Session) -> Result<()> {
     let mut alerts = client.alerts(client.bookmark(TOLD).await?).await?;
     loop {
         let (group, alert) = alerts.next().await?;
-        let name = session.view(group, |it| it.name().to_owned()).await?;
+        let name = session.view(group, text::title).await?;
         let object = json!({
             "group": group.to_string(),
             "name": name,

@@ -25,6 +25,7 @@ pub(super) fn group(group: GroupView) -> Value {
     json!({
         "group": group.id().to_string(),
         "name": group.name(),
+        "unverified_name": group.unverified_name(),
         "topic": group.topic(),
         "status": group.status().name(),
         "epoch": group.epoch(),

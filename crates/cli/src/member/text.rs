@@ -7,7 +7,7 @@ use anstyle::{AnsiColor, Style};
 use hawser_client::Hold;
 use hawser_client::conversation::{Said, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{Label, Peer};
+use hawser_client::{GroupView, Label, Peer};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
 use indicatif::HumanBytes;
@@ -194,6 +194,12 @@ fn time(time_ms: u64) -> String {
         .map(|it| TimeZone::system().to_datetime(it));
     let today = then.date() == now.date();
     then.strftime(if today { "%H:%M" } else { "%Y-%m-%d %H:%M" }).to_string()
+}
+
+/// What to call a group.
+pub(super) fn title(group: GroupView) -> String {
+    let unverified = |name| format!("{} (name not verified)", line(name));
+    group.unverified_name().map_or_else(|| line(group.name()), unverified)
 }
 
 /// Why a message has not gone yet.

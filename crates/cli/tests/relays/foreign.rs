@@ -3,8 +3,8 @@
 //! It uses the schema's generated types, and none of Hawser's MLS, signatures, rules or client.
 
 use hawser_protocol::wire::{
-    Ask, Certificate, Commit, Enter, Follow, GroupId, Hello, Invitation, Message, Need, Payload,
-    Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
+    Ask, Certificate, Commit, Enter, Follow, GroupId, GroupName, Hello, Invitation, Message, Need,
+    Payload, Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
 };
 use mls_rs::client_builder::MlsConfig;
 use mls_rs::crypto::SignatureSecretKey;
@@ -155,7 +155,7 @@ impl<C: MlsConfig> Foreigner<C> {
         let id = certificate(keys.current_member_signing_identity().unwrap()).grant.invitation_key;
         let device = id[..16].try_into().unwrap();
         let member = Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None };
-        (member, String::from_utf8(name).unwrap())
+        (member, GroupName::decode(&name[..]).unwrap().text)
     }
 
     fn say(&mut self, body: &str) {

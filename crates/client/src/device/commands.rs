@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::rules::judge_group;
-use hawser_protocol::wire::{Federation, Invitation, Policy, Reason, Relay};
+use hawser_protocol::wire::{Federation, GroupName, Invitation, Policy, Reason, Relay};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Device;
@@ -75,7 +75,7 @@ impl Device {
             if !group.may_rename(cx.device.id) {
                 return Err(Reason::Forbidden.because("only admins may rename the group").into());
             }
-            group.send(Content::Name(name.into()), cx)
+            group.send(Content::Name(GroupName::new(cx.group, name, &cx.device.identity)), cx)
         })
     }
 

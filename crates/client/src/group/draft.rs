@@ -4,14 +4,14 @@
 //! out costs the group nothing. An invitation that is repeated gets the same bytes again.
 
 use bytes::Bytes;
-use hawser_mls::{BuiltCommit, CommitRequest, Error, Extensions, GroupInfo, Proposal, hash};
+use hawser_mls::{BuiltCommit, CommitRequest, Error, GroupInfo, Proposal, hash};
 use hawser_protocol::rules::{judge_proposal, unix_time};
 use hawser_protocol::wire::{Commit, CommitBody, Message, Need, Propose, Turn};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::Member;
 use super::agenda::Agenda;
-use super::content::NAME_EXTENSION;
+use super::name::Name;
 use super::offers::{Offer, Offers};
 use crate::context::Scope;
 use crate::event::Upload;
@@ -70,7 +70,7 @@ impl Member {
     /// Answers a Turn.
     pub(super) fn commit(
         &self,
-        name: &str,
+        name: &Name,
         agenda: &Agenda,
         turn: &Turn,
         offers: &mut Offers,
@@ -108,7 +108,7 @@ impl Member {
 
     fn build(
         &self,
-        name: &str,
+        name: &Name,
         agenda: &Agenda,
         turn: &Turn,
         cited: &[Bytes],
@@ -139,7 +139,7 @@ impl Member {
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
             authenticated_data: &warrants,
             skip_invalid_proposals: true,
-            welcome_extensions: Extensions::default().with(NAME_EXTENSION, name),
+            welcome_extensions: name.for_welcome(&self.roster, cx),
             ..CommitRequest::default()
         };
         #[cfg(feature = "dealer")]

@@ -11,6 +11,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
+use super::name::Name;
 use super::outbox::Echo;
 use super::reseat::Evidence;
 use super::senders::Senders;
@@ -89,20 +90,15 @@ impl Group {
                 cx.event(GroupEvent::Received(received));
             }
             Some(Content::Name(name)) if self.may_rename(sender) => {
-                self.name.clone_from(&name);
-                cx.event(GroupEvent::Renamed { by: sender, name });
+                cx.event(GroupEvent::Renamed { by: sender, name: name.text.clone() });
+                self.name = Name::verified(name);
             }
             _ => {}
         }
     }
 
-    /// Admins name a group, or anyone if it has none.
     pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
-        self.roster().is_none_or(|roster| {
-            let policy = roster.policy();
-            policy.admins.is_empty()
-                || roster.peer(device).is_some_and(|peer| policy.is_admin(&peer.person))
-        })
+        self.roster().is_none_or(|roster| roster.may_rename(device))
     }
 
     fn take_commit(

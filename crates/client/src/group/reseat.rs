@@ -7,13 +7,13 @@
 //! it only with [`Evidence`] of its own, and never on the relay's word.
 
 use bytes::Bytes;
-use hawser_mls::{CommitRequest, Extensions, KeyPackage, Proposal, hash};
+use hawser_mls::{CommitRequest, KeyPackage, Proposal, hash};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{Certificate, CommitBody, Message, Record, Turn};
 use serde::{Deserialize, Serialize};
 
-use super::content::NAME_EXTENSION;
 use super::draft::{Draft, Pass};
+use super::name::Name;
 use super::offers::Offers;
 use super::seat::{open_welcome, unopened};
 use super::{Group, Member, Standing};
@@ -53,7 +53,7 @@ impl Member {
     /// Answers a Turn that holds the other members' key packages.
     pub(super) fn reseat(
         &self,
-        name: &str,
+        name: &Name,
         turn: &Turn,
         offers: &mut Offers,
         cx: &mut Scope,
@@ -68,7 +68,7 @@ impl Member {
             let request = CommitRequest {
                 proposals: pairs.concat(),
                 skip_invalid_proposals: true,
-                welcome_extensions: Extensions::default().with(NAME_EXTENSION, name),
+                welcome_extensions: name.for_welcome(&self.roster, cx),
                 ..CommitRequest::default()
             };
             let (now, device) = (unix_time(cx.device.log_ms()), &mut *cx.device);
@@ -127,7 +127,7 @@ impl Group {
             return self.watch(roster, record.number, unopened(record.time_ms, cx), cx);
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
-        if self.name.is_empty() {
+        if self.name.text().is_empty() {
             self.name = name;
         }
         self.stand(Standing::Member(Box::new(member)), cx);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
 use super::member::{Footing, Member};
+use super::name::Name;
 use super::offers::Offers;
 use super::outbox::Counters;
 use super::reseat::Evidence;
@@ -19,7 +20,7 @@ use crate::wish::WishId;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    name: String,
+    name: Name,
     cursor: u64,
     read_ms: u64,
     current_ms: u64,

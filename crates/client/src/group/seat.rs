@@ -5,10 +5,10 @@ use std::sync::Arc;
 use hawser_mls::{TreeSource, Welcome};
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::RETENTION_MS;
-use hawser_protocol::wire::{Entry, Gap, Head, Reason, Record, Seat};
+use hawser_protocol::wire::{Entry, Gap, GroupName, Head, Reason, Record, Seat};
 
-use super::content::{NAME_EXTENSION, name_in};
 use super::doubt::Known;
+use super::name::Name;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
 use crate::event::{Failure, GapCause, GroupEvent, Lie, Via};
@@ -32,7 +32,8 @@ impl Group {
         }
         cx.touch(Part::Header);
         let (standing, read_ms) = (Standing::Member(Box::new(member)), cx.device.log_ms());
-        Self { name: name.into(), standing, read_ms, ..Self::default() }
+        let name = Name::verified(GroupName::new(cx.group, name, &cx.device.identity));
+        Self { name, standing, read_ms, ..Self::default() }
     }
 
     pub(crate) fn handle_head(&mut self, head: &Head) {
@@ -229,7 +230,7 @@ pub(super) fn open_welcome(
     time_ms: u64,
     shelf: &mut Shelf,
     cx: &mut Scope,
-) -> Option<(Member, String)> {
+) -> Option<(Member, Name)> {
     let welcome = Welcome::from_bytes(welcome).ok()?;
     let (key, tree) = (cx.device.identity.key(), TreeSource::Shared(roster.public()));
     let (number, (keys, info)) = shelf.secrets().find_map(|(number, package)| {
@@ -239,7 +240,7 @@ pub(super) fn open_welcome(
     })?;
     let pedigree = shelf.spend(number, cx.device);
     let member = Member::new(keys, roster.clone(), time_ms, pedigree, cx);
-    Some((member, info.extensions.get(NAME_EXTENSION).and_then(name_in).unwrap_or_default()))
+    Some((member, Name::from_welcome(&info.extensions, cx.group, roster)))
 }
 
 /// Why a Welcome of this time would not open. The relay may keep one a little past retention, but

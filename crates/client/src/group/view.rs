@@ -73,14 +73,21 @@ impl<'a> GroupView<'a> {
         self.id
     }
 
-    /// Its name, which the relay does not know. Empty until the device has joined.
+    /// Its name, which the relay does not know. Empty until the device has joined, and while it
+    /// has only an [unverified](Self::unverified_name) one.
     pub fn name(&self) -> &'a str {
-        Label::parse(&self.group.name).name
+        Label::parse(self.group.name.text()).name
+    }
+
+    /// What the member that added this device says that the group is called, if no present admin
+    /// has signed that. It may be true, as when the admin who chose it has left, or a deception.
+    pub fn unverified_name(&self) -> Option<&'a str> {
+        self.group.name.unverified_text().map(|text| Label::parse(text).name)
     }
 
     /// What it is for, which the relay does not know either. It may be empty.
     pub fn topic(&self) -> &'a str {
-        Label::parse(&self.group.name).topic
+        Label::parse(self.group.name.text()).topic
     }
 
     /// Where the device stands.

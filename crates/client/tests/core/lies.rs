@@ -220,6 +220,38 @@ fn a_tree_that_has_been_altered_is_not_joined() {
 }
 
 #[test]
+fn a_name_in_a_welcome_is_believed_only_if_an_admin_signed_it() {
+    let mut world = World::new(1);
+    let admins = vec!["p0".into()];
+    let group = world.form_group(3, Policy { admins, ..Policy::default() });
+    let [honest, deceived, next] = ["honest", "deceived", "next"].map(|it| world.enrol(it));
+    world.settle();
+    world.grant(1, group, Wish::Add(vec![world.id(honest)]));
+    assert_eq!(world.view(honest, group).name(), "dock 7");
+
+    // Phone 2 is no admin. Its owner edits the name in its store.
+    let mut disk = world.phones[2].disk.clone();
+    for value in disk.values_mut() {
+        if let Some(at) = value.windows(6).position(|it| it == b"dock 7") {
+            value[at..at + 6].copy_from_slice(b"payday");
+        }
+    }
+    world.phones[2].disk = disk;
+    world.crash(2);
+    world.grant(2, group, Wish::Add(vec![world.id(deceived)]));
+    world.grant(deceived, group, Wish::Add(vec![world.id(next)]));
+    for phone in [deceived, next] {
+        let view = world.view(phone, group);
+        assert_eq!((view.name(), view.unverified_name()), ("", Some("payday")));
+    }
+
+    world.phones[0].device.rename(group, "dock 8", world.now_ms).unwrap();
+    world.settle();
+    let view = world.view(next, group);
+    assert_eq!((view.name(), view.unverified_name()), ("dock 8", None));
+}
+
+#[test]
 fn no_proof_is_given_to_a_node_that_goes_by_another_name() {
     let mut world = World::new(1);
     world.tamper =
