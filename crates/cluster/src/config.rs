@@ -18,7 +18,8 @@ pub struct Config {
     /// The home region of each shard. The same on every node, and fixed for the cluster's life.
     pub homes: Vec<String>,
     /// One in this many of a region's nodes leads its shards. Fewer leaders send fewer frames, and
-    /// each sends more bytes. Nodes that disagree on this pass shards back and forth.
+    /// each sends more bytes. Nodes that disagree on this log a warning, and all go
+    /// by the least value.
     pub nodes_per_leader: NonZeroU8,
     /// Whether to found a cluster on finding that every one of `nodes` has an empty disk.
     /// Turn it off once the cluster has grown, or `nodes` may be a minority that founds another.

@@ -1,6 +1,7 @@
 //! What all of a node's shards share: clocks, peers, the list of nodes, and the queues of output.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZeroU8;
 use std::time::{Duration, Instant};
 
 use crate::completeness::Completeness;
@@ -55,7 +56,7 @@ impl Context {
             started: now,
             now,
             awake: Duration::ZERO,
-            placement: Placement::new(&roster, &config),
+            placement: Placement::new(&roster, &config.homes, config.nodes_per_leader),
             roster,
             config,
             requests: Vec::new(),
@@ -110,7 +111,26 @@ impl Context {
     pub(crate) fn hear_beacon(&mut self, from: NodeId, beacon: Beacon) {
         let echoed = self.stamped(beacon.echo);
         if let Some(peer) = self.peers.get_mut(&from) {
+            let (ours, theirs) = (self.config.nodes_per_leader.get(), beacon.nodes_per_leader);
+            if theirs != ours && peer.beacon().is_none_or(|last| last.nodes_per_leader != theirs) {
+                tracing::warn!(
+                    peer = from.0,
+                    ours,
+                    theirs,
+                    "`nodes_per_leader` differs from a peer's"
+                );
+            }
             peer.hear(beacon, echoed, self.now, self.awake);
+        }
+    }
+
+    /// Goes by the least `nodes_per_leader` of this node and its live peers.
+    pub(crate) fn review_placement(&mut self) {
+        let beacons = self.peers.values().filter(|peer| peer.live).filter_map(Peer::beacon);
+        let theirs = beacons.filter_map(|beacon| NonZeroU8::new(beacon.nodes_per_leader));
+        let least = theirs.fold(self.config.nodes_per_leader, Ord::min);
+        if least != self.placement.nodes_per_leader() {
+            self.placement = Placement::new(&self.roster, &self.config.homes, least);
         }
     }
 
@@ -156,7 +176,8 @@ impl Context {
             });
             self.requests = requests;
             self.roster = roster.clone();
-            self.placement = Placement::new(roster, &self.config);
+            self.placement =
+                Placement::new(roster, &self.config.homes, self.placement.nodes_per_leader());
             self.events.push_back(Event::NodesChanged);
             let founders = self.config.nodes.iter().filter(|node| roster.is_member(node.id));
             if self.config.may_found && 2 * founders.count() <= roster.members().count() {

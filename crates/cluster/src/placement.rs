@@ -1,25 +1,31 @@
 //! Each shard's order of preference among nodes, for elections and for returning leadership.
 //!
-//! The order depends on the list of nodes alone, and not on who seems to be up. Leadership only
-//! ever moves up it, so two nodes with different views cannot pass a shard back and forth.
+//! The order depends on the list of nodes, and not on who seems to be up. Leadership only ever
+//! moves up it, so two nodes with different views cannot pass a shard back and forth.
+//!
+//! It also depends on `nodes_per_leader`, which is set on each node. Nodes with different orders
+//! would each wait for the other in a cold start, so all use the least value among their live peers.
 
-use crate::config::Config;
+use std::num::NonZeroU8;
+
 use crate::ids::{NodeId, ShardId};
 use crate::roster::{Roster, Standing};
 
-pub(crate) struct Placement(Vec<Vec<NodeId>>);
+pub(crate) struct Placement {
+    orders: Vec<Vec<NodeId>>,
+    nodes_per_leader: NonZeroU8,
+}
 
 impl Placement {
     /// A region's shards take its leading nodes in turn as their first choice. The rest follow in
     /// a scrambled order, home region first, so that a failed node's shards scatter.
-    pub(crate) fn new(roster: &Roster, config: &Config) -> Self {
-        let homes = &config.homes;
+    pub(crate) fn new(roster: &Roster, homes: &[String], nodes_per_leader: NonZeroU8) -> Self {
         let order = |(shard, home): (usize, &String)| {
             let active =
                 roster.nodes.values().filter(|(_, standing)| *standing == Standing::Active);
             let locals: Vec<_> = active.filter(|(node, _)| node.region == *home).collect();
             let turn = homes[..shard].iter().filter(|other| *other == home).count();
-            let leading = &locals[..locals.len().div_ceil(config.nodes_per_leader.get().into())];
+            let leading = &locals[..locals.len().div_ceil(nodes_per_leader.get().into())];
             let first = leading.iter().cycle().nth(turn).map(|(node, _)| node.id);
             let mut nodes: Vec<_> = roster.nodes.values().collect();
             nodes.sort_by_key(|(node, standing)| {
@@ -28,12 +34,16 @@ impl Placement {
             });
             nodes.into_iter().map(|(node, _)| node.id).collect()
         };
-        Self(homes.iter().enumerate().map(order).collect())
+        Self { orders: homes.iter().enumerate().map(order).collect(), nodes_per_leader }
+    }
+
+    pub(crate) fn nodes_per_leader(&self) -> NonZeroU8 {
+        self.nodes_per_leader
     }
 
     /// Every listed node, the most preferred first.
     pub(crate) fn order(&self, shard: ShardId) -> &[NodeId] {
-        &self.0[usize::from(shard.0)]
+        &self.orders[usize::from(shard.0)]
     }
 
     /// The nodes that are preferred to `node`.

@@ -61,6 +61,8 @@ pub(crate) struct Beacon {
     /// Whether the sender is serving, on a disk that keeps up.
     pub(crate) fit: bool,
     pub(crate) roster_version: u64,
+    /// The sender's [`Config::nodes_per_leader`](crate::Config::nodes_per_leader).
+    pub(crate) nodes_per_leader: u8,
 }
 
 /// A place in a log. The better of two logs is the one whose end is greater.
@@ -141,6 +143,7 @@ impl Item {
                 out.byte(beacon.current.into());
                 out.byte(beacon.fit.into());
                 out.varint(beacon.roster_version);
+                out.byte(beacon.nodes_per_leader);
             }
             Self::Datagram(bytes) => {
                 out.byte(1);
@@ -177,6 +180,7 @@ impl Item {
                 current: input.flag()?,
                 fit: input.flag()?,
                 roster_version: input.varint()?,
+                nodes_per_leader: input.byte()?,
             }),
             1 => Self::Datagram(input.bytes()?),
             2 => Self::Roster(Roster::decode(input)?),

@@ -28,6 +28,7 @@ impl Cluster {
                 context.events.push_back(Event::PeerChanged { node, live: peer.live });
             }
         }
+        context.review_placement();
         let writing_for = self.writing_since.map_or(Duration::ZERO, |since| context.awake - since);
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
@@ -161,6 +162,7 @@ impl Cluster {
             current: self.current && !context.leaving,
             fit: context.serving && !context.disk_is_slow,
             roster_version: context.roster.version,
+            nodes_per_leader: context.config.nodes_per_leader.get(),
         };
         for peer in context.peers.values_mut() {
             let theirs = peer.beacon();

@@ -124,3 +124,19 @@ fn a_removed_node_with_the_best_log_can_summon_an_emptied_one() {
         world.drain(&ids(0..4), secs(15));
     }
 }
+
+/// With three nodes at home in a region, shard 3 is node 3's under one setting and node 0's under
+/// the other. So each of the two would rather that the other led it, or founded it.
+#[test]
+fn nodes_that_disagree_on_how_many_lead_found_a_cluster_and_keep_its_leaders() {
+    let mut world = World::new(12, 9, 4);
+    for id in ids(0..9) {
+        world.config.nodes_per_leader = if id == NodeId(3) { 3 } else { 1 }.try_into().unwrap();
+        world.start(id);
+    }
+    world.run(secs(10));
+    let elections = world.elections;
+    world.run(secs(30));
+    assert!(world.all_serve());
+    assert_eq!(world.elections, elections);
+}
