@@ -1,7 +1,7 @@
-.PHONY: demo web test-web bench-web pictures setup wasm-check test lint soak bench fuzz deny audit
+.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak bench fuzz deny audit
 
-# Where scripts/setup puts Node.js and Rust, if it has to.
-export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+# Where scripts/setup puts Node.js, promtool and Rust, if it has to.
+export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
 HAWSER := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/hawser
 BROWSER_TESTS := scripts/setup browser && cd web && npm run -s lint && HAWSER=$(HAWSER) npm -s test
@@ -23,7 +23,7 @@ setup:
 # Tests of real processes mostly wait, so a large machine runs the rest beside them, at a priority
 # that cannot starve them. A small one takes the lanes in turn.
 LANES ?= $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 16 ] && echo 6 || echo 1)
-TEST_LANES := lane-runs lane-relays lane-cluster lane-rest lane-browser lane-lint
+TEST_LANES := lane-runs lane-relays lane-cluster lane-rest lane-browser lane-lint lane-alerts
 .PHONY: test-build $(TEST_LANES)
 # Every lane selects all crates, as fewer would be built again with other features. Cargo must not
 # take the number of lanes for its own limit.
@@ -54,6 +54,16 @@ lane-browser: web lane-relays
 # Clippy locks the build directory, so it lets the other lanes start first.
 lane-lint: lane-relays
 	@MAKEFLAGS= nice -n 19 $(MAKE) lint
+
+# Two lanes must not run the package manager at once.
+lane-alerts: lane-browser
+	@$(MAKE) test-alerts
+
+## test-alerts: only the alert rules' tests
+test-alerts:
+	@scripts/setup alerts
+	promtool check config deploy/prometheus/prometheus.yml
+	promtool test rules deploy/prometheus/alerts.test.yml
 
 ## test-web: only the web app's tests, in Chromium against real relays
 test-web: web

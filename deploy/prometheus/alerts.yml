@@ -1,7 +1,17 @@
-# docs/operations.md says what to do about each of these.
+# docs/operations.md says what to do about each of these, and alerts.test.yml tests each.
+#
+# A page means that users are affected or soon will be. A node that is cut off sees a cluster that
+# has stopped, so a rule about the whole cluster takes the best view, or only those of ready nodes.
 groups:
   - name: hawser
     rules:
+      - alert: HawserOutage
+        # This needs no series to exist, as there are none once every relay is down.
+        expr: absent(hawser_ready{job="hawser"} == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No relay is known to take devices"
       - alert: HawserNodeDown
         expr: up{job="hawser"} == 0
         for: 2m
@@ -21,7 +31,7 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader, so its groups cannot send"
       - alert: HawserColdStartWaiting
-        expr: max(hawser_awaited_nodes) > 0
+        expr: max(hawser_awaited_nodes) > 0 and min(max by (shard) (hawser_shard_has_leader)) == 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -33,7 +43,7 @@ groups:
         annotations:
           summary: "One more lost node will stop all sends"
       - alert: HawserHistoryAtRisk
-        expr: min(hawser_archive_unsettled_shards) > 0 and max(hawser_changing_nodes) == 0
+        expr: min(hawser_archive_unsettled_shards) > 0 and max(hawser_changing_nodes and hawser_ready == 1) == 0
         for: 1h
         labels: { severity: page }
         annotations:
@@ -44,6 +54,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Sends are being refused because history cannot be archived"
+      - alert: HawserDiskFullSoon
+        # A node that is rebuilding an empty disk is not ready, and stops filling at its share.
+        expr: predict_linear(hawser_disk_room_bytes[1h], 86400) <= 0 and avg_over_time(hawser_ready[1h]) > 0.9
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day"
       - alert: HawserDiskFilling
         expr: hawser_disk_free_bytes / hawser_disk_bytes < 0.15
         for: 10m
@@ -56,7 +73,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is failing"
       - alert: HawserHistoryUnreadable
-        expr: rate(hawser_archive_failed_reads_total[5m]) > 0
+        expr: rate(hawser_archive_failed_reads_total[5m]) > 0 and hawser_ready == 1
         for: 10m
         labels: { severity: page }
         annotations:
@@ -85,7 +102,7 @@ groups:
         annotations:
           summary: "Over 1% of requests are being turned away"
       - alert: HawserNodeChangeStuck
-        expr: max(hawser_changing_nodes) > 0 and sum(rate(hawser_archive_recodes_total[30m])) == 0
+        expr: max(hawser_changing_nodes and hawser_ready == 1) > 0 and sum(rate(hawser_archive_recodes_total[30m])) == 0
         for: 30m
         labels: { severity: ticket }
         annotations:
@@ -95,6 +112,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+      - alert: HawserCertificateAboutToExpire
+        # Certificates are made together, so they expire together.
+        expr: min(hawser_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "A relay's certificate expires within 3 days"
+      - alert: HawserSettingsDiffer
+        expr: max(hawser_nodes_per_leader) != min(hawser_nodes_per_leader)
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The nodes disagree on cluster.nodes_per_leader"
       - alert: HawserRuleBroken
         expr: increase(hawser_skipped_entries_total[1h]) > 0
         labels: { severity: ticket }

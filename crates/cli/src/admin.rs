@@ -7,6 +7,7 @@ mod inspect;
 mod nodes;
 mod reconcile;
 mod status;
+mod warnings;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub(crate) struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Show the nodes, what they lead, how far they lag, and how many more may be lost
+    ///
+    /// Exits with 9 if writes have stopped, and with 5 if no node answers.
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,

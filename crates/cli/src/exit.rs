@@ -17,7 +17,8 @@ Exit codes:
   5  no relay answered in time
   6  the device cannot be opened
   7  the agreement codes differ
-  8  this device was turned away before it heard: what it asked for may or may not be done";
+  8  this device was turned away before it heard: what it asked for may or may not be done
+  9  `admin status`: the cluster takes no writes, or some of its shards take none";
 
 /// Failures that are the command line's own.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +33,8 @@ pub(crate) enum Stop {
     Mismatch,
     #[error("{0}")]
     Unheard(Error),
+    #[error("writes have stopped: {0}")]
+    WritesStopped(String),
 }
 
 pub(crate) fn usage(problem: impl Into<String>) -> anyhow::Error {
@@ -77,6 +80,7 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
         (Some(Stop::Unheard(_)), _) => {
             (8, "What it had queued may or may not have been done. Another member can tell you.")
         }
+        (Some(Stop::WritesStopped(_)), _) => (9, ""),
         (None, Some(error)) => judge_client(error),
         (None, None) => (1, ""),
     };

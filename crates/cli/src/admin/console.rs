@@ -27,6 +27,10 @@ impl Console {
         Ok(Self { directory, operator, json })
     }
 
+    pub(super) fn operator_expires_s(&self) -> u64 {
+        self.operator.expires_s()
+    }
+
     pub(super) fn order<T: DeserializeOwned>(
         &self,
         node: &Member,

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use hawser_relay::admin::{NodeStatus, Order, Status};
-use hawser_relay::federation::Member;
 use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey};
-use super::reconcile;
+use super::warnings;
+use crate::exit::Stop;
 
 const HEADINGS: [&str; 9] =
     ["NODE", "ID", "REGION", "STANDING", "LEADS", "LAG", "DEVICES", "CERTIFICATE", "STATE"];
@@ -18,10 +18,21 @@ const HEADINGS: [&str; 9] =
 /// How long to wait for a verdict on history that is newer than the question, and between looks.
 const PATIENCE: Duration = Duration::from_secs(6);
 const PAUSE: Duration = Duration::from_millis(100);
+/// How long a shard may be without a leader, while it has a quorum, before that is reported.
+const ELECTION: Duration = Duration::from_secs(3);
 
 pub(super) fn show(console: &mut Console) -> Result<()> {
-    let (survey, view) = &look(console)?;
-    for warning in warnings(console, survey, view) {
+    let (began, mut looked) = (Instant::now(), look(console)?);
+    // An election is no outage.
+    while looked.1.spare_nodes >= 0
+        && looked.1.writes_stopped().is_some()
+        && began.elapsed() < ELECTION
+    {
+        thread::sleep(PAUSE);
+        looked = look(console)?;
+    }
+    let (survey, view) = &looked;
+    for warning in warnings::all(console, survey, view) {
         eprintln!("Warning: {warning}");
     }
     let members = view.nodes.iter().filter(|node| node.standing.is_member() || node.votes > 0);
@@ -37,21 +48,9 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
 
     let answers =
         survey.0.iter().map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
-    console.say(json!({ "view": view, "nodes": Value::Object(Map::from_iter(answers)) }), text)
-}
-
-fn warnings(console: &Console, survey: &Survey, view: &Status) -> Vec<String> {
-    let misplaced = survey.0.iter().filter_map(|(node, answer)| {
-        let (Member { name, admin_address, .. }, listed) = (node, &view.node(&node.name)?.entry);
-        (view.ready && answer.is_ok() && listed.admin_address != *admin_address).then(|| {
-            format!(
-                "{name} answers at {admin_address}, but the cluster lists {}. Finish moving it, or \
-                 correct the list with `hawser admin move`.",
-                listed.admin_address
-            )
-        })
-    });
-    reconcile::conflict(&console.directory.federation, view).into_iter().chain(misplaced).collect()
+    let (nodes, stopped) = (Value::Object(Map::from_iter(answers)), view.writes_stopped());
+    console.say(json!({ "view": view, "nodes": nodes, "writes_stopped": stopped }), text)?;
+    stopped.map_or(Ok(()), |why| Err(Stop::WritesStopped(why).into()))
 }
 
 /// For scripts: waits for every node at once, and for history to be safe under the present list.
@@ -157,10 +156,10 @@ fn verdict(view: &Status) -> String {
         leaders.count(),
         at_home.count()
     );
-    text += &match view.spare_nodes {
-        ..0 => "Writes   STOPPED: too few nodes can vote.\n".into(),
-        0 => "Writes   will stop if one more node is lost.\n".into(),
-        spare => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
+    text += &match (view.writes_stopped(), view.spare_nodes) {
+        (Some(why), _) => format!("Writes   STOPPED: {why}.\n"),
+        (None, 0) => "Writes   will stop if one more node is lost.\n".into(),
+        (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
     };
     text += &match view.history() {
         None => "History  is being surveyed.".into(),
@@ -191,7 +190,8 @@ mod tests {
         });
         let status = json!({
             "name": "", "uid": "0000000000000000", "federation": "", "version": "", "time_ms": 0, "ready": true, "awaited": [],
-            "spare_nodes": 1, "connections": 0, "certificate_expires_s": 0, "nodes": [], "shards": [shard],
+            "spare_nodes": 1, "connections": 0, "certificate_expires_s": 0, "nodes_per_leader": 1,
+            "nodes": [], "shards": [shard],
         });
         serde_json::from_value(status).unwrap()
     }

@@ -83,7 +83,17 @@ fn status_says_what_may_be_lost_and_how_to_release_a_cold_start() {
     let [mut ana, mut ben] = Phone::crew(&fleet, [0, 1]);
     let says = |fleet: &Fleet, words: &[&str]| {
         let all = |text: &String| words.iter().all(|word| text.contains(word));
-        eventually(words[0], || Some(fleet.admin(&["status"])).filter(all))
+        let output = eventually(words[0], || {
+            Some(fleet.hawser(&["admin", "status"]))
+                .filter(|it| all(&String::from_utf8_lossy(&it.stdout).into()))
+        });
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(
+            output.status.code(),
+            Some(if text.contains("STOPPED") { 9 } else { 0 }),
+            "{text}"
+        );
+        text
     };
     println!(
         "{}",
@@ -169,6 +179,52 @@ fn certificates_are_renewed_without_closing_a_connection() {
     fleet.launch(2);
     fleet.await_ready(2);
     assert!(fleet.admin(&["status"]).contains("days"));
+}
+
+#[test]
+fn a_node_is_not_ready_while_its_certificate_is_expired() {
+    let mut fleet = Fleet::init(1, "").with_movable_clock();
+    fleet.admin(&["renew", "--valid-for=2days"]);
+    fleet = fleet.launched();
+    let warnings = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
+    assert!(warnings.contains("the operator's certificate expires in 1 days"), "{warnings}");
+
+    fleet.skip_to(3.0);
+    let (code, why) = fleet.get(0, "/readyz").unwrap();
+    assert_eq!((code, why.trim()), (503, "its certificate has expired: renew it"));
+    assert_eq!(fleet.metric(0, "ready"), 0);
+    fleet.admin(&["renew"]);
+    fleet.signal(0, "HUP");
+    fleet.await_ready(0);
+}
+
+#[test]
+fn nodes_whose_settings_disagree_say_so() {
+    let mut fleet = Fleet::init(3, "");
+    let edit = |fleet: &Fleet, file, old, new| {
+        let text = fs::read_to_string(fleet.path(2, file)).unwrap();
+        assert!(text.contains(old), "{text}");
+        fs::write(fleet.path(2, file), text.replace(old, new)).unwrap();
+    };
+    let warns = |fleet: &Fleet, logged: &str, shown: &str| {
+        for node in [0, 2] {
+            eventually(logged, || fleet.log(node).contains(logged).then_some(()));
+        }
+        let warnings = String::from_utf8(fleet.hawser(&["admin", "status"]).stderr).unwrap();
+        assert!(warnings.contains(shown), "{warnings}");
+    };
+    edit(&fleet, "federation.toml", r#"["r0", "r1", "r2"]"#, r#"["r1", "r0", "r2"]"#);
+    (0..3).for_each(|node| fleet.launch(node));
+    warns(&fleet, "its list of regions differs", "n2 has other `regions`");
+    assert!((0..3).all(|node| fleet.get(node, "/readyz").unwrap().0 == 503));
+
+    fleet.end(2, "KILL");
+    fs::remove_dir_all(fleet.path(2, "data")).unwrap();
+    edit(&fleet, "federation.toml", r#"["r1", "r0", "r2"]"#, r#"["r0", "r1", "r2"]"#);
+    edit(&fleet, "relay.toml", "# [cluster]", "[cluster]\nnodes_per_leader = 1");
+    fleet.launch(2);
+    fleet.admin(&["wait"]);
+    warns(&fleet, "`nodes_per_leader` differs", "is 1 on n2; 3 on n0, n1");
 }
 
 #[test]

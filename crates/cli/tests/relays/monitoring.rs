@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::fleet::Fleet;
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
+const ALERT_TESTS: &str = include_str!("../../../../deploy/prometheus/alerts.test.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana/hawser.json");
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 
@@ -18,11 +19,20 @@ fn every_metric_that_is_named_exists() {
     let (_, exported) = Fleet::start(1, "").get(0, "/metrics").unwrap();
     let samples = exported.lines().filter(|line| !line.starts_with('#'));
     let exported: BTreeSet<_> = samples.flat_map(metrics).collect();
-    for named in [ALERTS, DASHBOARD, MANUAL].map(metrics) {
+    for named in [ALERTS, ALERT_TESTS, DASHBOARD, MANUAL].map(metrics) {
         assert!(!named.is_empty());
         assert_eq!(Vec::from_iter(named.difference(&exported)), [&""; 0]);
     }
     serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
+}
+
+/// `make test-alerts` runs those tests, each of which lists all the alerts that must be firing.
+#[test]
+fn every_alert_fires_in_some_test_of_the_rules() {
+    for alert in ALERTS.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        let expected = format!("labels: '{{alertname=\"{alert}\"");
+        assert!(ALERT_TESTS.contains(&expected), "{alert} is not tested");
+    }
 }
 
 #[test]

@@ -23,6 +23,7 @@ const ANSWER_BYTES: u64 = 16 << 20;
 #[derive(Debug)]
 pub struct Operator {
     tls: Arc<ClientConfig>,
+    expires_s: u64,
 }
 
 /// Why an order got no useful answer.
@@ -40,14 +41,19 @@ impl Operator {
     /// The operator whose certificate and key are in this directory.
     pub fn load(directory: &Directory) -> Result<Self, FileError> {
         let (federation, [certificate, key]) = (&directory.federation, directory.operator_files());
-        let Credentials { certified, .. } =
+        let Credentials { certified, expires_s, .. } =
             Credentials::load(federation, OPERATOR, &certificate, &key)?;
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots(federation))
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
-        Ok(Self { tls: tls.into() })
+        Ok(Self { tls: tls.into(), expires_s })
+    }
+
+    /// When the operator's certificate expires, in seconds since 1970.
+    pub fn expires_s(&self) -> u64 {
+        self.expires_s
     }
 
     /// Gives one node an order, and returns its answer.

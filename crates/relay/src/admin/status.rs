@@ -20,7 +20,8 @@ pub struct Status {
     pub version: String,
     /// The time on which the nodes' clocks agree, since 1970.
     pub time_ms: u64,
-    /// Whether it takes devices, which it does only once it holds its share of history.
+    /// Whether it takes devices, which it does only once it holds its share of history, and
+    /// while its certificate is valid.
     pub ready: bool,
     /// Why not, if it does not.
     pub waiting_for: Option<String>,
@@ -32,6 +33,8 @@ pub struct Status {
     pub connections: u64,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
+    /// Its `cluster.nodes_per_leader`, which should be the same on every node.
+    pub nodes_per_leader: u8,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
@@ -105,6 +108,20 @@ impl Status {
     /// How a node looks, if the cluster has ever had it.
     pub fn node(&self, name: &str) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Why some or all groups cannot send, if that is how it looks from here.
+    pub fn writes_stopped(&self) -> Option<String> {
+        let leaderless = self.shards.iter().filter(|shard| shard.leader.is_none()).count();
+        if self.spare_nodes < 0 {
+            Some("too few nodes can vote".into())
+        } else if leaderless > 0 {
+            Some(format!("{leaderless} of {} shards have no leader", self.shards.len()))
+        } else if !self.nodes.iter().any(|node| node.serving) {
+            Some("no node takes devices".into())
+        } else {
+            None
+        }
     }
 
     /// The age of the oldest verdict on a shard's history, if every shard has one.

@@ -18,6 +18,8 @@ const NODE: &[Metric<Report>] = &[
     ("awaited_nodes", "Nodes that hold up a cold start.", |it| it.status.awaited.len() as u64),
     ("led_shards", "Shards that this node leads.",
         |it| shards(it, |shard| shard.leader.as_ref() == Some(&it.status.name))),
+    ("nodes_per_leader", "The setting of that name, which should be the same on every node.",
+        |it| it.status.nodes_per_leader.into()),
     ("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
         |it| it.status.certificate_expires_s),
     ("resident_bytes", "The process's memory.", |it| it.machine.resident_bytes),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Share};
 use hawser_cluster::{ColdStart, NodeId};
+use rustls::pki_types::UnixTime;
 
 use crate::admin::{NodeStatus, ShardStatus, Status};
 use crate::config::Config;
@@ -53,18 +54,25 @@ impl Report {
     ) -> Option<Self> {
         let inside = shared.visit(|node| Inside::of(node))?;
         let gateways: Vec<_> = shared.gateways.iter().map(|gateway| gateway.figures()).collect();
+        // Connections that are open outlast the certificate, but no new one can be made.
+        let expired = UnixTime::now().as_secs() > certificate.expires_s();
+        let waiting_for = match expired {
+            true => Some("its certificate has expired: renew it".into()),
+            false => (!inside.ready).then(|| inside.why_not_ready(config)),
+        };
         let status = Status {
             name: config.file.name.clone(),
             uid: config.member().uid,
             federation: config.federation.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             time_ms: inside.time_ms,
-            ready: inside.ready,
-            waiting_for: (!inside.ready).then(|| inside.why_not_ready(config)),
+            ready: waiting_for.is_none(),
+            waiting_for,
             awaited: inside.awaited(config),
             spare_nodes: inside.cluster.spare_nodes,
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
             certificate_expires_s: certificate.expires_s(),
+            nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             nodes: inside.nodes(),
             shards: inside.shards(config),
         };

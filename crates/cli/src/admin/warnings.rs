@@ -1,0 +1,68 @@
+//! Mistakes that do not show in the table of `hawser admin status`.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use hawser_relay::admin::Status;
+use hawser_relay::federation::{Federation, Member};
+
+use super::console::{Console, Survey};
+use super::reconcile;
+
+/// No relay can monitor the operator's certificate, so the command warns this long before it expires.
+const NOTICE: Duration = Duration::from_secs(30 * 86_400);
+
+pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<String> {
+    let federation = &console.directory.federation;
+    let answers = || survey.0.iter().filter_map(|(node, it)| Some((node, it.as_ref().ok()?)));
+    let mut warnings = Vec::from_iter(reconcile::conflict(federation, view));
+    warnings.extend(answers().filter_map(|(node, _)| other_address(node, view)));
+    warnings.extend(answers().filter_map(|(_, status)| other_layout(federation, status)));
+    warnings.extend(mixed_nodes_per_leader(answers().map(|(_, status)| status)));
+    warnings.extend(expiring_operator(console.operator_expires_s()));
+    warnings
+}
+
+fn other_address(node: &Member, view: &Status) -> Option<String> {
+    let listed = &view.node(&node.name)?.entry.admin_address;
+    (view.ready && *listed != node.admin_address).then(|| {
+        format!(
+            "{} answers at {}, but the cluster lists {listed}. Finish moving it, or correct the \
+             list with `hawser admin move`.",
+            node.name, node.admin_address
+        )
+    })
+}
+
+fn other_layout(federation: &Federation, status: &Status) -> Option<String> {
+    let layout = federation.layout();
+    let homes = (0..layout.shards()).map(|it| &federation.regions[usize::from(layout.home(it))]);
+    (!homes.eq(status.shards.iter().map(|shard| &shard.home))).then(|| {
+        format!(
+            "{} has other `regions` or `shards_per_region` than this directory. Nodes that \
+             differ in those refuse each other.",
+            status.name
+        )
+    })
+}
+
+fn mixed_nodes_per_leader<'a>(answers: impl Iterator<Item = &'a Status>) -> Option<String> {
+    let mut names = BTreeMap::<_, Vec<_>>::new();
+    answers.for_each(|it| names.entry(it.nodes_per_leader).or_default().push(it.name.as_str()));
+    let each = names.iter().map(|(value, names)| format!("{value} on {}", names.join(", ")));
+    (names.len() > 1).then(|| {
+        format!(
+            "`cluster.nodes_per_leader` is {}. All go by the least.",
+            Vec::from_iter(each).join("; ")
+        )
+    })
+}
+
+fn expiring_operator(expires_s: u64) -> Option<String> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let left = Duration::from_secs(expires_s).saturating_sub(now);
+    (left < NOTICE).then(|| {
+        let days = left.as_secs() / 86_400;
+        format!("the operator's certificate expires in {days} days: run `hawser admin renew`.")
+    })
+}
