@@ -43,6 +43,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Devices connect elsewhere before a relay lets them go](devices-move-before-a-relay-goes.md)
 - [An operator proves itself with a certificate of its own](operators-have-a-certificate.md)
 - [An order names its node by a random uid, and the operator's folder is only a copy](orders-name-a-uid.md)
+- [A page needs no relay to be alive, and no single relay can send a false one](pages-need-no-relay.md)
+- [Settings that must match are compared, and the one that may change takes its least value](settings-that-must-match.md)
 
 ## History
 

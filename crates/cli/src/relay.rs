@@ -21,10 +21,18 @@ pub(crate) struct Args {
     /// The relay.toml that `hawser init` made for it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Only say whether it could start with this config. This is safe while it is running
+    #[arg(long)]
+    check: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
+    if args.check {
+        hawser_relay::check(&config)?.iter().for_each(|warning| eprintln!("Warning: {warning}."));
+        println!("{} can start with {}.", config.file.name, args.config.display());
+        return Ok(());
+    }
     start_logging(&config.file.log)?;
     // A node that limps on without one of its threads is worse than one that is down.
     let report = std::panic::take_hook();

@@ -29,4 +29,4 @@ mod runtime;
 pub use config::Config;
 pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, Layout, Now};
-pub use runtime::{Relay, RelayError, Remote};
+pub use runtime::{Relay, RelayError, Remote, check};

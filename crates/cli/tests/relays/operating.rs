@@ -10,6 +10,35 @@ use crate::line::Line;
 use crate::phone::{GROUP, Phone, identity};
 
 #[test]
+fn a_config_is_checked_beside_the_running_relay() {
+    let fleet = Fleet::start(1, "");
+    let check = || {
+        let output = fleet.hawser(&["relay", "--check", "--config=nodes/n0/relay.toml"]);
+        (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+    };
+    let host = fleet.address(0).replace(":7400", "");
+    for (file, old, new, code, complaint) in [
+        ("relay.toml", "# [cluster]", "[cluster]\nmay_found = false", 0, ""),
+        ("relay.toml", "# [cluster]", "[cluster]", 0, "`cluster.may_found` is on"),
+        ("relay.toml", ":7400", ":443", 0, "others will dial"),
+        ("relay.toml", "workers = 1", "wrokers = 1", 1, "wrokers"),
+        ("relay.toml", ":7401", ":7400", 1, "`listen.peers`"),
+        ("relay.toml", &host, "192.0.2.1", 1, "`listen.devices`"),
+        ("relay.toml", "\"data\"", "\"node.crt/data\"", 1, "`data_dir`"),
+        ("relay.toml", "\"node.key\"", "\"../../operator/operator.key\"", 1, "operator.key"),
+        ("relay.toml", "# [web]", "[web]\nroot = \"nowhere\" #", 1, "nowhere"),
+    ] {
+        let (path, sound) = (fleet.path(0, file), fs::read_to_string(fleet.path(0, file)).unwrap());
+        fs::write(&path, sound.replace(old, new)).unwrap();
+        let (exit, said) = check();
+        let as_expected = said.contains(complaint) && said.is_empty() == complaint.is_empty();
+        assert!(exit == code && as_expected, "{new}: {exit} {said}");
+        fs::write(&path, sound).unwrap();
+    }
+    assert_eq!(fleet.get(0, "/readyz").unwrap().0, 200);
+}
+
+#[test]
 fn a_relay_that_cannot_start_says_why_and_fails() {
     let fleet = Fleet::start(1, "");
     let failure = |args: &[&str]| {

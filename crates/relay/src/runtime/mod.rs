@@ -8,6 +8,7 @@
 
 pub(crate) mod admin;
 mod backlog;
+mod check;
 pub(crate) mod devices;
 mod error;
 mod governor;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use hawser_archive::FileDisk;
 use hawser_cluster::{Driver, Site};
 
+pub use self::check::check;
 pub use self::error::RelayError;
 use self::listener::Listener;
 use self::mailbox::Mailbox;

@@ -1,0 +1,71 @@
+//! Finding out whether a relay could start, without disturbing one that is running.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+
+use hawser_cluster::DriverError;
+use rustix::fs::{Access, access};
+use rustls::pki_types::UnixTime;
+
+use super::devices::Site;
+use super::error::RelayError;
+use super::tls::Certificate;
+use crate::config::Config;
+use crate::federation::split_address;
+
+const DAY_S: u64 = 86_400;
+
+/// Returns the error with which [`Relay::start`](super::Relay::start) would fail on this
+/// configuration, or else warnings of what is allowed but is probably a mistake.
+///
+/// It writes nothing, and opens none of the relay's ports, so it cannot tell whether they are free.
+pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
+    let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
+    let certificate = Certificate::load(config)?;
+    Site::load(&file.web)?;
+    config.cluster().validate().map_err(DriverError::from)?;
+    check_writable(&file.data_dir)
+        .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
+
+    let ports = [
+        ("devices", file.listen.devices, &member.address),
+        ("peers", file.listen.peers, &member.peer_address),
+        ("admin", file.listen.admin, &member.admin_address),
+    ];
+    for (nth, &(key, listen, listed)) in ports.iter().enumerate() {
+        let failure = |error| RelayError::Listen(key, listen, error);
+        if ports[..nth].iter().any(|(_, earlier, _)| overlap(*earlier, listen)) {
+            return Err(failure(io::ErrorKind::AddrInUse.into()));
+        }
+        // Any free port will show whether the address is one of this machine's.
+        TcpListener::bind((listen.ip(), 0)).map_err(failure)?;
+        if split_address(listed).is_some_and(|(_, port)| port != listen.port()) {
+            warnings.push(format!("`listen.{key}` is {listen}, but others will dial {listed}"));
+        }
+    }
+
+    let days = certificate.expires_s().saturating_sub(UnixTime::now().as_secs()) / DAY_S;
+    if days < 30 {
+        warnings.push(format!("the certificate expires in {days} days"));
+    }
+    if config.cluster().may_found && file.data_dir.join("log").exists() {
+        warnings.push("`cluster.may_found` is on, though this node has run before".into());
+    }
+    Ok(warnings)
+}
+
+/// Checks that this user could write in a directory, or could make it.
+fn check_writable(dir: &Path) -> io::Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let nearest = dir.ancestors().find(|path| path.exists()).unwrap_or(&dir);
+    if !nearest.is_dir() {
+        return Err(io::ErrorKind::NotADirectory.into());
+    }
+    Ok(access(nearest, Access::WRITE_OK | Access::EXEC_OK)?)
+}
+
+fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
+    let shared = one.ip() == other.ip() || one.ip().is_unspecified() || other.ip().is_unspecified();
+    shared && one.port() == other.port()
+}
