@@ -37,10 +37,9 @@ fn a_nodes_folder_works_alone_and_lacks_the_authoritys_keys() {
     );
     let cluster = config.cluster();
     assert_eq!(cluster.homes, ["east", "east", "west", "west"]);
-    assert_eq!(
-        [&cluster.nodes[1].address, &cluster.nodes[2].address],
-        ["relay.example:2", "proxy:9"]
-    );
+    // Where this node dials another is its own affair, and must not enter the cluster's list.
+    assert_eq!(config.file.dial[&cluster.nodes[2].name], "proxy:9");
+    assert_eq!([&cluster.nodes[1].address, &cluster.nodes[2].address], ["relay.example:2"; 2]);
 
     for secret in fs::read_dir(dir.path().join("authority")).unwrap().map(Result::unwrap) {
         assert_eq!(secret.metadata().unwrap().permissions().mode() & 0o077, 0);
