@@ -10,6 +10,9 @@
 //! 3. **The check.** What the devices saw is held to the promises, and every group's history is
 //!    read back from the archive.
 //!
+//! With [`Variant::hostile`], attackers join a group first and attack through the storm. A **siege**
+//! then comes before the drain: the faults end but the attacks do not, and honest work is timed.
+//!
 //! `docs/reliability.md` has the fault model and the results.
 
 mod agenda;
@@ -21,6 +24,7 @@ mod files;
 mod operator;
 mod run;
 mod shape;
+mod siege;
 mod sweep;
 mod users;
 mod violation;

@@ -13,7 +13,8 @@ use crate::faults::Faults;
 use crate::files;
 use crate::operator::Operator;
 use crate::shape::{Shape, Variant};
-use crate::users::Users;
+use crate::siege::Siege;
+use crate::users::{Users, confirm_groups};
 use crate::violation::{Promise, Verdict, Violation, broken, ensure};
 use crate::world::World;
 
@@ -56,7 +57,16 @@ pub fn run(seed: u64, variant: Variant) -> Outcome {
 
 fn play(world: &mut World) -> Verdict {
     let (mut operator, mut users) = (Operator::new(world), Users::new(world));
-    storm(world, &mut operator, &mut users)?;
+    if world.shape.hostile {
+        let mut siege = Siege::begin(world, &mut users)?;
+        if world.dice.one_in(4) {
+            storm(world, &mut operator, &mut users)?;
+            siege.await_recovery(world, &mut operator, &users)?;
+        }
+        siege.hold(world, &mut operator, &mut users)?;
+    } else {
+        storm(world, &mut operator, &mut users)?;
+    }
 
     (0..world.phones.len()).for_each(|phone| world.set_online(phone, true));
     let healed = world.now();
@@ -87,7 +97,8 @@ fn play(world: &mut World) -> Verdict {
 
 fn storm(world: &mut World, operator: &mut Operator, users: &mut Users) -> Verdict {
     let (mut faults, mut round) = (Faults::new(world), world.now());
-    while world.elapsed() < world.shape.storm {
+    let end = world.now() + world.shape.storm;
+    while world.now() < end {
         let look = if operator.awaits_recovery() { round.min(world.now() + GLANCE) } else { round };
         if let Some(server) = world.run_until(look.min(users.next_at).min(faults.next_at()))? {
             faults.spring(world, operator, server);
@@ -138,23 +149,6 @@ fn nothing_is_lost(world: &World) -> Verdict {
         ensure!(lost == 0, Kept, "node {server} has given up {lost} fragments for lost");
     }
     Ok(())
-}
-
-/// Users accept the groups in which nobody that they knew has spoken up.
-fn confirm_groups(world: &mut World) {
-    for phone in 0..world.phones.len() {
-        let views = world.phones[phone].device.groups();
-        for (group, doubt) in Vec::from_iter(views.filter_map(|it| Some((it.id(), it.doubt()?)))) {
-            let view = world.phones[phone].device.group(group);
-            world.coverage.hit(match view.and_then(|it| it.keys()) {
-                Some(_) => "recovery: a user has to confirm being added again",
-                None => "recovery: a user has to confirm a rejoin",
-            });
-            world
-                .with_device(phone, |it, now_ms| it.device.confirm(group, doubt.number, now_ms))
-                .expect("that is the number");
-        }
-    }
 }
 
 fn is_quiet(world: &World, operator: &Operator) -> Verdict {

@@ -11,6 +11,9 @@ use hawser_relay::Layout;
 
 use crate::dice::{Dice, ms};
 
+/// In place of production's 4,096, so that a stranger can found more groups than that in a cheap run.
+const SUBSCRIPTIONS: usize = 96;
+
 /// A bug to put in on purpose, to show that the checks can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Plant {
@@ -31,12 +34,18 @@ pub struct Variant {
     /// Put dozens of phones in one group, so that it folds and repairs, and tear files too.
     #[arg(long, global = true)]
     pub crowd: bool,
+    /// Add hostile members and strangers, and hold honest members' work to a time limit.
+    #[arg(long, global = true)]
+    pub hostile: bool,
 }
 
 #[derive(Debug, Clone)]
 pub(crate) struct Shape {
     pub(crate) plant: Option<Plant>,
     pub(crate) crowd: bool,
+    pub(crate) hostile: bool,
+    /// How many groups a connection may follow, in a run with attackers.
+    pub(crate) subscriptions: Option<usize>,
     /// The nodes that found the cluster.
     pub(crate) nodes: usize,
     /// Machines that the operator may add later.
@@ -63,7 +72,34 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
-    pub(crate) fn draw(dice: &mut Dice, Variant { plant, crowd }: Variant) -> Self {
+    pub(crate) fn draw(dice: &mut Dice, variant: Variant) -> Self {
+        let shape = Self::draw_honest(dice, variant);
+        if variant.hostile { shape.with_attackers(dice) } else { shape }
+    }
+
+    /// Progress is timed in such a run, so nothing that limits a rate is smaller than in production.
+    fn with_attackers(self, dice: &mut Dice) -> Self {
+        let seal_bytes = dice.of([32 << 10, 1 << 20, 16 << 20]);
+        let (cache_bytes, fetch_bytes) = (64 << 20, 64 << 20);
+        Self {
+            nodes: self.nodes.min(5),
+            phones: self.phones.max(4),
+            subscriptions: Some(SUBSCRIPTIONS),
+            snapshot_bytes: self.snapshot_bytes.max(64 << 10),
+            uncommitted_bytes: 4 << 20,
+            backlog_bytes: 1 << 30,
+            credit_bytes: 1 << 20,
+            archive: hawser_archive::Config {
+                seal_bytes,
+                cache_bytes,
+                fetch_bytes,
+                ..self.archive
+            },
+            ..self
+        }
+    }
+
+    fn draw_honest(dice: &mut Dice, Variant { plant, crowd, hostile }: Variant) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
             2 => dice.between(13, 39),
@@ -86,6 +122,8 @@ impl Shape {
         Self {
             plant,
             crowd,
+            hostile,
+            subscriptions: None,
             nodes,
             spares: 2,
             layout: Layout { regions, shards_per_region: dice.of([1, 1, 1, 2]) },

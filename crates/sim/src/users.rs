@@ -57,7 +57,7 @@ pub(crate) struct Users {
     deeds: Vec<Deed>,
     pace: Duration,
     /// Stays offline from when it can be added until the drain, so it reads only history.
-    absentee: Option<usize>,
+    pub(crate) absentee: Option<usize>,
     groups: usize,
     messages: u64,
 }
@@ -133,19 +133,24 @@ impl Users {
 
     fn create(&mut self, world: &mut World, phone: usize) {
         if self.groups < if world.shape.crowd { 1 } else { GROUPS } {
-            self.groups += 1;
-            let policy = open_policy(world, phone);
-            let group = world.with_device(phone, |phone, now_ms| {
-                let group = phone.device.create_group("dock", policy, now_ms).expect("it is sound");
-                phone.diary.commands.push(Command { group, id: 0, order: Order::Create });
-                group
-            });
-            world.narrate(format_args!("phone {phone} creates {group}"));
+            let group = self.found(world, phone, open_policy(world, phone));
             add(world, phone, group);
         }
     }
 
-    fn talk(&mut self, world: &mut World, phone: usize, group: GroupId) {
+    /// Has a phone make a group of one.
+    pub(crate) fn found(&mut self, world: &mut World, phone: usize, policy: Policy) -> GroupId {
+        self.groups += 1;
+        let group = world.with_device(phone, |phone, now_ms| {
+            let group = phone.device.create_group("dock", policy, now_ms).expect("it is sound");
+            phone.diary.commands.push(Command { group, id: 0, order: Order::Create });
+            group
+        });
+        world.narrate(format_args!("phone {phone} creates {group}"));
+        group
+    }
+
+    pub(crate) fn talk(&mut self, world: &mut World, phone: usize, group: GroupId) {
         self.messages += 1;
         let most =
             if world.dice.one_in(300) { PAYLOAD_BYTES } else { world.dice.of([20, 20, 600]) };
@@ -160,7 +165,24 @@ impl Users {
     }
 }
 
-fn open_policy(world: &World, admin: usize) -> Policy {
+/// Users accept the groups in which nobody that they knew has spoken up.
+pub(crate) fn confirm_groups(world: &mut World) {
+    for phone in 0..world.phones.len() {
+        let views = world.phones[phone].device.groups();
+        for (group, doubt) in Vec::from_iter(views.filter_map(|it| Some((it.id(), it.doubt()?)))) {
+            let view = world.phones[phone].device.group(group);
+            world.coverage.hit(match view.and_then(|it| it.keys()) {
+                Some(_) => "recovery: a user has to confirm being added again",
+                None => "recovery: a user has to confirm a rejoin",
+            });
+            world
+                .with_device(phone, |it, now_ms| it.device.confirm(group, doubt.number, now_ms))
+                .expect("that is the number");
+        }
+    }
+}
+
+pub(crate) fn open_policy(world: &World, admin: usize) -> Policy {
     Policy { admins: vec![world.phones[admin].device.person().into()], ..Policy::default() }
 }
 
@@ -169,7 +191,7 @@ fn seats(world: &World, phone: usize) -> Vec<GroupId> {
     groups.filter(|group| group.status() != Status::Removed).map(|group| group.id()).collect()
 }
 
-fn is_stocked(world: &World, phone: usize) -> bool {
+pub(crate) fn is_stocked(world: &World, phone: usize) -> bool {
     world.phones[phone].diary.events.iter().any(|(_, event)| *event == Event::Stocked)
 }
 
@@ -222,7 +244,7 @@ fn remove(world: &mut World, phone: usize, group: GroupId) {
     }
 }
 
-fn wish(world: &mut World, phone: usize, group: GroupId, wish: Wish) {
+pub(crate) fn wish(world: &mut World, phone: usize, group: GroupId, wish: Wish) {
     ask(world, phone, group, wish.clone(), wish);
 }
 

@@ -24,6 +24,8 @@ pub enum Promise {
     Drains,
     #[error("P14 (every request takes effect, or is refused with reason)")]
     Answered,
+    #[error("P16 (nobody can stop a group, or silence a device)")]
+    Unstoppable,
     #[error("a core's own invariant")]
     Invariant,
 }

@@ -14,7 +14,7 @@ fn run_all(seeds: Range<u64>, variant: Variant) -> Totals {
 fn assert_caught(plant: Plant, promise: Promise) {
     let broken = (0..1000).step_by(25).any(|from| {
         let Totals { failures, .. } =
-            run_all(from..from + 25, Variant { plant: Some(plant), crowd: false });
+            run_all(from..from + 25, Variant { plant: Some(plant), ..Variant::default() });
         failures.values().any(|it| it.promise == promise)
     });
     assert!(broken, "the checks missed {plant:?}");
@@ -60,7 +60,8 @@ fn every_promise_holds_under_every_fault() {
 
 #[test]
 fn every_promise_holds_while_a_crowd_folds_and_repairs() {
-    let Totals { failures, coverage, .. } = run_all(0..72, Variant { plant: None, crowd: true });
+    let Totals { failures, coverage, .. } =
+        run_all(0..72, Variant { crowd: true, ..Variant::default() });
     assert!(failures.is_empty(), "`hawser-sim replay SEED --crowd` tells the story: {failures:#?}");
     for path in ["device: commits that fold", "device: commits that repair the tree"] {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hawser_client::{Change, Entered, GapCause, GroupEvent, Via};
+use hawser_client::{Change, Entered, GapCause, GroupEvent, Lie, Via};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::diary::{Diary, Order};
@@ -60,7 +60,10 @@ impl<'a> Epochs<'a> {
                         let follows = match entered.via {
                             Via::Founding => at.is_none() && epoch == 0,
                             Via::Welcome => at.is_none() && path.removals.last() <= Some(&epoch),
-                            Via::Commit(_) => !in_gap && at.map(|at| at + 1) == Some(epoch),
+                            Via::Commit(ref it) if in_gap => {
+                                it.reseated.contains(&diary.device) && at < Some(epoch)
+                            }
+                            Via::Commit(_) => at.map(|at| at + 1) == Some(epoch),
                             Via::Rejoining(_) => in_gap && at < Some(epoch),
                         };
                         ensure!(
@@ -83,18 +86,31 @@ impl<'a> Epochs<'a> {
                         path.removals.push(*epoch);
                     }
                     GroupEvent::Gap { from, cause } => {
-                        let due = *cause == GapCause::Expired
-                            && ledger.may_have_expired(group, *from, time_ms);
+                        let due = match cause {
+                            GapCause::Expired => ledger.may_have_expired(group, *from, time_ms),
+                            GapCause::Unreadable => {
+                                ledger.may_be_poisoned(group, *from, diary.device)
+                            }
+                            _ => false,
+                        };
                         ensure!(due, Retained, "in {group}, phone {phone} saw {event:?}");
                         if !in_gap {
                             path.gaps.push(*from..u64::MAX);
                         }
                     }
                     GroupEvent::CommitRefused { commit, .. } => refused.extend(*commit),
+                    // Nobody can tell a relay that names the wrong sender from a member that posts
+                    // what another of its devices encrypted. That member's numbers then seem to skip.
+                    GroupEvent::Alarm { record, lie: Lie::WrongSender }
+                        if ledger.is_hostile_message(group, *record) => {}
+                    GroupEvent::Alarm { lie: Lie::SkippedMessages { sender, .. }, .. }
+                        if ledger.hostile.contains(sender) => {}
                     GroupEvent::Alarm { .. } => {
                         broken!(OneLog, "in {group}, phone {phone} saw {event:?}")
                     }
-                    GroupEvent::Undecryptable { .. } => {
+                    GroupEvent::Undecryptable { sender, .. }
+                        if !ledger.hostile.contains(sender) =>
+                    {
                         broken!(Delivered, "in {group}, phone {phone} saw {event:?}")
                     }
                     GroupEvent::NotCreated(_) if !diary.revoked => {

@@ -1,27 +1,37 @@
 //! Every record that any node has applied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_adversary::is_hostile_group;
+use hawser_protocol::limits::{FRAME_BYTES, RETENTION_MS};
 use hawser_protocol::wire::{Message, Record, record::Body};
 use hawser_protocol::{DeviceId, GroupId};
 use hawser_relay::link::Publication;
 
+use crate::coverage::Coverage;
 use crate::violation::{Verdict, ensure};
 
 #[derive(Default)]
-pub(crate) struct Ledger(BTreeMap<GroupId, BTreeMap<u64, (Bytes, Record)>>);
+pub(crate) struct Ledger {
+    logs: BTreeMap<GroupId, BTreeMap<u64, (Bytes, Record)>>,
+    /// The devices of attackers, whose records need not be readable.
+    pub(crate) hostile: BTreeSet<DeviceId>,
+    /// The group, if any, that an honest phone founded with a policy that is not open to all.
+    pub(crate) restricted: Option<GroupId>,
+}
 
 impl Ledger {
     /// Takes a record, at a time no later than `latest_ms` by any sound clock.
     pub(crate) fn note(&mut self, publication: &Publication, latest_ms: u64) -> Verdict {
         let &Publication { group, number, ref record, .. } = publication;
-        let same = self.agrees(group, number, record);
+        let (same, bytes) = (self.agrees(group, number, record), record.len());
+        ensure!(bytes < FRAME_BYTES, Unstoppable, "record {number} of {group} has {bytes} bytes");
         ensure!(same, OneLog, "two different records {number} of {group} were applied");
         let decoded = || (record.clone(), Record::decode(record.clone()).expect("a node took it"));
-        let (_, decoded) = self.0.entry(group).or_default().entry(number).or_insert_with(decoded);
+        let (_, decoded) =
+            self.logs.entry(group).or_default().entry(number).or_insert_with(decoded);
         let ahead_ms = decoded.time_ms.saturating_sub(latest_ms);
         ensure!(
             ahead_ms == 0,
@@ -32,15 +42,18 @@ impl Ledger {
     }
 
     pub(crate) fn groups(&self) -> Vec<GroupId> {
-        self.0.keys().copied().collect()
+        self.logs.keys().copied().collect()
     }
 
     pub(crate) fn head(&self, group: GroupId) -> u64 {
-        self.0.get(&group).and_then(|log| log.last_key_value()).map_or(0, |(last, _)| last + 1)
+        self.logs.get(&group).and_then(|log| log.last_key_value()).map_or(0, |(last, _)| last + 1)
     }
 
     pub(crate) fn agrees(&self, group: GroupId, number: u64, record: &Bytes) -> bool {
-        self.0.get(&group).and_then(|log| log.get(&number)).is_none_or(|(known, _)| known == record)
+        self.logs
+            .get(&group)
+            .and_then(|log| log.get(&number))
+            .is_none_or(|(known, _)| known == record)
     }
 
     /// The number and epoch of a device's next message.
@@ -71,13 +84,81 @@ impl Ledger {
         })
     }
 
+    /// Whether an attacker made a secret part of this record that the relay cannot check, or chose
+    /// what an honest committer made it from: a GroupInfo, or this device's key package.
+    pub(super) fn may_be_poisoned(&self, group: GroupId, number: u64, device: DeviceId) -> bool {
+        let is_hostile = |record: &Record| match &record.body {
+            Some(Body::Commit(commit)) => Some(self.hostile.contains(&commit.committer)),
+            Some(Body::Creation(creation)) => Some(self.hostile.contains(&creation.creator)),
+            _ => None,
+        };
+        let Some(log) = self.logs.get(&group).filter(|_| !self.hostile.is_empty()) else {
+            return false;
+        };
+        let Some((_, record)) = log.get(&number) else { return false };
+        let after_hostile = log.range(..number).rev().find_map(|(_, (_, it))| is_hostile(it));
+        is_hostile(record) == Some(true)
+            || matches!(&record.body, Some(Body::Commit(commit))
+                if commit.added.contains(&device)
+                    || after_hostile == Some(true) && is_external(&commit.commit))
+    }
+
+    /// Whether the first policy may have been closed to some. No event shows that one.
+    pub(super) fn began_restricted(&self, group: GroupId) -> bool {
+        self.restricted == Some(group) || is_hostile_group(group)
+    }
+
+    pub(super) fn is_hostile_message(&self, group: GroupId, number: u64) -> bool {
+        let body = self.records(group, number).next().and_then(|record| record.body.as_ref());
+        matches!(body, Some(Body::Message(message)) if self.hostile.contains(&message.sender))
+    }
+
+    /// The attackers' devices that are members after the last record.
+    pub(crate) fn hostile_members(&self, group: GroupId) -> BTreeSet<DeviceId> {
+        let mut members = BTreeSet::new();
+        for record in self.records(group, 0) {
+            if let Some(Body::Commit(commit)) = &record.body {
+                members.retain(|member| !commit.removed.contains(member));
+                members.extend(commit.added.iter().filter(|it| self.hostile.contains(it)));
+            }
+        }
+        members
+    }
+
+    /// Counts what attackers got into the logs.
+    pub(crate) fn count_hostile(&self, coverage: &mut Coverage) {
+        for (bytes, record) in self.logs.values().flat_map(BTreeMap::values) {
+            let (author, what) = match &record.body {
+                Some(Body::Message(it)) => (it.sender, "messages"),
+                Some(Body::Commit(it)) if is_external(&it.commit) => (it.committer, "rejoins"),
+                Some(Body::Commit(it)) if !it.welcome.is_empty() => (it.committer, "reseats"),
+                Some(Body::Commit(it)) => (it.committer, "other commits"),
+                Some(Body::Creation(it)) => (it.creator, "groups"),
+                Some(Body::Departure(it)) if !it.removals.is_empty() => {
+                    (it.removals[0].asker, "departures")
+                }
+                _ => continue,
+            };
+            if self.hostile.contains(&author) {
+                coverage.hit(&format!("attack: {what} logged"));
+                coverage.add("attack: records of over 100 KB", (bytes.len() > 100_000).into());
+            }
+        }
+    }
+
     fn records(&self, group: GroupId, from: u64) -> impl Iterator<Item = &Record> {
-        let kept = self.0.get(&group).into_iter().flat_map(move |log| log.range(from..));
+        let kept = self.logs.get(&group).into_iter().flat_map(move |log| log.range(from..));
         kept.map(|(_, (_, record))| record)
     }
 
     pub(crate) fn may_have_expired(&self, group: GroupId, number: u64, now_ms: u64) -> bool {
-        let known = self.0.get(&group).and_then(|log| log.range(..=number).next_back());
+        let known = self.logs.get(&group).and_then(|log| log.range(..=number).next_back());
         known.map_or(crate::dice::DAWN_MS, |(_, (_, it))| it.time_ms) + RETENTION_MS <= now_ms
     }
+}
+
+/// Whether a commit's sender type is `new_member_commit` (RFC 9420 §6). That follows the version, the
+/// wire format, a group id of 16 bytes with its length, and the epoch.
+fn is_external(commit: &[u8]) -> bool {
+    commit.get(2 + 2 + 17 + 8) == Some(&4)
 }

@@ -172,5 +172,6 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
 /// Whether any of the group's policies was not open to all.
 pub(super) fn is_restricted(epochs: &Epochs) -> bool {
     let mut policies = epochs.all.values().filter_map(|epoch| epoch.change?.policy.as_ref());
-    policies.any(|policy| [policy.add, policy.remove, policy.post] != [0; 3])
+    epochs.ledger.began_restricted(epochs.group)
+        || policies.any(|policy| [policy.add, policy.remove, policy.post] != [0; 3])
 }

@@ -8,6 +8,7 @@ mod epochs;
 mod files;
 mod ledger;
 mod messages;
+mod progress;
 mod wishes;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ pub(crate) use self::diary::{Command, Diary, Fetch, Order};
 use self::epochs::Epochs;
 pub(crate) use self::files::file_content;
 pub(crate) use self::ledger::Ledger;
+pub(crate) use self::progress::Progress;
 use crate::violation::{Verdict, ensure};
 
 /// Checks what must hold at every instant.

@@ -16,6 +16,9 @@ impl World {
         if limits.page_cache_mib == 0 {
             limits.flight_messages = 1;
         }
+        if let Some(subscriptions) = self.shape.subscriptions {
+            limits = Limits { subscriptions, ..Limits::default() };
+        }
         let settings = Settings {
             index: index as u8,
             node: peer(&self.shape, server).name,
@@ -60,7 +63,11 @@ impl World {
         let now = self.clock(server);
         let Some(session) = self.session(server, link) else { return self.reset(link) };
         let index = usize::from(session.gateway());
-        self.process(server).porters[index].gateway.handle_frame(now, session, frame);
+        let gateway = &mut self.process(server).porters[index].gateway;
+        if frame.len() > gateway.frame_limit(session) {
+            return self.close_session(server, session);
+        }
+        gateway.handle_frame(now, session, frame);
         self.serve(server, index);
     }
 

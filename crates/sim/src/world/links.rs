@@ -8,13 +8,21 @@ use hawser_client::{Action, LinkId};
 use hawser_protocol::wire::{DeviceFrame, Message, RelayFrame};
 
 use super::servers::End;
-use super::{PhoneStep, ServerStep, World};
+use super::{PhoneStep, ServerStep, Step, World};
 use crate::dice::ms;
 use crate::shape::distance;
 
-/// A connection that its phone has not given up.
+/// The device at one end of a link.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum Client {
+    Phone(usize),
+    /// An attacker, and which of its devices.
+    Hostile(usize, usize),
+}
+
+/// A connection that its device has not given up.
 pub(super) struct Link {
-    phone: usize,
+    client: Client,
     pub(super) id: LinkId,
     server: usize,
     /// When the last thing sent each way arrives.
@@ -27,7 +35,7 @@ pub(super) struct Link {
 impl World {
     /// Breaks all of a phone's links, with or without its knowing.
     pub(crate) fn break_links(&mut self, phone: usize, silently: bool) {
-        for link in self.links_where(|link| link.phone == phone) {
+        for link in self.links_where(|link| link.client == Client::Phone(phone)) {
             if !silently {
                 self.send_up(link, ServerStep::HangsUp(link));
                 self.reset(link);
@@ -37,31 +45,43 @@ impl World {
     }
 
     pub(super) fn act(&mut self, phone: usize, action: Action) {
-        let find = |id| self.links_where(|link| (link.phone, link.id) == (phone, id)).pop();
+        let client = Client::Phone(phone);
+        let find = |id| self.links_where(|link| (link.client, link.id) == (client, id)).pop();
         match action {
             Action::Dial { link: id, to, .. } => {
                 let server = self.federation.relays.iter().position(|it| it.name == to.name);
                 let server = server.expect("a device dials only relays that exist");
-                tracing::trace!(target: "sim", "{:.3?} phone {phone} dials node {server}", self.elapsed());
-                // TCP, TLS and the upgrade take two round trips before the server hears of it.
-                let (up, down) = (self.now() + 4 * self.one_way(phone, server), self.now());
-                self.links_made += 1;
-                let link = self.links_made;
-                self.links.insert(link, Link { phone, id, server, up, down, silent: false });
-                self.send_up(link, ServerStep::Connects(link));
+                self.dial(client, id, server);
             }
             Action::Send { link, frame } => {
-                let Some(link) = find(link) else { return };
-                self.note::<DeviceFrame>(link, &frame);
-                self.send_up(link, ServerStep::Frame(link, frame));
+                find(link).into_iter().for_each(|link| self.send_frame(link, frame.clone()));
             }
             Action::Close { link } => find(link).into_iter().for_each(|link| self.hang_up(link)),
         }
     }
 
+    /// Returns the new link.
+    pub(super) fn dial(&mut self, client: Client, id: LinkId, server: usize) -> u64 {
+        tracing::trace!(target: "sim", "{:.3?} {client:?} dials node {server}", self.elapsed());
+        // TCP, TLS and the upgrade take two round trips before the server hears of it.
+        let (up, down) = (self.now() + 4 * self.one_way(client, server), self.now());
+        self.links_made += 1;
+        let link = self.links_made;
+        self.links.insert(link, Link { client, id, server, up, down, silent: false });
+        self.send_up(link, ServerStep::Connects(link));
+        link
+    }
+
+    pub(super) fn send_frame(&mut self, link: u64, frame: Bytes) {
+        self.note::<DeviceFrame>(link, &frame);
+        self.send_up(link, ServerStep::Frame(link, frame));
+    }
+
     /// The phone's process has ended.
     pub(super) fn hang_up_all(&mut self, phone: usize) {
-        self.links_where(|link| link.phone == phone).into_iter().for_each(|it| self.hang_up(it));
+        self.links_where(|link| link.client == Client::Phone(phone))
+            .into_iter()
+            .for_each(|it| self.hang_up(it));
     }
 
     /// The server's process has ended.
@@ -84,21 +104,21 @@ impl World {
 
     pub(super) fn send_down(&mut self, link: u64, frame: Bytes) {
         self.note::<RelayFrame>(link, &frame);
-        self.reach_phone(link, PhoneStep::Frame(link, frame));
+        self.reach_client(link, PhoneStep::Frame(link, frame));
     }
 
     /// Tells the phone that the link is closed, after whatever is already on its way.
     pub(super) fn reset(&mut self, link: u64) {
-        self.reach_phone(link, PhoneStep::Reset(link));
+        self.reach_client(link, PhoneStep::Reset(link));
     }
 
     /// When a socket that has just been written to can take more, if it cannot now.
     pub(super) fn blocked_until(&self, link: u64) -> Option<Instant> {
         let link = self.links.get(&link)?;
-        (!self.phones[link.phone].jitter.is_zero() && link.down > self.now()).then_some(link.down)
+        (!self.jitter(link.client).is_zero() && link.down > self.now()).then_some(link.down)
     }
 
-    fn hang_up(&mut self, link: u64) {
+    pub(super) fn hang_up(&mut self, link: u64) {
         self.send_up(link, ServerStep::HangsUp(link));
         self.links.remove(&link);
     }
@@ -109,23 +129,34 @@ impl World {
         self.on_server(at, server, step);
     }
 
-    fn reach_phone(&mut self, link: u64, step: PhoneStep) {
+    fn reach_client(&mut self, link: u64, step: PhoneStep) {
         let Some((at, link)) = self.carry(link, |link| &mut link.down) else { return };
-        let phone = link.phone;
-        self.on_phone(at, phone, step);
+        match link.client {
+            Client::Phone(phone) => self.on_phone(at, phone, step),
+            Client::Hostile(attacker, _) => self.agenda.add(at, Step::Attacker(attacker, step)),
+        }
     }
 
     /// When something that is sent now arrives, if it does.
     fn carry(&mut self, link: u64, way: fn(&mut Link) -> &mut Instant) -> Option<(Instant, &Link)> {
-        let &Link { phone, server, .. } = self.links.get(&link).filter(|link| !link.silent)?;
-        let earliest = self.soon(self.phones[phone].jitter) + self.one_way(phone, server);
+        let &Link { client, server, .. } = self.links.get(&link).filter(|link| !link.silent)?;
+        let earliest = self.soon(self.jitter(client)) + self.one_way(client, server);
         let link = self.links.get_mut(&link)?;
         let last = way(link);
         *last = earliest.max(*last);
         Some((*last, link))
     }
 
-    fn one_way(&self, phone: usize, server: usize) -> Duration {
+    fn jitter(&self, client: Client) -> Duration {
+        match client {
+            Client::Phone(phone) => self.phones[phone].jitter,
+            Client::Hostile(..) => Duration::ZERO,
+        }
+    }
+
+    /// An attacker is as near to each server as anyone can be.
+    fn one_way(&self, client: Client, server: usize) -> Duration {
+        let Client::Phone(phone) = client else { return ms(1) };
         ms(10) + distance(self.shape.region(phone), self.shape.region(server))
     }
 
@@ -134,8 +165,8 @@ impl World {
     }
 
     fn note<F: Message + Default + Debug>(&mut self, link: u64, frame: &[u8]) {
-        if let Some(Link { phone, server, .. }) = self.links.get(&link) {
-            tracing::trace!(target: "sim", "{:.3?} phone {phone}, node {server}: {:?}", self.elapsed(), F::decode(frame));
+        if let Some(Link { client, server, .. }) = self.links.get(&link) {
+            tracing::trace!(target: "sim", "{:.3?} {client:?}, node {server}: {:.2000}", self.elapsed(), format!("{:?}", F::decode(frame)));
         }
         self.trace.update(&self.elapsed().as_nanos().to_le_bytes());
         self.trace.update(&link.to_le_bytes());

@@ -3,6 +3,7 @@
 //! The cluster's own [`Hardware`] supplies the clock, the logs' disks and the links between nodes.
 //! This adds what `hawser_relay::Relay` and a phone's driver would: threads, sockets and stores.
 
+mod attackers;
 mod gateways;
 mod links;
 mod phones;
@@ -22,6 +23,7 @@ use hawser_relay::link::Page;
 use hawser_relay::node::{Done, Job};
 use xxhash_rust::xxh3::Xxh3;
 
+use self::attackers::Hostile;
 use self::links::Link;
 pub(crate) use self::phones::Phone;
 pub(crate) use self::servers::{End, Image, Server, peer};
@@ -41,6 +43,7 @@ const SPIN: u32 = 1_000_000;
 enum Step {
     Server(usize, u64, ServerStep),
     Phone(usize, u64, PhoneStep),
+    Attacker(usize, PhoneStep),
 }
 
 enum ServerStep {
@@ -70,6 +73,7 @@ pub(crate) struct World {
     pub(crate) hardware: Hardware,
     pub(crate) servers: Vec<Server>,
     pub(crate) phones: Vec<Phone>,
+    pub(crate) attackers: Vec<Hostile>,
     /// The nodes in every server's config file.
     pub(crate) configured: Vec<usize>,
     /// How far all clocks have been put forward.
@@ -107,6 +111,7 @@ impl World {
         let mut world = Self {
             servers: machines.map(|_| Server::new(&shape, &mut dice)).collect(),
             phones: Vec::new(),
+            attackers: Vec::new(),
             configured: (0..shape.nodes).collect(),
             skipped_ms: 0,
             ledger: Ledger::default(),
@@ -172,6 +177,10 @@ impl World {
                     }
                     Step::Phone(phone, run, step) if self.phones[phone].run == run => {
                         self.step_phone(phone, step)?;
+                        None
+                    }
+                    Step::Attacker(attacker, step) => {
+                        self.step_attacker(attacker, step);
                         None
                     }
                     Step::Server(..) | Step::Phone(..) => None,

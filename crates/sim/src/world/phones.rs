@@ -35,14 +35,18 @@ pub(crate) struct Phone {
 }
 
 impl World {
-    /// Adds a phone. Each person has two.
-    pub(super) fn unbox(&mut self) {
-        let (index, until_ms) = (self.phones.len(), self.true_ms() + 900 * DAY_MS);
-        let person = format!("person{}", index / 2);
+    /// The authority's invitation for one device of this person.
+    pub(super) fn invite(&mut self, person: String) -> Invitation {
+        let until_ms = self.true_ms() + 900 * DAY_MS;
         let terms = Terms { person, enrol_by_ms: until_ms, valid_until_ms: until_ms };
         let mut rng = ChaCha20Rng::from_seed(self.dice.seed());
-        let invitation = self.authority.invite(self.federation.clone(), terms, &mut rng);
-        let invitation = invitation.expect("the name is sound");
+        self.authority.invite(self.federation.clone(), terms, &mut rng).expect("the name is sound")
+    }
+
+    /// Adds a phone. Each person has two.
+    pub(super) fn unbox(&mut self) {
+        let index = self.phones.len();
+        let invitation = self.invite(format!("person{}", index / 2));
         let config = Config {
             region: self.shape.region(index) as u32,
             credit_bytes: self.shape.credit_bytes,

@@ -1,0 +1,75 @@
+//! The identities that an attacker holds. All that this crate knows about accounts is here.
+
+use std::collections::BTreeMap;
+
+use hawser_mls::SigningKey;
+use hawser_mls::rand_core::CryptoRng;
+use hawser_protocol::wire::{Federation, Invitation, Policy, Who};
+use hawser_protocol::{DeviceId, Identity};
+
+/// How many certificates an attacker keeps that it never enrols.
+const UNENROLLED: usize = 4;
+
+/// The keys and certificates of one attacker, which may be several people in collusion.
+#[derive(Default)]
+pub struct Keyring {
+    /// The devices that connect.
+    pub(crate) devices: Vec<Identity>,
+    /// Sponsored devices that never connect.
+    pub(crate) unenrolled: Vec<Identity>,
+    /// For each device, a second certificate made from its invitation.
+    twins: BTreeMap<DeviceId, Identity>,
+}
+
+impl Keyring {
+    /// Takes up a person's invitation, and sponsors more until that person has this many devices.
+    pub fn enrol(&mut self, invitation: &Invitation, devices: usize, rng: &mut impl CryptoRng) {
+        let first = self.take_up(invitation, rng);
+        self.adopt(first.clone(), rng);
+        for _ in 1..devices {
+            let device = self.take_up(&sponsor(&first, rng), rng);
+            self.devices.push(device);
+        }
+    }
+
+    /// Takes over a device that is enrolled already.
+    pub fn adopt(&mut self, device: Identity, rng: &mut impl CryptoRng) {
+        while self.unenrolled.len() < UNENROLLED {
+            let unenrolled = self.take_up(&sponsor(&device, rng), rng);
+            self.unenrolled.push(unenrolled);
+        }
+        self.devices.push(device);
+    }
+
+    /// The ids of the devices that connect.
+    pub fn device_ids(&self) -> Vec<DeviceId> {
+        self.devices.iter().map(Identity::device).collect()
+    }
+
+    pub(crate) fn find(&self, device: DeviceId) -> Option<&Identity> {
+        self.devices.iter().chain(&self.unenrolled).find(|it| it.device() == device)
+    }
+
+    pub(crate) fn twin(&self, device: DeviceId) -> Option<&Identity> {
+        self.twins.get(&device)
+    }
+
+    fn take_up(&mut self, invitation: &Invitation, rng: &mut impl CryptoRng) -> Identity {
+        let [device, twin] = [(); 2].map(|()| {
+            Identity::enrol_unchecked(invitation, SigningKey::generate(rng))
+                .expect("the invitation is sound")
+        });
+        self.twins.insert(device.device(), twin);
+        device
+    }
+}
+
+/// A policy whose only admin owns this device. If `restricted`, nobody else may do anything.
+pub(crate) fn policy_of(admin: &Identity, restricted: bool) -> Policy {
+    let who = if restricted { Who::Admins } else { Who::Anyone }.into();
+    Policy { add: who, remove: who, post: who, admins: vec![admin.person().into()] }
+}
+
+fn sponsor(by: &Identity, rng: &mut impl CryptoRng) -> Invitation {
+    by.sponsor(Federation::default(), u64::MAX, rng).expect("the sponsor's certificate is sound")
+}

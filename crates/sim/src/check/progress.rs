@@ -1,0 +1,162 @@
+//! P16's oracle: while no fault is in force, all that an honest user asks for ends in bounded time.
+//!
+//! It only watches the clock. Whether each ending was the right one is for the other checks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_adversary::is_hostile_group;
+use hawser_client::{Device, Event, GroupEvent, Status, Wish};
+use hawser_protocol::GroupId;
+
+use super::diary::{Diary, Order};
+use crate::coverage::Coverage;
+use crate::violation::{Verdict, broken};
+
+/// Something that a phone waits for in a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Wait {
+    /// The end of its message with this id.
+    Message(u64),
+    /// The end of its wish with this id.
+    Wish(u64),
+    /// To read another's message at this record. It counts from when that was sent.
+    Delivery(u64),
+    /// To have keys again.
+    Rejoin,
+}
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// For each phone, how many commands and events of its diary have been looked at.
+    seen: Vec<(usize, usize)>,
+    /// Each with when it began.
+    waits: BTreeMap<(usize, GroupId, Wait), u64>,
+    /// What each wish was, to say so if it is late.
+    wishes: BTreeMap<(usize, GroupId, Wait), String>,
+    /// The longest that any wait has taken, in each group.
+    longest_ms: BTreeMap<GroupId, u64>,
+}
+
+/// A phone that is online, and not revoked.
+pub(crate) type Watched<'a> = Option<(&'a Diary, &'a Device)>;
+
+impl Progress {
+    /// Takes in what has happened since the last call. Commands count from `now_ms`, so call it just
+    /// after giving any.
+    pub(crate) fn update(&mut self, phones: &[Watched], now_ms: u64) {
+        self.seen.resize(phones.len(), (0, 0));
+        for (phone, watched) in phones.iter().enumerate() {
+            let Some((diary, _)) = watched else { continue };
+            let lengths = (diary.commands.len(), diary.events.len());
+            let (commands, events) = std::mem::replace(&mut self.seen[phone], lengths);
+            for command in &diary.commands[commands..] {
+                let wait = match command.order {
+                    Order::Send(_) => Wait::Message(command.id),
+                    Order::Wish(..) => Wait::Wish(command.id),
+                    Order::Create => continue,
+                };
+                self.waits.insert((phone, command.group, wait), now_ms);
+                if let Order::Wish(wish, _) = &command.order {
+                    self.wishes.insert((phone, command.group, wait), format!("{wish:?}"));
+                }
+            }
+            for (_, event) in &diary.events[events..] {
+                if let Event::Group(group, event) = event {
+                    self.take_event(phones, phone, *group, event, now_ms);
+                }
+            }
+        }
+        let is_over = |&(phone, group, wait): &(usize, _, _)| match (phones[phone], wait) {
+            (None, _) => true,
+            (_, Wait::Message(_) | Wait::Wish(_)) => is_stranded(phones, phone, group),
+            (Some((_, device)), Wait::Delivery(record)) => {
+                device.group(group).is_none_or(|it| it.cursor() > record || !is_seated(it.status()))
+            }
+            _ => false,
+        };
+        for key in Vec::from_iter(self.waits.keys().copied().filter(is_over)) {
+            self.end(key, now_ms);
+        }
+    }
+
+    fn take_event(
+        &mut self,
+        phones: &[Watched],
+        phone: usize,
+        group: GroupId,
+        event: &GroupEvent,
+        now_ms: u64,
+    ) {
+        let ended = match *event {
+            GroupEvent::Saved { id, .. } | GroupEvent::Failed { id, .. } => Wait::Message(id),
+            GroupEvent::Ended { wish, .. } => Wait::Wish(wish),
+            GroupEvent::Entered(_) | GroupEvent::Removed { .. } => Wait::Rejoin,
+            GroupEvent::Gap { .. } => {
+                self.waits.entry((phone, group, Wait::Rejoin)).or_insert(now_ms);
+                return;
+            }
+            _ => return,
+        };
+        let since_ms = self.end((phone, group, ended), now_ms);
+        if let (&GroupEvent::Saved { record: Some(record), .. }, Some(since_ms)) = (event, since_ms)
+        {
+            let readers = (0..phones.len()).filter(|reader| *reader != phone);
+            self.waits.extend(readers.map(|it| ((it, group, Wait::Delivery(record)), since_ms)));
+        }
+    }
+
+    fn end(&mut self, key: (usize, GroupId, Wait), now_ms: u64) -> Option<u64> {
+        let since_ms = self.waits.remove(&key)?;
+        let longest_ms = self.longest_ms.entry(key.1).or_default();
+        *longest_ms = (now_ms - since_ms).max(*longest_ms);
+        Some(since_ms)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.waits.is_empty()
+    }
+
+    /// Fails if any wait has lasted as long as its group's `bound`.
+    pub(crate) fn check(&self, bound: impl Fn(GroupId) -> Duration, now_ms: u64) -> Verdict {
+        for (&(phone, group, wait), since_ms) in &self.waits {
+            let bound = bound(group);
+            if u128::from(now_ms - since_ms) >= bound.as_millis() {
+                let wish = self.wishes.get(&(phone, group, wait)).map_or("", String::as_str);
+                broken!(
+                    Unstoppable,
+                    "phone {phone} has waited over {bound:?} in {group}: {wait:?} {wish}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts a run under the longest wait in a group.
+    pub(crate) fn count(&self, group: GroupId, name: &str, coverage: &mut Coverage) {
+        let longest_ms = self.longest_ms.get(&group).copied().unwrap_or(0);
+        let within = [1, 2, 3, 5, 10].into_iter().find(|s| longest_ms <= s * 1000).unwrap_or(99);
+        coverage.hit(&format!("siege: all {name} waits were within {within:2} s"));
+    }
+}
+
+/// Whether a phone is leaving a group in which no honest member is online to commit that. Nobody can
+/// commit their own removal, so the leave waits for one, and all that was asked after it waits too.
+fn is_stranded(phones: &[Watched], phone: usize, group: GroupId) -> bool {
+    let is_leaving = |(diary, device): (&Diary, &Device)| {
+        let pending = |id| device.group(group).is_some_and(|it| it.wishes().any(|it| it == id));
+        diary
+            .told_in(group)
+            .any(|it| matches!(it.order, Order::Wish(Wish::Leave, _)) && pending(it.id))
+    };
+    let stays = |it: (&Diary, &Device)| {
+        it.1.group(group).is_some_and(|view| is_seated(view.status())) && !is_leaving(it)
+    };
+    !is_hostile_group(group)
+        && phones[phone].is_some_and(is_leaving)
+        && !phones.iter().flatten().copied().any(stays)
+}
+
+fn is_seated(status: Status) -> bool {
+    matches!(status, Status::Member | Status::Rejoining | Status::Unconfirmed)
+}
