@@ -1,7 +1,8 @@
 //! Gathering items into frames, and taking them out again.
 //!
 //! A frame is `flags, session, number, express items, a piece of a batch`. A *batch* is a run of
-//! whole items; one too big for a frame is cut into pieces. *Express* items (beacons, heartbeats)
+//! whole items; one too big for a frame is cut into pieces, and the first of those is preceded by
+//! the batch's size. *Express* items (beacons, heartbeats)
 //! jump the queue and ride between the pieces, so a 16 MB entry cannot make its sender look dead.
 //! They never cause a frame by themselves.
 //!
@@ -187,6 +188,9 @@ impl Outbox {
         put_varint(&mut frame, self.number);
         put_varint(&mut frame, express as u64);
         self.express.drain_into(&mut frame, express);
+        if first == FIRST_PIECE && self.cut {
+            put_varint(&mut frame, waiting as u64);
+        }
         if let Some(batch) = self.batches.front_mut() {
             batch.drain_into(&mut frame, piece);
             if !self.cut {
@@ -198,6 +202,16 @@ impl Outbox {
         self.sent = Some(now);
         Some(frame.freeze())
     }
+}
+
+/// Reserves room for a whole batch at its first piece. Growing the buffer instead would copy most
+/// of a large snapshot at once, on the thread that applies the log.
+fn buffer_for_batch(input: &mut Reader) -> Result<BytesMut, Malformed> {
+    let bytes = usize::try_from(input.varint()?).unwrap_or(usize::MAX);
+    if bytes > MAX_BATCH_BYTES || input.0.len() != PIECE_BYTES {
+        return Err(Malformed("batch"));
+    }
+    Ok(BytesMut::with_capacity(bytes))
 }
 
 fn is_full(batch: &Writer) -> bool {
@@ -233,7 +247,7 @@ impl Inbox {
             batch = input.0;
         } else if let Some(mut pieces) = match flags & FIRST_PIECE {
             0 => partial.map(|(_, pieces)| pieces),
-            _ => Some(BytesMut::new()),
+            _ => Some(buffer_for_batch(&mut input)?),
         } {
             pieces.put_slice(&input.0);
             if pieces.len() > MAX_BATCH_BYTES {
