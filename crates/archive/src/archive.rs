@@ -203,7 +203,7 @@ impl Archive {
     }
 
     /// The shard's replicated state, if its tail is empty, as it is right after a seal is applied.
-    /// This copies a few hundred pointers at most, and 48 bytes for each blob.
+    /// This copies a few hundred pointers at most.
     pub fn capture(&self, shard: ShardId) -> Option<Snapshot> {
         let shards = &self.context.shards;
         shards[shard.index()].capture(&shards[shard.annex().index()])

@@ -3,7 +3,10 @@
 //! A blob is bytes that never enter a log. It is a whole segment of its shard's *annex*, which has
 //! a catalogue of its own, so it is audited, repaired, recoded and expired as any segment is.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,11 +24,52 @@ pub struct Blob {
     pub mark: u64,
 }
 
+/// How many blobs share one pointer in a snapshot.
+const CHUNK: usize = 1024;
+
+/// A queue of blobs in shared chunks, so that a snapshot copies only a pointer for each chunk.
+#[derive(Clone, Default)]
+pub(crate) struct BlobQueue {
+    chunks: VecDeque<Arc<Vec<Blob>>>,
+    /// How many of the first chunk's have been popped.
+    popped: usize,
+    len: usize,
+}
+
+impl BlobQueue {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Blob> {
+        self.chunks.iter().flat_map(|chunk| chunk.iter()).skip(self.popped)
+    }
+
+    fn get(&self, place: usize) -> Option<&Blob> {
+        let place = place.checked_add(self.popped)?;
+        self.chunks.get(place / CHUNK)?.get(place % CHUNK)
+    }
+
+    fn push(&mut self, blob: Blob) {
+        match self.chunks.back_mut() {
+            Some(chunk) if chunk.len() < CHUNK => Arc::make_mut(chunk).push(blob),
+            _ => self.chunks.push_back(Arc::new(vec![blob])),
+        }
+        self.len += 1;
+    }
+
+    fn pop(&mut self) -> Option<Blob> {
+        let blob = *self.get(0)?;
+        (self.popped, self.len) = (self.popped + 1, self.len - 1);
+        if self.popped == CHUNK {
+            self.chunks.pop_front();
+            self.popped = 0;
+        }
+        Some(blob)
+    }
+}
+
 /// The blob in each retained segment of an annex. One that was stored again is here twice.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Register {
     floor: u64,
-    blobs: VecDeque<Blob>,
+    blobs: BlobQueue,
     /// The start of each name, with its segment.
     by_name: BTreeSet<(u64, u64)>,
 }
@@ -35,17 +79,23 @@ fn prefix(name: &BlobName) -> u64 {
 }
 
 impl Register {
-    pub(crate) fn rebuild(floor: u64, blobs: VecDeque<Blob>) -> Self {
-        let by_name = blobs.iter().map(|blob| prefix(&blob.name)).zip(floor..).collect();
-        Self { floor, blobs, by_name }
+    pub(crate) fn rebuild(floor: u64, blobs: Vec<Blob>) -> Self {
+        let mut register = Self { floor, ..Self::default() };
+        blobs.into_iter().for_each(|blob| register.push(blob));
+        register
     }
 
-    pub(crate) fn blobs(&self) -> &VecDeque<Blob> {
+    /// A quick copy that can only be encoded, as it lacks the index of names.
+    pub(crate) fn capture(&self) -> Self {
+        Self { floor: self.floor, blobs: self.blobs.clone(), by_name: BTreeSet::new() }
+    }
+
+    pub(crate) fn blobs(&self) -> &BlobQueue {
         &self.blobs
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.blobs.capacity() * size_of::<Blob>() + self.by_name.len() * 2 * size_of::<(u64, u64)>()
+        self.blobs.len * size_of::<Blob>() + self.by_name.len() * 2 * size_of::<(u64, u64)>()
     }
 
     pub(crate) fn get(&self, segment: u64) -> Option<&Blob> {
@@ -65,14 +115,36 @@ impl Register {
     }
 
     pub(crate) fn push(&mut self, blob: Blob) {
-        self.by_name.insert((prefix(&blob.name), self.floor + self.blobs.len() as u64));
-        self.blobs.push_back(blob);
+        self.by_name.insert((prefix(&blob.name), self.floor + self.blobs.len as u64));
+        self.blobs.push(blob);
     }
 
     pub(crate) fn raise_floor(&mut self, floor: u64) {
-        while let Some(blob) = self.blobs.pop_front_if(|_| self.floor < floor) {
+        while self.floor < floor
+            && let Some(blob) = self.blobs.pop()
+        {
             self.by_name.remove(&(prefix(&blob.name), self.floor));
             self.floor += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_capture_keeps_its_blobs_while_the_register_moves_on_through_several_chunks() {
+        let blob = |mark: u64| Blob { name: [mark as u8; 32], time_ms: 0, mark };
+        let mut register = Register::rebuild(5, (5..2500).map(blob).collect());
+        register.raise_floor(1100);
+        let capture = register.capture();
+        (2500..4000).for_each(|mark| register.push(blob(mark)));
+        register.raise_floor(3900);
+
+        assert!(capture.blobs().iter().map(|blob| blob.mark).eq(1100..2500));
+        assert!(register.blobs().iter().map(|blob| blob.mark).eq(3900..4000));
+        assert_eq!([3899, 3900, 4000].map(|at| register.get(at)), [None, Some(&blob(3900)), None]);
+        assert_eq!(register.since(blob(3999).name, 0), Some(3999));
     }
 }

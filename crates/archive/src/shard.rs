@@ -165,7 +165,7 @@ impl Shard {
     pub(crate) fn capture(&self, annex: &Self) -> Option<Snapshot> {
         self.tail.is_empty().then(|| Snapshot {
             catalog: self.catalog.clone(),
-            annex: Annex { catalog: annex.catalog.clone(), blobs: annex.register.blobs().clone() },
+            annex: Annex { catalog: annex.catalog.clone(), register: annex.register.capture() },
             index: match self.sealed.back() {
                 Some(sealed) => sealed.index.clone(),
                 None => Arc::new(self.index.clone().into()),
@@ -188,8 +188,11 @@ impl Shard {
         outbox.discard(mem::replace(self, restored));
     }
 
-    pub(crate) fn restore_annex(&mut self, Annex { catalog, blobs }: Annex, outbox: &mut Outbox) {
-        let register = Register::rebuild(catalog.floor(), blobs);
+    pub(crate) fn restore_annex(
+        &mut self,
+        Annex { catalog, register }: Annex,
+        outbox: &mut Outbox,
+    ) {
         outbox.discard(mem::replace(self, Self { catalog, register, ..Self::new(self.id) }));
     }
 

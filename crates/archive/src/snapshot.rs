@@ -1,14 +1,11 @@
 //! A shard's replicated state at one point of its log, and its encoding.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    blob::Blob,
+    blob::{Blob, Register},
     catalog::{Catalog, Entry},
     format::{self, FormatError},
     fragment::Content,
@@ -32,7 +29,7 @@ pub struct Snapshot {
 #[derive(Clone, Default)]
 pub(crate) struct Annex {
     pub catalog: Catalog,
-    pub blobs: VecDeque<Blob>,
+    pub register: Register,
 }
 
 /// After the version byte come this, the index, the annex if the shard has ever had a blob, and a
@@ -97,7 +94,8 @@ impl Snapshot {
         let mut out = format::versioned(&SavedCatalog::of(&self.catalog));
         format::put(&mut out, self.built_index());
         if self.annex.catalog.retained().end > 0 {
-            format::put(&mut out, &(SavedCatalog::of(&self.annex.catalog), &self.annex.blobs));
+            let blobs = Vec::from_iter(self.annex.register.blobs().iter());
+            format::put(&mut out, &(SavedCatalog::of(&self.annex.catalog), blobs));
         }
         out.extend(format::checksum(&out).to_le_bytes());
         out
@@ -116,9 +114,10 @@ impl Snapshot {
         let (saved, index): (SavedCatalog, Arc<Index>) = format::take(&mut input)?;
         let mut annex = Annex::default();
         if !input.is_empty() {
-            let (saved, blobs): (SavedCatalog, VecDeque<Blob>) = format::take(&mut input)?;
+            let (saved, blobs): (SavedCatalog, Vec<Blob>) = format::take(&mut input)?;
             (saved.entries.len() == blobs.len()).then_some(())?;
-            annex = Annex { catalog: saved.load()?, blobs };
+            let catalog = saved.load()?;
+            annex = Annex { register: Register::rebuild(catalog.floor(), blobs), catalog };
         }
         Some(Self { catalog: saved.load()?, annex, index: Arc::new(index.into()) })
     }
