@@ -43,7 +43,7 @@ pub(crate) enum Action {
         id: u64,
     },
     Revoke(Revocation),
-    /// Forget what has passed out of retention.
+    /// The next slice of a sweep, which forgets what has passed out of retention.
     Sweep,
     /// Once this is committed, its leader knows that it has missed nothing earlier.
     Barrier,

@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// Stored bytes that this build cannot read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -35,18 +35,23 @@ pub(crate) fn sorted<K: Ord + Serialize, V: Serialize, S: Serializer>(
     to.collect_map(pairs)
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
+/// Stores an `Arc<[u8]>` as one run of bytes. By default serde would take a byte at a time.
+pub(crate) mod shared_bytes {
+    use std::sync::Arc;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(crate) fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytes)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<[u8]>, D::Error> {
+        <&[u8]>::deserialize(from).map(Arc::from)
+    }
 }
 
-/// Reads an encoded pair whose second half earlier releases neither wrote nor look for.
-pub(crate) fn decode_with_postscript<T: DeserializeOwned, P: DeserializeOwned + Default>(
-    bytes: &[u8],
-) -> Result<(T, P), Unreadable> {
-    let read = |(value, rest): (T, &[u8])| {
-        Ok((value, if rest.is_empty() { P::default() } else { postcard::from_bytes(rest)? }))
-    };
-    postcard::take_from_bytes(body(bytes)?).and_then(read).map_err(|_| Unreadable::Malformed)
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
 }
 
 fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
@@ -54,18 +59,5 @@ fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
         [VERSION, rest @ ..] => Ok(rest),
         [other, ..] => Err(Unreadable::Version(*other)),
         [] => Err(Unreadable::Malformed),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn releases_with_and_without_a_postscript_read_each_other() {
-        let (old, new) = (encode(&7u64), encode(&(7u64, vec![8u64])));
-        assert_eq!(decode(&new), Ok(7u64));
-        assert_eq!(decode_with_postscript(&old), Ok((7u64, Vec::<u64>::new())));
-        assert_eq!(decode_with_postscript(&new), Ok((7u64, vec![8u64])));
     }
 }

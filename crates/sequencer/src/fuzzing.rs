@@ -12,16 +12,16 @@ use crate::entry::Transition;
 use crate::format;
 use crate::history::{Checkpoint, EpochStart, Welcomes};
 use crate::layout::Layout;
-use crate::state::{Group, State};
+use crate::state::{Group, Snapshot, State};
 
 /// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.
 pub fn decode(data: &[u8]) {
     drop((format::decode::<EpochStart>(data), format::decode::<Welcomes>(data)));
     drop(format::decode::<Checkpoint>(data));
-    let state = || State::new(Layout { regions: 1, shards_per_region: 1 });
-    drop(state().restore(0, data));
+    drop(Snapshot::decode(data));
     if let Ok(entry) = format::decode(data) {
-        drop(state().apply(0, entry, &mut VecDeque::new()));
+        let mut state = State::new(Layout { regions: 1, shards_per_region: 1 });
+        drop(state.apply(0, entry, &mut VecDeque::new()));
     }
 }
 

@@ -22,7 +22,6 @@ mod job;
 mod layout;
 mod origin;
 mod output;
-#[allow(dead_code, reason = "the state is being moved onto it")]
 mod paged_map;
 mod reseats;
 mod sequencer;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::Notice;
 use hawser_protocol::{DeviceId, GroupId, Trust};
 
-use crate::{Layout, Now, Origin, Output, Published, Sequencer, Stream};
+use crate::{Layout, Now, Origin, Output, Published, Sequencer, Snapshot, Stream};
 
 const LAYOUT: Layout = Layout { regions: 1, shards_per_region: 1 };
 
@@ -50,7 +50,8 @@ impl Host {
     pub fn fail_over(&mut self) {
         let snapshot = self.sequencer.snapshot(0).encode();
         self.sequencer = Sequencer::new(self.now, LAYOUT, self.trust.clone());
-        self.sequencer.restore(self.now, 0, &snapshot).expect("it was just encoded");
+        let snapshot = Snapshot::decode(&snapshot).expect("it was just encoded");
+        self.sequencer.restore(self.now, 0, snapshot);
         self.sequencer.lead(self.now, 0);
         self.uncommitted.clear();
         self.stalled = false;

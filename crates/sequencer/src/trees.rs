@@ -86,13 +86,15 @@ impl Trees {
         }
     }
 
-    pub(crate) fn evict(&mut self, now: Instant) {
+    /// Returns the trees that it gives up, which may take long to free.
+    pub(crate) fn evict(&mut self, now: Instant) -> Vec<Arc<Tree>> {
         let leaves = |(tree, _): &(Arc<Tree>, Instant)| tree.public.member_count();
-        let mut idle = IDLE;
+        let (mut idle, mut evicted) = (IDLE, Vec::new());
         loop {
-            self.cached.retain(|_, (_, used)| now < *used + idle);
+            let unused = self.cached.extract_if(.., |_, (_, used)| now >= *used + idle);
+            evicted.extend(unused.map(|(_, (tree, _))| tree));
             if self.cached.values().map(leaves).sum::<usize>() <= LEAVES {
-                return;
+                return evicted;
             }
             idle /= 2;
         }

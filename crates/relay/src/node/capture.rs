@@ -2,7 +2,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-/// The first had no blobs, and reads as the second does. Its release would pass over them.
+use super::error::NodeError;
+
 const VERSION: u8 = 2;
 
 /// The sequencer's and the archive's state at one entry of one log.
@@ -23,11 +24,21 @@ impl Capture {
         out.into()
     }
 
-    /// The sequencer's and the archive's parts of an encoding, if its version is known.
-    pub(super) fn split(mut bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-        match (bytes.try_get_u8(), bytes.try_get_u64()) {
-            (Ok(1..=VERSION), Ok(len)) => bytes.split_at_checked(len.try_into().ok()?),
-            _ => None,
-        }
+    pub(super) fn decode(shard: u16, index: u64, bytes: &[u8]) -> Result<Self, NodeError> {
+        let unknown = || NodeError::unreadable(shard, "a snapshot is of an unknown version");
+        let (sequencer, archive) = split(bytes).ok_or_else(unknown)?;
+        let sequencer = hawser_sequencer::Snapshot::decode(sequencer)
+            .map_err(|error| NodeError::unreadable(shard, error))?;
+        let archive = hawser_archive::Snapshot::decode(archive)
+            .map_err(|error| NodeError::unreadable(shard, error))?;
+        Ok(Self { index, sequencer, archive })
+    }
+}
+
+/// The sequencer's and the archive's parts of an encoding, if its version is known.
+fn split(mut bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    match (bytes.try_get_u8(), bytes.try_get_u64()) {
+        (Ok(VERSION), Ok(len)) => bytes.split_at_checked(len.try_into().ok()?),
+        _ => None,
     }
 }

@@ -5,6 +5,7 @@ use hawser_archive::{BlobName, Disk};
 use hawser_protocol::DeviceId;
 
 use super::capture::Capture;
+use super::error::NodeError;
 
 /// A part of a file, and who is sending it. Nobody can spoil another's upload.
 pub(super) type UploadId = (BlobName, DeviceId);
@@ -24,7 +25,7 @@ pub enum Class {
     Checking,
     /// Disk work that a reader is waiting for.
     Reading,
-    /// Disk work that can wait.
+    /// Disk work that can wait, and whatever takes time in proportion to a shard's state.
     Storing,
 }
 
@@ -32,6 +33,12 @@ pub(super) enum Work {
     Sequencer(hawser_sequencer::Job),
     Archive(hawser_archive::Job),
     Snapshot(u16, Box<Capture>),
+    Decode {
+        shard: u16,
+        index: u64,
+        bytes: Bytes,
+    },
+    Discard(Box<dyn Send>),
     /// Hashes a part of a file.
     Digest(UploadId, Bytes),
 }
@@ -40,7 +47,9 @@ pub(super) enum Outcome {
     Sequencer(hawser_sequencer::Done),
     Archive(hawser_archive::Done),
     Snapshot { shard: u16, index: u64, bytes: Bytes },
+    Decoded { shard: u16, index: u64, capture: Result<Box<Capture>, NodeError> },
     Digest(UploadId, Bytes, [u8; 32]),
+    Nothing,
 }
 
 impl Job {
@@ -48,9 +57,12 @@ impl Job {
     pub fn class(&self) -> Class {
         match &self.0 {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
+            Work::Sequencer(job) if job.is_background() => Class::Storing,
             Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
             Work::Archive(job) if job.is_urgent() => Class::Reading,
-            Work::Archive(_) | Work::Snapshot(..) => Class::Storing,
+            Work::Archive(_) | Work::Snapshot(..) | Work::Decode { .. } | Work::Discard(_) => {
+                Class::Storing
+            }
         }
     }
 
@@ -68,6 +80,14 @@ impl Job {
             Work::Digest(id, part) => {
                 let digest = hawser_mls::hash(&[&part]);
                 Outcome::Digest(id, part, digest)
+            }
+            Work::Decode { shard, index, bytes } => {
+                let capture = Capture::decode(shard, index, &bytes).map(Box::new);
+                Outcome::Decoded { shard, index, capture }
+            }
+            Work::Discard(garbage) => {
+                drop(garbage);
+                Outcome::Nothing
             }
             Work::Snapshot(shard, capture) => {
                 Outcome::Snapshot { shard, index: capture.index, bytes: capture.encode() }

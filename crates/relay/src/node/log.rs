@@ -168,7 +168,7 @@ impl Node {
                 }
                 Output::BlobStored(shard, name) => self.part_stored(shard, name),
                 Output::BlobRead { name, result } => self.part_read(name, result),
-                Output::Stored(shard) => self.encode_if_safe(shard.0),
+                Output::Stored(shard) => self.queue_if_safe(shard.0),
                 Output::Fault(error @ Fault::Disk(_)) => {
                     self.stats.disk_faults += 1;
                     tracing::error!(%error);

@@ -13,6 +13,7 @@ mod operator;
 mod pulse;
 mod reads;
 mod referrals;
+mod restores;
 mod routing;
 mod service;
 mod settings;
@@ -35,8 +36,8 @@ use self::datagram::Datagram;
 pub use self::error::NodeError;
 pub use self::files::FileLimits;
 use self::files::Files;
-use self::job::Outcome;
 pub use self::job::{Class, Done, Job};
+use self::job::{Outcome, Work};
 use self::lookups::Lookups;
 use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
@@ -55,13 +56,14 @@ struct Shard {
     leader: Option<NodeId>,
     /// The sequencer reigns here.
     leading: bool,
-    /// This node leads, but the log refused an entry, or the time was in doubt. A new reign begins
-    /// once all is applied and the time is known.
+    /// This node leads, but the log refused an entry, the time was in doubt, or a snapshot was
+    /// being restored. A new reign begins once all is applied and the time is known.
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
     traffic: routing::Traffic,
     snapshots: snapshots::Schedule,
+    restore: Option<restores::Restore>,
 }
 
 /// One node. It does no I/O and reads no clock.
@@ -244,6 +246,10 @@ impl Node {
             Outcome::Archive(done) => self.archive.handle_done(done),
             Outcome::Digest(id, part, digest) => self.part_hashed(id, &part, digest),
             Outcome::Snapshot { shard, index, bytes } => self.save_snapshot(shard, index, bytes),
+            Outcome::Decoded { shard, index, capture } => {
+                self.snapshot_decoded(shard, index, capture);
+            }
+            Outcome::Nothing => {}
         }
     }
 
@@ -252,6 +258,7 @@ impl Node {
         if let Some(setback) = self.clock_went_back {
             return Err(NodeError::ClockWentBack(setback));
         }
+        self.advance_restores()?;
         self.drain_events()?;
         if self.sequencer.deadline() <= self.now.instant {
             self.sequencer.handle_timeout(self.now);
@@ -266,12 +273,16 @@ impl Node {
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
         }
         self.drain_events()?;
+        self.encode_next_snapshot();
         self.review_service();
         Ok(())
     }
 
     /// When the node must next be woken, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
+        if self.has_restore_work() {
+            return self.now.instant;
+        }
         let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];
         let wanted = self.next_append().into_iter().chain(self.lookups.deadline(self.now.instant));
         timers.into_iter().chain(wanted).fold(self.next_tick, Ord::min)
@@ -287,6 +298,11 @@ impl Node {
         self.jobs.pop_front()
     }
 
+    /// Has a worker free something large.
+    fn discard(&mut self, garbage: impl Send + 'static) {
+        self.jobs.push_back(Job(Work::Discard(Box::new(garbage))));
+    }
+
     fn drain_events(&mut self) -> Result<(), NodeError> {
         loop {
             self.drain_archive()?;
@@ -298,9 +314,16 @@ impl Node {
 
     fn handle_event(&mut self, event: Event) -> Result<(), NodeError> {
         match event {
-            Event::Applied { shard, index, data } => self.apply(shard.0, index, data)?,
-            Event::Restore { shard, snapshot, .. } => self.restore(shard.0, snapshot)?,
-            Event::Leading(ShardId(shard)) if self.knows_time() => self.lead(shard),
+            Event::Applied { shard: ShardId(shard), index, data } => {
+                match &mut self.shards[usize::from(shard)].restore {
+                    Some(restore) => restore.defer(index, data),
+                    None => self.apply(shard, index, data)?,
+                }
+            }
+            Event::Restore { shard, index, snapshot } => {
+                self.begin_restore(shard.0, index, snapshot);
+            }
+            Event::Leading(ShardId(shard)) if self.may_lead() => self.lead(shard),
             Event::Leading(ShardId(shard)) => self.shards[usize::from(shard)].interrupted = true,
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
@@ -329,6 +352,11 @@ impl Node {
             Event::NodesChanged => self.list_nodes(),
         }
         Ok(())
+    }
+
+    /// A leader reads the directory, which is in every shard.
+    fn may_lead(&self) -> bool {
+        self.knows_time() && !self.is_restoring()
     }
 
     fn lead(&mut self, shard: u16) {
@@ -385,7 +413,7 @@ impl Node {
             let state = &mut self.shards[usize::from(shard)];
             state.traffic.forget_old(self.now.instant);
             let applied = self.cluster.uncommitted_bytes(ShardId(shard)) == 0;
-            if state.interrupted && applied && self.knows_time() {
+            if state.interrupted && applied && self.may_lead() {
                 self.lead(shard);
             }
             self.hasten_snapshot(shard);

@@ -23,15 +23,15 @@ pub(super) enum Reader {
 
 impl Node {
     pub(super) fn locate(&mut self, caller: Caller, mut cursors: Vec<Follow>, complete: bool) {
-        let seats = self.sequencer.seats(caller.device);
         for cursor in &cursors {
+            let seats = self.sequencer.seats_in(caller.device, cursor.group);
             let head = self.sequencer.head(cursor.group).unwrap_or(0);
             let position = Position { cursor: *cursor, head, access: access(&seats, *cursor) };
             self.updates.push_back(Update::Position(caller.session, position));
         }
         if complete {
             cursors.sort_by_key(|cursor| cursor.group);
-            for Span { group, record, epoch, .. } in seats {
+            for Span { group, record, epoch, .. } in self.sequencer.seats(caller.device) {
                 let cursor = cursors.binary_search_by_key(&group, |cursor| cursor.group);
                 if !cursor.is_ok_and(|index| has_entered(cursors[index].next, record)) {
                     self.tell(caller, Seat { group, record, epoch }.into());

@@ -71,7 +71,7 @@ impl Node {
     fn due_service(&self) -> Service {
         let now = self.now.instant;
         match self.service {
-            Service::Closed if !self.knows_time() => Service::Closed,
+            Service::Closed if !self.knows_time() || self.is_restoring() => Service::Closed,
             _ if self.cluster.serving() => Service::Open,
             Service::Open | Service::Stalled(..) if self.cluster.is_current() => {
                 Service::Parting(now + PARTING)

@@ -2,15 +2,24 @@
 //!
 //! One is captured when the archive's tail is empty, as it is right after a seal. It is saved only
 //! once the archive holds everything before it safely, since the log is all that does until then.
+//!
+//! A capture is cheap, but encoding and saving it are not. All nodes see the same seals, so they
+//! take turns at that: each waits in proportion to its rank and to the snapshot's size. A node also
+//! encodes only one at a time.
+
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_archive::ShardId;
 
+use super::Node;
 use super::capture::Capture;
 use super::job::{Job, Work};
-use super::service::Service;
-use super::{Node, NodeError};
-use crate::link::Update;
+
+/// A node's turn lasts as long as encoding and saving the snapshot would at 128 MiB a second.
+const BYTES_PER_MS: usize = (128 << 20) / 1000;
+/// No snapshot is encoded while this many are in memory, waiting for the disk.
+const MAX_SAVING: usize = 2;
 
 /// How far one shard is towards its next snapshot.
 #[derive(Default)]
@@ -23,8 +32,9 @@ pub(super) struct Schedule {
     snapshot_bytes: usize,
     /// History has expired since the last capture, and the log may still hold some of it.
     pub(super) expired: bool,
-    /// Waiting to become safe.
     captured: Option<Box<Capture>>,
+    /// When this node's turn to encode the capture comes. It is set once the capture is safe.
+    turn: Option<Instant>,
     encoding: bool,
 }
 
@@ -35,7 +45,11 @@ impl Node {
         (schedule.log_bytes >= enough || schedule.expired)
             && schedule.captured.is_none()
             && !schedule.encoding
-            && !self.cluster.is_saving_snapshot(hawser_cluster::ShardId(shard))
+            && !self.is_saving_snapshot(shard)
+    }
+
+    fn is_saving_snapshot(&self, shard: u16) -> bool {
+        self.cluster.is_saving_snapshot(hawser_cluster::ShardId(shard))
     }
 
     /// Counts an entry whose outputs have all been acted on, and captures the shard if it is time.
@@ -55,7 +69,7 @@ impl Node {
             let schedule = &mut self.shards[usize::from(shard)].snapshots;
             (schedule.log_bytes, schedule.expired) = (0, false);
             schedule.captured = Some(Box::new(capture));
-            self.encode_if_safe(shard);
+            self.queue_if_safe(shard);
         }
     }
 
@@ -68,11 +82,29 @@ impl Node {
         }
     }
 
-    pub(super) fn encode_if_safe(&mut self, shard: u16) {
+    pub(super) fn queue_if_safe(&mut self, shard: u16) {
         let schedule = &mut self.shards[usize::from(shard)].snapshots;
-        let safe = |it: &mut Box<Capture>| self.archive.is_safe(ShardId(shard), &it.archive);
-        if let Some(capture) = schedule.captured.take_if(safe) {
-            schedule.encoding = true;
+        let is_safe = |it: &Capture| self.archive.is_safe(ShardId(shard), &it.archive);
+        if schedule.turn.is_none() && schedule.captured.as_deref().is_some_and(is_safe) {
+            let (me, nodes) = (self.cluster.id(), self.cluster.members().count());
+            let place = self.cluster.members().take_while(|node| node.id != me).count();
+            let delay = turn_delay(place, nodes, shard, schedule.snapshot_bytes);
+            schedule.turn = Some(self.now.instant + delay);
+        }
+    }
+
+    /// Begins to encode the capture whose turn came first, unless this node is busy with others.
+    pub(super) fn encode_next_snapshot(&mut self) {
+        let shards = 0..self.settings.layout.shards();
+        let turns = self.shards.iter().zip(shards.clone());
+        let turns = turns.filter_map(|(state, shard)| Some((state.snapshots.turn?, shard)));
+        if let Some((_, shard)) = turns.min().filter(|(turn, _)| *turn <= self.now.instant)
+            && !self.shards.iter().any(|state| state.snapshots.encoding)
+            && shards.filter(|shard| self.is_saving_snapshot(*shard)).count() < MAX_SAVING
+            && let schedule = &mut self.shards[usize::from(shard)].snapshots
+            && let Some(capture) = schedule.captured.take()
+        {
+            (schedule.turn, schedule.encoding) = (None, true);
             self.jobs.push_back(Job(Work::Snapshot(shard, capture)));
         }
     }
@@ -85,21 +117,33 @@ impl Node {
         self.cluster.save_snapshot(hawser_cluster::ShardId(shard), index, bytes);
     }
 
-    pub(super) fn restore(&mut self, shard: u16, bytes: Bytes) -> Result<(), NodeError> {
-        tracing::info!(shard, bytes = bytes.len(), "restoring from a snapshot");
-        // The records that this skips are never published, and any of them may have ended a seat.
-        if std::mem::replace(&mut self.service, Service::Closed) != Service::Closed {
-            self.updates.push_back(Update::Serving(false));
+    /// Starts afresh with a shard that is being restored from a snapshot of this size.
+    pub(super) fn forget_captures(&mut self, shard: u16, snapshot_bytes: usize) {
+        let schedule = &mut self.shards[usize::from(shard)].snapshots;
+        let fresh = Schedule { snapshot_bytes, encoding: schedule.encoding, ..Schedule::default() };
+        if let Some(capture) = std::mem::replace(schedule, fresh).captured {
+            self.discard(capture);
         }
-        let state = &mut self.shards[usize::from(shard)];
-        let (snapshot_bytes, encoding) = (bytes.len(), state.snapshots.encoding);
-        state.snapshots = Schedule { snapshot_bytes, encoding, ..Schedule::default() };
+    }
+}
 
-        let unknown = || NodeError::unreadable(shard, "a snapshot is of an unknown version");
-        let (sequencer, archive) = Capture::split(&bytes).ok_or_else(unknown)?;
-        let archive = hawser_archive::Snapshot::decode(archive);
-        self.archive.restore(ShardId(shard), archive.map_err(|e| NodeError::unreadable(shard, e))?);
-        let restored = self.sequencer.restore(self.now, shard, sequencer);
-        restored.map_err(|error| NodeError::unreadable(shard, error))
+/// How long the node at this place in the list waits for its turn. Each shard begins with another
+/// node, so that none is always last.
+fn turn_delay(place: usize, nodes: usize, shard: u16, snapshot_bytes: usize) -> Duration {
+    let rank = (place + usize::from(shard)) % nodes.max(1);
+    Duration::from_millis((rank * (snapshot_bytes / BYTES_PER_MS)) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_nodes_take_their_turns_at_a_large_snapshot_together() {
+        for shard in 0..42 {
+            let mut turns = Vec::from_iter((0..40).map(|at| turn_delay(at, 40, shard, 128 << 20)));
+            turns.sort_unstable();
+            assert!(turns.windows(2).all(|pair| pair[1] - pair[0] == Duration::from_secs(1)));
+        }
     }
 }

@@ -21,6 +21,9 @@ const LEAVING: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(
 /// On a pulse this short, waits matter more than wake-ups.
 const BRISK: Duration = Duration::from_millis(5);
 
+/// How often a node that has just started looks whether its snapshots have been decoded.
+const STARTING_POLL: Duration = Duration::from_millis(2);
+
 /// Runs the node until it has left the cluster, or fails.
 /// If its devices are `balanced` with other nodes', that is the most that it may have.
 ///
@@ -38,6 +41,7 @@ pub(super) fn run(
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut governor, mut leaving_since) = (Governor::default(), None);
     let (mut began, mut starvation) = (Instant::now(), Starvation::default());
+    let mut starting = true;
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
         driver.flush(node.cluster_mut());
@@ -45,7 +49,11 @@ pub(super) fn run(
         std::thread::sleep(rested.saturating_duration_since(Instant::now()).min(rest));
         let idle = backlog.is_empty() && shared.node.may_sleep();
         let deadline = if idle { node.deadline() } else { Instant::now() };
-        driver.turn(node.cluster_mut(), Some(deadline))?;
+        match starting {
+            // The logs would be replayed into memory while their snapshots were being decoded.
+            true => std::thread::sleep(STARTING_POLL),
+            false => driver.turn(node.cluster_mut(), Some(deadline))?,
+        }
 
         let now = now();
         began = now.instant;
@@ -68,6 +76,7 @@ pub(super) fn run(
         }
         backlog.serve(began, &mut node, shared);
         node.advance()?;
+        starting &= node.is_decoding_snapshots();
 
         sort_updates(began, &mut node, &mut batches);
         for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {

@@ -36,9 +36,11 @@ pub(crate) enum Work {
     Replay { group: GroupId, epoch: u64, base: Base, commits: Vec<Bytes> },
     Entry { to: Origin, about: About, tree: Arc<Tree>, welcomes: Option<Bytes> },
     Export(GroupId, Arc<Tree>),
+    Discard(Box<dyn Send>),
 }
 
 pub(crate) enum Outcome {
+    Nothing,
     /// Nothing is left but to tell the device.
     Notice(Origin, Box<Notice>),
     Checked {
@@ -70,7 +72,7 @@ impl Work {
             Self::Check { origin, .. } | Self::Entry { to: origin, .. } => Some((origin.device, 0)),
             Self::Found(origin, _, create) => Some((origin.device, create.encoded_len())),
             Self::Judge(offer, _) => Some((offer.origin.device, offer.commit.encoded_len())),
-            Self::Replay { .. } | Self::Export(..) => None,
+            Self::Replay { .. } | Self::Export(..) | Self::Discard(_) => None,
         }
     }
 }
@@ -83,6 +85,11 @@ impl Job {
     /// Whether a group's next epoch may be waiting for this, so that it should go first.
     pub fn is_urgent(&self) -> bool {
         matches!(*self.work, Work::Judge(..) | Work::Replay { .. })
+    }
+
+    /// Whether nothing at all waits for this.
+    pub fn is_background(&self) -> bool {
+        matches!(*self.work, Work::Discard(_))
     }
 
     /// Does the work.
@@ -114,6 +121,10 @@ impl Job {
                     Ok(entry) => Outcome::Notice(to, Box::new(entry.into())),
                     Err(denial) => refusal(to, about, denial),
                 }
+            }
+            Work::Discard(garbage) => {
+                drop(garbage);
+                Outcome::Nothing
             }
             Work::Export(group, tree) => {
                 let checkpoint = tree.start.checkpoint(tree.public.to_checkpoint().into());

@@ -140,7 +140,7 @@ impl Sequencer {
     ) -> Result<(), Denial> {
         if self.is_new(create.group, origin.device)? {
             let person = self.state.person(origin.device).unwrap_or_default();
-            let seats = self.state.devices_of(&person).map(|id| self.state.groups_of(id).len());
+            let seats = self.state.devices_of(&person).map(|id| self.state.spans(id).count());
             if seats.sum::<usize>() >= PERSON_SEATS {
                 return Err(Reason::TooLarge.because("this person is in too many groups"));
             }
@@ -182,7 +182,7 @@ impl Sequencer {
         let mut desk = Desk::new(Group::found(&record, &transition)?, self.now.instant);
         desk.turns.hold();
         desk.proposed = Some(Proposed { tree, change: None, repair_bytes: None });
-        self.reign(shard)?.desks.insert(group, desk);
+        self.reign(shard)?.desks.insert(group, Box::new(desk));
         let record = record.encode_to_vec().into();
         self.propose(shard, Action::Record(record, Some(Box::new(transition))));
         Ok(())
@@ -191,10 +191,12 @@ impl Sequencer {
     /// Whether there is no such group yet. A founder that asks again is answered by record 0.
     fn is_new(&mut self, group: GroupId, creator: DeviceId) -> Result<bool, Denial> {
         self.reign(self.state.layout.group_shard(group))?;
-        match self.desk(group) {
-            Err(_) => Ok(true),
-            Ok(desk) if desk.tip.seats_of(creator).any(|(seat, _)| seat.record == 0) => Ok(false),
-            Ok(_) => Err(Reason::GroupExists.because("another group has this id")),
+        let Ok((desk, state)) = self.desk_and_state(group) else { return Ok(true) };
+        let is_founder = desk.tip.seat(creator).is_ok_and(|seat| seat.record == 0)
+            || state.spans_in(creator, group).any(|span| span.record == 0);
+        match is_founder {
+            true => Ok(false),
+            false => Err(Reason::GroupExists.because("another group has this id")),
         }
     }
 }

@@ -23,7 +23,7 @@ impl Sequencer {
             let earliest = enter.epoch.max(seat.epoch).max(group.checkpoints.earliest_epoch());
             (if enter.epoch == 0 { group.epoch() } else { earliest.min(group.epoch()) }, false)
         } else {
-            let mut seats = group.seats_of(to.device).map(|(seat, _)| seat);
+            let mut seats = self.state.spans_in(to.device, enter.group);
             let seat = seats.find(|seat| seat.epoch == enter.epoch).ok_or_else(stranger)?;
             (seat.epoch, seat.record > 0)
         };

@@ -73,7 +73,7 @@ impl Sequencer {
 
     /// Describes a device, whether or not it has enrolled.
     pub fn inspect_device(&self, device: DeviceId) -> DeviceReport {
-        let seats = self.state.spans(device).into_iter().filter(|seat| seat.last_record.is_none());
+        let seats = self.seats(device).into_iter().filter(|seat| seat.last_record.is_none());
         DeviceReport {
             device,
             person: self.state.device(device).map(|it| it.parsed().grant.person),

@@ -10,6 +10,7 @@ mod posts;
 mod quota;
 mod rations;
 mod reign;
+mod review;
 mod schedule;
 mod upkeep;
 
@@ -181,6 +182,8 @@ impl Sequencer {
             Applied::Routine => {}
             Applied::Message(sender, sequence) => {
                 self.charge(shard, sender, quota::message_bytes(entry.len(), sequence));
+                // A message halts no group, so no revoker can be answered.
+                return Ok(());
             }
             Applied::Stocked(device) => self.charge(shard, device, entry.len()),
             Applied::Epoch(group, author, added) => {
@@ -189,7 +192,7 @@ impl Sequencer {
             }
             Applied::Checkpoint => self.note_refreshed(shard),
             Applied::Revoked(device) => self.expel(device),
-            Applied::Swept => self.note_swept(shard),
+            Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();
         Ok(())
@@ -205,16 +208,18 @@ impl Sequencer {
 
     /// A shard's state as of the last entry applied.
     pub fn snapshot(&self, shard: ShardId) -> Snapshot {
-        self.state.snapshot(shard, self.quota.large_debts())
+        Snapshot { shard: self.state.shard(shard).clone(), debts: self.quota.large_debts() }
     }
 
-    /// Replaces a shard's state with an encoded [`Snapshot`].
-    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: &[u8]) -> Result<(), Unreadable> {
+    /// Replaces a shard's state with a [decoded](Snapshot::decode) snapshot, from any node.
+    pub fn restore(&mut self, now: Now, shard: ShardId, snapshot: Snapshot) {
         self.now = now;
         self.resign(shard);
-        self.state.restore(shard, snapshot)?.into_iter().for_each(|debt| self.quota.inherit(debt));
-        self.expel_all_revoked();
-        Ok(())
+        let old = self.state.replace(shard, snapshot.shard);
+        self.discard(old);
+        snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
+        // The entries that the snapshot skips may have revoked members of any group.
+        self.reigns.iter_mut().flatten().for_each(Reign::restart_review);
     }
 
     /// Takes the items that an [`Output::Read`] found, each with its number: as many as is
@@ -243,6 +248,7 @@ impl Sequencer {
         self.now = now;
         done.1.iter().for_each(|(person, bytes)| self.rations.repay(person, *bytes));
         match done.0 {
+            Outcome::Nothing => {}
             Outcome::Notice(to, notice) => self.notify(to, *notice),
             Outcome::Checked { origin, about, request } => self.checked(origin, about, request),
             Outcome::Founded(origin, about, founded) => self.founded(origin, about, *founded),
@@ -257,6 +263,9 @@ impl Sequencer {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn deadline(&self) -> Instant {
+        if self.shard_to_review().is_some() {
+            return self.now.instant;
+        }
         self.alarms.first().map_or(self.upkeep_at, |(at, _)| self.upkeep_at.min(*at))
     }
 
@@ -269,6 +278,9 @@ impl Sequencer {
             self.alarms.pop_first();
             self.schedule(group);
         }
+        if let Some(shard) = self.shard_to_review() {
+            self.review_slice(shard);
+        }
         if self.upkeep_at <= now.instant {
             self.upkeep();
         }
@@ -276,7 +288,14 @@ impl Sequencer {
 
     /// What a device may read, as far as this node has applied: in order of group, then record.
     pub fn seats(&self, device: DeviceId) -> Vec<Span> {
-        self.state.spans(device)
+        let mut spans = Vec::from_iter(self.state.spans(device));
+        spans.sort_by_key(|span| span.group);
+        spans
+    }
+
+    /// The same for one group, which is quicker.
+    pub fn seats_in(&self, device: DeviceId, group: GroupId) -> Vec<Span> {
+        self.state.spans_in(device, group).collect()
     }
 
     /// The latest time on any entry that this node has applied.
@@ -305,7 +324,7 @@ impl Sequencer {
             Occupied(desk) => desk.into_mut(),
             Vacant(place) => {
                 let applied = self.state.group(group).ok_or_else(stranger)?;
-                place.insert(Desk::new(applied.as_ref().clone(), self.now.instant))
+                place.insert(Box::new(Desk::new(applied.as_ref().clone(), self.now.instant)))
             }
         };
         Ok((desk, &self.state))
@@ -335,6 +354,11 @@ impl Sequencer {
             work.cause().and_then(|(device, bytes)| Some((self.state.person(device)?, bytes)));
         debt.iter().for_each(|(person, bytes)| self.rations.lend(person, *bytes));
         self.out.push_back(Output::Job(Job::new(self.trust.clone(), work, debt)));
+    }
+
+    /// Has a worker free something large.
+    fn discard(&mut self, garbage: impl Send + 'static) {
+        self.start(Work::Discard(Box::new(garbage)));
     }
 
     fn notify(&mut self, to: Origin, notice: impl Into<Notice>) {

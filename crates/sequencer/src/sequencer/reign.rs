@@ -18,7 +18,9 @@ pub(super) struct Reign {
     pub(super) number: u64,
     /// The time of the latest entry, proposed or applied.
     pub(super) time_ms: u64,
-    pub(super) desks: HashMap<GroupId, Desk>,
+    pub(super) desks: HashMap<GroupId, Box<Desk>>,
+    /// The first group that has yet to be [reviewed](super::review), if any has.
+    pub(super) unreviewed: Option<GroupId>,
     /// How many entries have been proposed and applied since it began.
     pub(super) proposed: u64,
     pub(super) applied: u64,
@@ -28,7 +30,7 @@ pub(super) struct Reign {
     pub(super) doubted: bool,
     /// Requests to answer once so many entries are applied.
     pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
-    /// The time of the latest sweep, proposed or applied.
+    /// When the latest sweep began, or was proposed.
     pub(super) swept_ms: u64,
     /// Groups whose trees must be checkpointed again.
     pub(super) stale: Vec<GroupId>,
@@ -37,6 +39,10 @@ pub(super) struct Reign {
 }
 
 impl Reign {
+    pub(super) fn restart_review(&mut self) {
+        self.unreviewed = Some(GroupId::default());
+    }
+
     /// The entry with this time was committed by now, and perhaps no sooner.
     pub(super) fn note_applied(&mut self, time_ms: u64, now: Now, in_doubt: bool) {
         self.doubted = in_doubt;
@@ -52,16 +58,16 @@ impl Sequencer {
         self.now = now;
         self.reigns_begun += 1;
         let state = self.state.shard(shard);
-        let halted = state.groups_where(|group| !group.departure.devices.is_empty());
         let reign = self.reigns[usize::from(shard)].insert(Reign {
             number: self.reigns_begun,
             time_ms: state.time_ms,
-            swept_ms: state.swept_ms,
+            // A sweep that the last leader left unfinished is due at once.
+            swept_ms: state.sweep.finished_as_of_ms(),
             ..Reign::default()
         });
         reign.note_applied(state.time_ms, now, self.time_in_doubt);
-        halted.into_iter().for_each(|group| self.schedule(group));
-        self.expel_all_revoked();
+        reign.restart_review();
+        self.review_slice(shard);
     }
 
     /// Says whether the time may be about to leap. What is acknowledged meanwhile is then kept for
@@ -76,6 +82,8 @@ impl Sequencer {
 
     /// This node no longer leads the shard. What it proposed may or may not be committed.
     pub fn resign(&mut self, shard: ShardId) {
-        self.reigns[usize::from(shard)] = None;
+        if let Some(reign) = self.reigns[usize::from(shard)].take() {
+            self.discard(reign);
+        }
     }
 }

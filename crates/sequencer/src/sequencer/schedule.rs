@@ -129,20 +129,19 @@ impl Sequencer {
 
     /// Halts each of a revoked device's groups that this node leads, until it is removed.
     pub(super) fn expel(&mut self, device: DeviceId) {
-        let Some(revocation) = self.state.revocation(device).cloned() else { return };
-        for group in self.state.groups_of(device).to_vec() {
-            let Ok(desk) = self.desk(group) else { continue };
-            if desk.tip.seat(device).is_ok() && !desk.tip.is_departing(device) {
-                let warrants = Warrants { removals: vec![], revocations: vec![revocation.clone()] };
-                self.depart(group, warrants);
-                self.schedule(group);
-            }
+        if self.state.revocation(device).is_some() {
+            let groups = Vec::from_iter(self.state.groups_of(device));
+            groups.into_iter().for_each(|group| self.expel_from(group, device));
         }
     }
 
-    pub(super) fn expel_all_revoked(&mut self) {
-        let revoked: Vec<DeviceId> = self.state.revoked().collect();
-        revoked.into_iter().for_each(|device| self.expel(device));
+    pub(super) fn expel_from(&mut self, group: GroupId, device: DeviceId) {
+        let Some(revocation) = self.state.revocation(device).cloned() else { return };
+        let Ok(desk) = self.desk(group) else { return };
+        if desk.tip.seat(device).is_ok() && !desk.tip.is_departing(device) {
+            self.depart(group, Warrants { removals: vec![], revocations: vec![revocation] });
+            self.schedule(group);
+        }
     }
 
     /// A member does not know that its group is over: the departures expired before it read them.

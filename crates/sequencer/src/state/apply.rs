@@ -1,7 +1,6 @@
 //! Applying a committed entry. Every node does this alike, so nothing here may depend on the node.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,7 +8,8 @@ use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Certificate, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
-use super::{Device, Group, Shard, State};
+use super::group::Seat;
+use super::{Device, Group, Shard, State, Swept};
 use crate::entry::{Action, LogEntry, Transition};
 use crate::format;
 use crate::history::{EpochStart, Stream};
@@ -26,7 +26,7 @@ pub(crate) enum Applied {
     Epoch(GroupId, DeviceId, Vec<DeviceId>),
     Checkpoint,
     Revoked(DeviceId),
-    Swept,
+    Swept(Swept),
 }
 
 /// Where an entry's effects go.
@@ -59,7 +59,7 @@ impl State {
         let mut effects = Effects { shard, time_ms, out };
         match entry.action {
             Action::Record(bytes, transition) => {
-                return self.apply_record(bytes, transition.as_deref(), effects);
+                return state.apply_record(bytes, transition.as_deref(), effects);
             }
             Action::Checkpoint { group: id, epoch, checkpoint } => {
                 let group = state.groups.get_mut(&id).filter(|group| !group.is_disbanded());
@@ -72,9 +72,10 @@ impl State {
             }
             Action::Enrol(bytes) => {
                 let certificate = Certificate::parse(bytes.clone())?;
-                if let Vacant(place) = state.devices.entry(certificate.device()) {
-                    self.people.insert((certificate.grant.person, *place.key()));
-                    place.insert(Arc::new(Device::new(bytes)));
+                let id = certificate.device();
+                if state.devices.get(&id).is_none() {
+                    self.people.insert((certificate.grant.person, id));
+                    state.devices.insert(id, Arc::new(Device::new(bytes)));
                 }
             }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
@@ -93,19 +94,25 @@ impl State {
             }
             Action::Revoke(revocation) => {
                 let device = revocation.device;
-                state.revoked.entry(device).or_insert(revocation);
+                if state.revoked.get(&device).is_none() {
+                    state.revoked.insert(device, revocation);
+                }
                 effects.out.push_back(Output::Revoked(device));
                 return Ok(Applied::Revoked(device));
             }
             Action::Sweep => {
-                self.sweep(effects);
-                return Ok(Applied::Swept);
+                let swept = state.sweep_slice();
+                let expire = |before_ms| Output::Expire { shard, before_ms };
+                effects.out.extend(swept.expire_before_ms.map(expire));
+                return Ok(Applied::Swept(swept));
             }
             Action::Barrier => {}
         }
         Ok(Applied::Routine)
     }
+}
 
+impl Shard {
     fn apply_record(
         &mut self,
         bytes: Bytes,
@@ -114,16 +121,23 @@ impl State {
     ) -> Result<Applied, Denial> {
         let record = Record::decode(bytes.clone()).map_err(|e| Reason::Malformed.because(e))?;
         let (id, number) = (record.group, record.number);
-        let group = match (self.shards[usize::from(effects.shard)].groups.entry(id), transition) {
-            (Occupied(group), _) => {
-                let group = Arc::make_mut(group.into_mut());
+        let founded;
+        let group = match (self.groups.get_mut(&id), transition) {
+            (Some(group), _) => {
+                let group = Arc::make_mut(group);
+                let ending = seats_ended_by(&record, group);
                 group.apply(&record, transition)?;
+                for (device, seat) in ending {
+                    self.memberships.end(device, id, seat, (number, record.time_ms));
+                }
                 &*group
             }
-            (Vacant(place), Some(transition)) => {
-                place.insert(Arc::new(Group::found(&record, transition)?))
+            (None, Some(transition)) => {
+                founded = Arc::new(Group::found(&record, transition)?);
+                self.groups.insert(id, founded.clone());
+                &founded
             }
-            (Vacant(_), None) => return Err(super::stranger()),
+            (None, None) => return Err(super::stranger()),
         };
         let epoch = group.epoch();
         effects.append(Stream::Records(id), number, bytes.clone());
@@ -151,7 +165,9 @@ impl State {
             if let (Some(checkpoint), Some(mark)) = (checkpoint, group.checkpoints.newest()) {
                 effects.append(Stream::Checkpoints(id), mark.number, checkpoint.clone());
             }
-            added.iter().for_each(|device| self.list(*device, id));
+            for device in &added {
+                self.memberships.begin(*device, id, group.seat(*device)?);
+            }
             applied = Applied::Epoch(id, author, added.clone());
         }
         let published =
@@ -160,29 +176,15 @@ impl State {
         Ok(applied)
     }
 
-    /// History goes once it is past retention, unless a tree that is still needed rests on it.
-    fn sweep(&mut self, effects: Effects<'_>) {
-        let Effects { shard, time_ms, out } = effects;
-        let state = &mut self.shards[usize::from(shard)];
-        state.swept_ms = time_ms;
-        let retained_ms = state.retention.advance(time_ms);
-        let mut before_ms = retained_ms;
-        let mut gone = Vec::new();
-        for (id, group) in &mut state.groups {
-            if group.has_expired_parts(retained_ms) {
-                let devices = Arc::make_mut(group).expire(retained_ms);
-                gone.extend(devices.into_iter().map(|device| (device, *id)));
-            }
-            before_ms = before_ms.min(group.checkpoints.pinned_ms());
-        }
-        gone.into_iter().for_each(|(device, group)| self.unlist(device, group));
-        out.push_back(Output::Expire { shard, before_ms });
-    }
-}
-
-impl Shard {
     fn device_mut(&mut self, id: DeviceId) -> Result<&mut Device, Denial> {
         let unknown = || Reason::UnknownDevice.because("the device is not enrolled");
         self.devices.get_mut(&id).map(Arc::make_mut).ok_or_else(unknown)
     }
+}
+
+/// The seats that a record will end if the group takes it. A new seat replaces its device's old one.
+fn seats_ended_by(record: &Record, group: &Group) -> Vec<(DeviceId, Seat)> {
+    let Some(Body::Commit(commit)) = &record.body else { return Vec::new() };
+    let devices = commit.removed.iter().chain(&commit.added);
+    devices.filter_map(|device| Some((*device, group.find_seat(*device)?))).collect()
 }

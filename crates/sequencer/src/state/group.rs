@@ -24,14 +24,6 @@ pub(crate) struct Seat {
     pub(crate) sequence: u64,
 }
 
-/// A seat that has ended, kept so that its device can still read up to its removal.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-struct Former {
-    seat: Seat,
-    last_record: u64,
-    ended_ms: u64,
-}
-
 /// Removals that are in the log, but that no member has committed yet.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Departure {
@@ -51,8 +43,6 @@ pub(crate) struct Group {
     reseats: Option<Box<Reseats>>,
     #[serde(serialize_with = "crate::format::sorted")]
     seats: HashMap<DeviceId, Seat>,
-    #[serde(serialize_with = "crate::format::sorted")]
-    former: HashMap<DeviceId, Vec<Former>>,
 }
 
 impl Group {
@@ -74,7 +64,6 @@ impl Group {
             window: Window::new(creation.epoch),
             reseats: None,
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
-            former: HashMap::default(),
         })
     }
 
@@ -127,10 +116,7 @@ impl Group {
         self.seat(commit.committer)?;
         self.window.advance(record.time_ms, transition.closes_window);
         for device in &commit.removed {
-            if let Some(seat) = self.seats.remove(device) {
-                let former = Former { seat, last_record: record.number, ended_ms: record.time_ms };
-                self.former.entry(*device).or_default().push(former);
-            }
+            self.seats.remove(device);
         }
         self.departure.devices.retain(|device| self.seats.contains_key(device));
         if self.departure.devices.is_empty() {
@@ -181,7 +167,11 @@ impl Group {
     }
 
     pub(crate) fn seat(&self, device: DeviceId) -> Result<Seat, Denial> {
-        self.seats.get(&device).copied().ok_or_else(stranger)
+        self.find_seat(device).ok_or_else(stranger)
+    }
+
+    pub(crate) fn find_seat(&self, device: DeviceId) -> Option<Seat> {
+        self.seats.get(&device).copied()
     }
 
     /// Whether every member is departing, so that nobody is left to commit that.
@@ -201,16 +191,9 @@ impl Group {
         removal.targets.iter().copied().filter(meant)
     }
 
-    /// A device's seats, the earliest first, each with its last record if it has ended.
-    pub(crate) fn seats_of(&self, device: DeviceId) -> impl Iterator<Item = (Seat, Option<u64>)> {
-        let former = self.former.get(&device).into_iter().flatten();
-        let ended = former.map(|former| (former.seat, Some(former.last_record)));
-        ended.chain(self.seats.get(&device).map(|seat| (*seat, None)))
-    }
-
-    /// Every device with a seat, past or present, in no order and perhaps twice.
-    pub(crate) fn readers(&self) -> impl Iterator<Item = DeviceId> {
-        self.seats.keys().chain(self.former.keys()).copied()
+    /// Every member, in no order.
+    pub(crate) fn members(&self) -> impl ExactSizeIterator<Item = DeviceId> {
+        self.seats.keys().copied()
     }
 
     /// Whether all that is left of it is its id, which must not be used again.
@@ -222,35 +205,26 @@ impl Group {
         self.is_over() && !self.is_disbanded() && self.departure.time_ms < time_ms
     }
 
-    /// Gives up the seats and the tree of a group that is over, and returns who had a seat.
-    pub(crate) fn disband(&mut self) -> Vec<DeviceId> {
-        let readers = self.readers().collect();
-        (self.seats, self.former, self.departure, self.policy) = Default::default();
-        (self.checkpoints, self.reseats) = Default::default();
-        readers
-    }
-
     pub(crate) fn has_expired_parts(&self, before_ms: u64) -> bool {
-        self.ended_before(before_ms)
-            || self.checkpoints.expired(before_ms) > 0
-            || self.former.values().flatten().any(|former| former.ended_ms < before_ms)
+        self.ended_before(before_ms) || self.checkpoints.expired(before_ms) > 0
     }
 
-    /// Forgets what ended before this time, and returns the devices left with nothing to read.
-    pub(crate) fn expire(&mut self, before_ms: u64) -> Vec<DeviceId> {
+    /// Forgets the checkpoints that only serve epochs before this time. A group that was over by
+    /// then is disbanded, and its seats are returned in order of device.
+    pub(crate) fn expire(&mut self, before_ms: u64) -> Vec<(DeviceId, Seat)> {
         if self.ended_before(before_ms) {
             return self.disband();
         }
         self.checkpoints.expire(before_ms);
-        let mut gone = Vec::new();
-        self.former.retain(|device, seats| {
-            seats.retain(|former| former.ended_ms >= before_ms);
-            if seats.is_empty() && !self.seats.contains_key(device) {
-                gone.push(*device);
-            }
-            !seats.is_empty()
-        });
-        gone
+        Vec::new()
+    }
+
+    /// Gives up the tree and the seats of a group that is over.
+    pub(crate) fn disband(&mut self) -> Vec<(DeviceId, Seat)> {
+        let mut seats = Vec::from_iter(std::mem::take(&mut self.seats));
+        seats.sort_unstable_by_key(|(device, _)| *device);
+        (self.departure, self.policy, self.checkpoints, self.reseats) = Default::default();
+        seats
     }
 }
 

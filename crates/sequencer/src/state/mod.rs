@@ -4,13 +4,14 @@ mod apply;
 mod checkpoints;
 mod device;
 mod group;
+mod memberships;
 mod retention;
+mod sweep;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use hawser_protocol::limits::FOUND_DEVICES;
 use hawser_protocol::wire::{Found, Lookup, Reason, Revocation};
 use hawser_protocol::{Denial, DeviceId, GroupId};
@@ -19,32 +20,33 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::apply::Applied;
 pub(crate) use self::device::Device;
 pub(crate) use self::group::{Group, stranger};
+use self::memberships::Memberships;
+pub use self::memberships::Span;
 use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
+use self::sweep::Sweep;
+pub(crate) use self::sweep::Swept;
 use crate::format::{self, Unreadable};
 use crate::layout::{Layout, ShardId};
+use crate::paged_map::PagedMap;
 
-/// The part of a group's log that one seat lets a device read.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Span {
-    /// The group.
-    pub group: GroupId,
-    /// The record that gave the seat.
-    pub record: u64,
-    /// The epoch that this record began.
-    pub epoch: u64,
-    /// The commit that ended the seat, if one has.
-    pub last_record: Option<u64>,
+/// One shard's state at one entry. It is quick to take and to install. Encode, decode and drop it
+/// on another thread, as those take time in proportion to its size.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub(crate) shard: Shard,
+    pub(crate) debts: Vec<Debt>,
 }
 
-/// One shard's state at one entry. It is quick to take, and can be encoded on any thread.
-#[derive(Debug)]
-pub struct Snapshot(Shard, Vec<Debt>);
-
 impl Snapshot {
-    /// The bytes that [`Sequencer::restore`](crate::Sequencer::restore) takes.
+    /// Its bytes, for a disk or a peer.
     pub fn encode(&self) -> Bytes {
-        format::encode(&(&self.0, &self.1))
+        format::encode(self)
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+        format::decode(bytes)
     }
 }
 
@@ -58,42 +60,36 @@ pub(crate) struct Debt {
     pub(crate) as_of_ms: u64,
 }
 
-/// Groups and devices are copied on write, so that a snapshot shares them.
+/// All that grows with the population is copied on write, so that a snapshot shares it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Shard {
     /// The time of the latest entry.
     pub(crate) time_ms: u64,
-    pub(crate) swept_ms: u64,
+    pub(crate) sweep: Sweep,
     retention: Retention,
-    #[serde(serialize_with = "crate::format::sorted")]
-    groups: HashMap<GroupId, Arc<Group>>,
-    #[serde(serialize_with = "crate::format::sorted")]
-    devices: HashMap<DeviceId, Arc<Device>>,
-    revoked: BTreeMap<DeviceId, Revocation>,
+    groups: PagedMap<GroupId, Arc<Group>>,
+    memberships: Memberships,
+    devices: PagedMap<DeviceId, Arc<Device>>,
+    revoked: PagedMap<DeviceId, Revocation>,
 }
 
 impl Shard {
-    /// The groups that pass a test, in order.
-    pub(crate) fn groups_where(&self, test: impl Fn(&Group) -> bool) -> Vec<GroupId> {
-        let passing = self.groups.iter().filter(|(_, group)| test(group));
-        let mut ids: Vec<GroupId> = passing.map(|(id, _)| *id).collect();
-        ids.sort_unstable();
-        ids
+    /// The groups from this id on, in order.
+    pub(crate) fn groups_from(&self, first: GroupId) -> impl Iterator<Item = (GroupId, &Group)> {
+        self.groups.iter_from(&first).map(|(id, group)| (*id, &**group))
     }
 }
 
 pub(crate) struct State {
     pub(crate) layout: Layout,
     shards: Vec<Shard>,
-    /// The groups in which each device has or had a seat, in order.
-    readable: HashMap<DeviceId, Vec<GroupId>>,
     people: BTreeSet<(String, DeviceId)>,
 }
 
 impl State {
     pub(crate) fn new(layout: Layout) -> Self {
         let shards = vec![Shard::default(); layout.shards().into()];
-        Self { layout, shards, readable: HashMap::default(), people: BTreeSet::new() }
+        Self { layout, shards, people: BTreeSet::new() }
     }
 
     pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
@@ -120,16 +116,12 @@ impl State {
 
     /// Whether no group of this device takes a message that it could read.
     pub(crate) fn is_shut_out(&self, device: DeviceId) -> bool {
-        let mut groups = self.groups_of(device).iter().filter_map(|id| self.group(*id));
-        groups.all(|group| group.seat(device).is_err() || group.is_departing(device))
+        let mut groups = self.groups_of(device).filter_map(|id| self.group(id));
+        groups.all(|group| group.is_departing(device))
     }
 
     pub(crate) fn revocation(&self, id: DeviceId) -> Option<&Revocation> {
         self.shard(self.layout.device_shard(id)).revoked.get(&id)
-    }
-
-    pub(crate) fn revoked(&self) -> impl Iterator<Item = DeviceId> {
-        self.shards.iter().flat_map(|shard| shard.revoked.keys().copied())
     }
 
     /// A device that is enrolled and not revoked.
@@ -151,21 +143,20 @@ impl State {
         })
     }
 
-    pub(crate) fn groups_of(&self, device: DeviceId) -> &[GroupId] {
-        self.readable.get(&device).map_or(&[], Vec::as_slice)
+    /// The groups in which a device now has a seat.
+    pub(crate) fn groups_of(&self, device: DeviceId) -> impl Iterator<Item = GroupId> {
+        self.spans(device).filter(|span| span.last_record.is_none()).map(|span| span.group)
     }
 
-    pub(crate) fn spans(&self, device: DeviceId) -> Vec<Span> {
-        let groups = self.groups_of(device).iter().filter_map(|id| Some((*id, self.group(*id)?)));
-        let spans = groups.flat_map(|(id, group)| {
-            group.seats_of(device).map(move |(seat, last_record)| Span {
-                group: id,
-                record: seat.record,
-                epoch: seat.epoch,
-                last_record,
-            })
-        });
-        spans.collect()
+    /// A device's seats, past and present. Those of one group are together, the earliest first.
+    /// This searches every shard.
+    pub(crate) fn spans(&self, device: DeviceId) -> impl Iterator<Item = Span> {
+        self.shards.iter().flat_map(move |shard| shard.memberships.of(device))
+    }
+
+    /// Those in one group.
+    pub(crate) fn spans_in(&self, device: DeviceId, group: GroupId) -> impl Iterator<Item = Span> {
+        self.shard(self.layout.group_shard(group)).memberships.within(device, group)
     }
 
     pub(crate) fn look_up(&self, lookup: &Lookup) -> Found {
@@ -180,42 +171,13 @@ impl State {
         Found { id: lookup.id, certificates, more: devices.next().is_some() }
     }
 
-    pub(crate) fn snapshot(&self, shard: ShardId, debts: Vec<Debt>) -> Snapshot {
-        Snapshot(self.shard(shard).clone(), debts)
-    }
-
-    pub(crate) fn restore(
-        &mut self,
-        shard: ShardId,
-        bytes: &[u8],
-    ) -> Result<Vec<Debt>, Unreadable> {
-        let (new, debts): (Shard, _) = format::decode_with_postscript(bytes)?;
-        let old = std::mem::take(&mut self.shards[usize::from(shard)]);
-        for (id, group) in &old.groups {
-            group.readers().for_each(|device| self.unlist(device, *id));
-        }
-        for (id, device) in &old.devices {
+    /// Replaces a shard's state, and returns the old one.
+    pub(crate) fn replace(&mut self, shard: ShardId, new: Shard) -> Shard {
+        for (id, device) in self.shards[usize::from(shard)].devices.iter() {
             self.people.remove(&(device.parsed().grant.person, *id));
-        }
-        for (id, group) in &new.groups {
-            group.readers().for_each(|device| self.list(device, *id));
         }
         let people = new.devices.iter().map(|(id, device)| (device.parsed().grant.person, *id));
         self.people.extend(people);
-        self.shards[usize::from(shard)] = new;
-        Ok(debts)
-    }
-
-    fn list(&mut self, device: DeviceId, group: GroupId) {
-        let groups = self.readable.entry(device).or_default();
-        if let Err(place) = groups.binary_search(&group) {
-            groups.insert(place, group);
-        }
-    }
-
-    fn unlist(&mut self, device: DeviceId, group: GroupId) {
-        if let Some(groups) = self.readable.get_mut(&device) {
-            groups.retain(|id| *id != group);
-        }
+        std::mem::replace(&mut self.shards[usize::from(shard)], new)
     }
 }

@@ -1,0 +1,117 @@
+//! Installing a snapshot, from this node's disk or from a peer.
+//!
+//! A worker decodes it, and the node then swaps it in. Meanwhile the shard's later entries wait in
+//! a backlog, the other shards go on, and the node neither serves devices nor begins to lead.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::capture::Capture;
+use super::job::{Job, Work};
+use super::service::Service;
+use super::{Node, NodeError};
+use crate::link::Update;
+
+/// How much of a backlog is applied in one round. The cluster delivers at most half as much, so a
+/// backlog ends.
+const ROUND_BYTES: usize = 2 << 20;
+
+/// A shard whose state is behind what the cluster has delivered.
+pub(super) struct Restore {
+    /// The last entry that the snapshot covers.
+    index: u64,
+    stage: Stage,
+    /// Entries that follow the snapshot, each with its index.
+    backlog: VecDeque<(u64, Bytes)>,
+}
+
+enum Stage {
+    Decoding,
+    Decoded(Result<Box<Capture>, NodeError>),
+    Installed,
+}
+
+impl Restore {
+    pub(super) fn defer(&mut self, index: u64, entry: Bytes) {
+        self.backlog.push_back((index, entry));
+    }
+}
+
+impl Node {
+    /// Whether a worker is still decoding a snapshot.
+    pub fn is_decoding_snapshots(&self) -> bool {
+        self.restores().any(|restore| matches!(restore.stage, Stage::Decoding))
+    }
+
+    pub(super) fn is_restoring(&self) -> bool {
+        self.restores().next().is_some()
+    }
+
+    /// Whether [`Self::advance_restores`] has work to do now.
+    pub(super) fn has_restore_work(&self) -> bool {
+        self.restores().any(|restore| !matches!(restore.stage, Stage::Decoding))
+    }
+
+    fn restores(&self) -> impl Iterator<Item = &Restore> {
+        self.shards.iter().filter_map(|shard| shard.restore.as_ref())
+    }
+
+    pub(super) fn begin_restore(&mut self, shard: u16, index: u64, bytes: Bytes) {
+        tracing::info!(shard, bytes = bytes.len(), "restoring from a snapshot");
+        // The records that this skips are never published, and any of them may have ended a seat.
+        if std::mem::replace(&mut self.service, Service::Closed) != Service::Closed {
+            self.updates.push_back(Update::Serving(false));
+        }
+        self.forget_captures(shard, bytes.len());
+        let restore = Restore { index, stage: Stage::Decoding, backlog: VecDeque::new() };
+        if let Some(superseded) = self.shards[usize::from(shard)].restore.replace(restore) {
+            self.discard(superseded);
+        }
+        self.jobs.push_back(Job(Work::Decode { shard, index, bytes }));
+    }
+
+    pub(super) fn snapshot_decoded(
+        &mut self,
+        shard: u16,
+        index: u64,
+        capture: Result<Box<Capture>, NodeError>,
+    ) {
+        match &mut self.shards[usize::from(shard)].restore {
+            Some(Restore { index: wanted, stage: stage @ Stage::Decoding, .. })
+                if *wanted == index =>
+            {
+                *stage = Stage::Decoded(capture);
+            }
+            _ => self.discard(capture),
+        }
+    }
+
+    /// Installs the snapshots that have been decoded, and applies some of each backlog.
+    pub(super) fn advance_restores(&mut self) -> Result<(), NodeError> {
+        for shard in 0..self.settings.layout.shards() {
+            let is_ready = |restore: &mut Restore| !matches!(restore.stage, Stage::Decoding);
+            let Some(mut restore) = self.shards[usize::from(shard)].restore.take_if(is_ready)
+            else {
+                continue;
+            };
+            if let Stage::Decoded(capture) = std::mem::replace(&mut restore.stage, Stage::Installed)
+            {
+                let Capture { sequencer, archive, .. } = *capture?;
+                self.archive.restore(hawser_archive::ShardId(shard), archive);
+                self.sequencer.restore(self.now, shard, sequencer);
+                self.drain_sequencer();
+            }
+            let mut bytes = 0;
+            while let Some((index, entry)) = restore.backlog.pop_front_if(|_| bytes < ROUND_BYTES) {
+                bytes += entry.len();
+                self.apply(shard, index, entry)?;
+                self.drain_archive()?;
+            }
+            if !restore.backlog.is_empty() {
+                self.shards[usize::from(shard)].restore = Some(restore);
+            }
+        }
+        Ok(())
+    }
+}

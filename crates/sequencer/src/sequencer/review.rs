@@ -1,0 +1,47 @@
+//! A leader's pass over its shard's groups, for work that no entry will remind it of.
+//!
+//! An earlier leader may have left a group halted, or died before it halted the groups of a revoked
+//! device, and a snapshot may skip a revocation. The pass goes a slice at a time, between other
+//! work. A revocation is confirmed only once its groups have halted, so no promise waits on it.
+
+use hawser_protocol::DeviceId;
+
+use super::Sequencer;
+use crate::layout::ShardId;
+
+/// A slice ends once it has checked this many members.
+const SLICE_MEMBERS: usize = 4096;
+/// Scheduling a group costs about as much as checking this many.
+const SCHEDULE_MEMBERS: usize = 64;
+
+impl Sequencer {
+    pub(super) fn shard_to_review(&self) -> Option<ShardId> {
+        let mut reigns = self.reigns.iter();
+        let place = reigns.position(|it| it.as_ref().is_some_and(|it| it.unreviewed.is_some()))?;
+        Some(place as ShardId)
+    }
+
+    pub(super) fn review_slice(&mut self, shard: ShardId) {
+        let Some(reign) = &mut self.reigns[usize::from(shard)] else { return };
+        let Some(first) = reign.unreviewed.take() else { return };
+        let (mut work, mut unsettled) = (0, Vec::new());
+        for (id, group) in self.state.shard(shard).groups_from(first) {
+            if work >= SLICE_MEMBERS {
+                reign.unreviewed = Some(id);
+                break;
+            }
+            let is_revoked = |device: &DeviceId| self.state.revocation(*device).is_some();
+            let mut revoked = Vec::from_iter(group.members().filter(is_revoked));
+            revoked.sort_unstable();
+            work += 1 + group.members().len();
+            if !revoked.is_empty() || !group.departure.devices.is_empty() {
+                work += SCHEDULE_MEMBERS * (1 + revoked.len());
+                unsettled.push((id, revoked));
+            }
+        }
+        for (group, revoked) in unsettled {
+            revoked.into_iter().for_each(|device| self.expel_from(group, device));
+            self.schedule(group);
+        }
+    }
+}

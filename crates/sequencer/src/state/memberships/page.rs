@@ -1,0 +1,169 @@
+//! A sorted run of memberships, packed into bytes.
+//!
+//! An entry is two lengths, the part of its device id that differs from the previous entry's (front
+//! coding), and its other fields as varints. That is about 25 bytes, where the fields take 72.
+
+use std::sync::Arc;
+
+use hawser_protocol::DeviceId;
+use serde::{Deserialize, Serialize};
+
+/// A page splits above this size. A lookup reads half of a page, and a write copies all of it.
+const MAX_BYTES: usize = 2048;
+/// Room for the longest varints of one entry.
+const MAX_FIELD_BYTES: usize = 40;
+
+/// What memberships are sorted by.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) struct Key {
+    pub(super) device: DeviceId,
+    /// The group's number within its shard.
+    pub(super) group: u32,
+    /// The record that began the membership.
+    pub(super) record: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub(super) key: Key,
+    pub(super) epoch: u64,
+    pub(super) end: Option<End>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct End {
+    pub(super) last_record: u64,
+    /// Hours since the Unix epoch, rounded up.
+    pub(super) hour: u32,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Page {
+    /// No entry ended before this hour, which lets a sweep skip most pages unread.
+    earliest_end: Option<u32>,
+    #[serde(with = "crate::format::shared_bytes")]
+    bytes: Arc<[u8]>,
+}
+
+impl Page {
+    /// The entries must be in order of key.
+    pub(super) fn new(entries: &[Entry]) -> Self {
+        let mut writer = Writer { bytes: Vec::with_capacity(MAX_BYTES), previous: [0; 16] };
+        entries.iter().for_each(|entry| writer.push(entry));
+        let earliest_end = entries.iter().filter_map(|entry| Some(entry.end?.hour)).min();
+        Self { earliest_end, bytes: writer.bytes.into() }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.bytes.len() > MAX_BYTES
+    }
+
+    pub(super) fn may_have_ended_before(&self, hour: u32) -> bool {
+        self.earliest_end.is_some_and(|earliest| earliest < hour)
+    }
+
+    /// The entries from this key on.
+    pub(super) fn entries_from(&self, key: Key) -> impl Iterator<Item = Entry> {
+        self.seek(key)
+    }
+
+    /// Replaces, inserts or removes the entry with this key.
+    pub(super) fn set(&mut self, key: Key, entry: Option<Entry>) {
+        let mut reader = self.seek(key);
+        let mut writer =
+            Writer { bytes: Vec::with_capacity(self.bytes.len() + 64), previous: reader.previous };
+        writer.bytes.extend_from_slice(&self.bytes[..self.bytes.len() - reader.rest.len()]);
+        // The following entry is written again, as it is coded relative to its predecessor.
+        let following = reader.find(|other| other.key != key);
+        entry.iter().chain(&following).for_each(|entry| writer.push(entry));
+        writer.bytes.extend_from_slice(reader.rest);
+        self.bytes = writer.bytes.into();
+        let end = entry.and_then(|entry| Some(entry.end?.hour));
+        self.earliest_end = self.earliest_end.into_iter().chain(end).min();
+    }
+
+    /// A reader that is at the first entry whose key is at least this one.
+    fn seek(&self, key: Key) -> Reader<'_> {
+        let mut reader = Reader { rest: &self.bytes, previous: [0; 16] };
+        loop {
+            let mut next = reader;
+            // Most entries are passed on their device alone, without decoding their fields.
+            let is_before = next.next_packed().is_some_and(|(device, fields)| {
+                device < key.device
+                    || (device == key.device
+                        && unpack(device, fields).is_some_and(|it| it.key < key))
+            });
+            if !is_before {
+                return reader;
+            }
+            reader = next;
+        }
+    }
+}
+
+struct Writer {
+    bytes: Vec<u8>,
+    previous: [u8; 16],
+}
+
+impl Writer {
+    fn push(&mut self, &Entry { key: Key { device, group, record }, epoch, end }: &Entry) {
+        let device = device.to_bytes();
+        let shared = device.iter().zip(self.previous).take_while(|(a, b)| *a == b).count();
+        let mut buffer = [0; MAX_FIELD_BYTES];
+        let fields = match end {
+            Some(End { last_record, hour }) => {
+                let length = last_record.wrapping_sub(record);
+                postcard::to_slice(&(group, record, epoch, length, hour), &mut buffer)
+            }
+            None => postcard::to_slice(&(group, record, epoch), &mut buffer),
+        };
+        let fields = fields.expect("the buffer holds the longest varints");
+        self.bytes.extend([shared as u8, fields.len() as u8]);
+        self.bytes.extend_from_slice(&device[shared..]);
+        self.bytes.extend_from_slice(fields);
+        self.previous = device;
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Reader<'a> {
+    rest: &'a [u8],
+    previous: [u8; 16],
+}
+
+impl<'a> Reader<'a> {
+    /// The next entry's device, and its other fields still encoded.
+    fn next_packed(&mut self) -> Option<(DeviceId, &'a [u8])> {
+        let (&[shared, length], rest) = self.rest.split_first_chunk()?;
+        let differing = self.previous.get_mut(shared.into()..)?;
+        let (suffix, rest) = rest.split_at_checked(differing.len())?;
+        let (fields, rest) = rest.split_at_checked(length.into())?;
+        differing.copy_from_slice(suffix);
+        self.rest = rest;
+        Some((DeviceId::from_bytes(self.previous), fields))
+    }
+}
+
+impl Iterator for Reader<'_> {
+    type Item = Entry;
+
+    fn next(&mut self) -> Option<Entry> {
+        let (device, fields) = self.next_packed()?;
+        unpack(device, fields)
+    }
+}
+
+fn unpack(device: DeviceId, fields: &[u8]) -> Option<Entry> {
+    let ((group, record, epoch), rest): ((u32, u64, u64), _) =
+        postcard::take_from_bytes(fields).ok()?;
+    let end = postcard::from_bytes(rest).ok();
+    let end = end.map(|(length, hour)| End { last_record: record.wrapping_add(length), hour });
+    Some(Entry { key: Key { device, group, record }, epoch, end })
+}

@@ -1,0 +1,107 @@
+//! Forgetting what has passed out of retention, a slice at a time.
+//!
+//! A sweep walks over all of a shard's state. Each `Sweep` entry advances it by a bounded amount of
+//! work. Its cursor is part of the replicated state, so every node does the same work at the same
+//! entry, and a snapshot may be taken in the middle.
+
+use std::sync::Arc;
+
+use hawser_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use super::memberships::Key;
+
+/// The most groups in a slice. Each seat of a group that is disbanded counts as one too.
+const SLICE_GROUPS: usize = 512;
+/// The most pages of memberships in a slice. Rewriting all of them takes about two milliseconds.
+const SLICE_PAGES: usize = 512;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sweep {
+    /// When the last one to finish began.
+    finished_as_of_ms: u64,
+    progress: Option<Progress>,
+}
+
+impl Sweep {
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.progress.is_some()
+    }
+
+    pub(crate) fn finished_as_of_ms(&self) -> u64 {
+        self.finished_as_of_ms
+    }
+}
+
+/// Each cursor is `None` once its part of the state has been swept.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Progress {
+    began_ms: u64,
+    /// History before this is needed by none of the groups so far. No group comes to need older
+    /// history than it did, so this still holds when the sweep ends.
+    unneeded_before_ms: u64,
+    next_group: Option<GroupId>,
+    next_page: Option<Key>,
+}
+
+/// What a slice did.
+pub(crate) struct Swept {
+    /// The groups that it visited.
+    pub(crate) groups: Vec<GroupId>,
+    /// The time of the oldest records that must be kept.
+    pub(crate) retained_ms: u64,
+    /// If it ended the sweep, the history before this time may go.
+    pub(crate) expire_before_ms: Option<u64>,
+}
+
+impl Shard {
+    /// Begins or continues a sweep. History goes once it is past retention, unless a tree that is
+    /// still needed rests on it.
+    pub(super) fn sweep_slice(&mut self) -> Swept {
+        let retained_ms = self.retention.advance(self.time_ms);
+        let mut progress = self.sweep.progress.take().unwrap_or(Progress {
+            began_ms: self.time_ms,
+            unneeded_before_ms: retained_ms,
+            next_group: Some(GroupId::default()),
+            next_page: Some(Key::default()),
+        });
+        progress.unneeded_before_ms = progress.unneeded_before_ms.min(retained_ms);
+
+        let groups = self.sweep_groups(&mut progress, retained_ms);
+        progress.next_page = (progress.next_page)
+            .and_then(|from| self.memberships.expire(retained_ms, from, SLICE_PAGES));
+
+        let finished = progress.next_group.is_none() && progress.next_page.is_none();
+        let expire_before_ms = finished.then_some(progress.unneeded_before_ms);
+        match finished {
+            true => self.sweep.finished_as_of_ms = progress.began_ms,
+            false => self.sweep.progress = Some(progress),
+        }
+        Swept { groups, retained_ms, expire_before_ms }
+    }
+
+    fn sweep_groups(&mut self, progress: &mut Progress, retained_ms: u64) -> Vec<GroupId> {
+        let Some(first) = progress.next_group.take() else { return Vec::new() };
+        let mut ids = Vec::from_iter(self.groups_from(first).take(SLICE_GROUPS + 1).map(|it| it.0));
+        let mut work = 0;
+        for (visited, &id) in ids.iter().enumerate() {
+            if work >= SLICE_GROUPS {
+                progress.next_group = Some(id);
+                ids.truncate(visited);
+                break;
+            }
+            let Some(group) = self.groups.get_mut(&id) else { continue };
+            if group.has_expired_parts(retained_ms) {
+                for (device, seat) in Arc::make_mut(group).expire(retained_ms) {
+                    self.memberships.forget(device, id, seat);
+                    work += 1;
+                }
+            }
+            let pinned_ms = group.checkpoints.pinned_ms();
+            progress.unneeded_before_ms = progress.unneeded_before_ms.min(pinned_ms);
+            work += 1;
+        }
+        ids
+    }
+}
