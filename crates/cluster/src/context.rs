@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub(crate) serving: bool,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
+    /// The write in flight is waiting for room.
+    pub(crate) disk_is_full: bool,
     pub(crate) failure: Option<DiskError>,
 
     pub(crate) events: VecDeque<Event>,
@@ -66,6 +68,7 @@ impl Context {
             serving: false,
             leaving: false,
             disk_is_slow: false,
+            disk_is_full: false,
             failure: None,
             events: VecDeque::new(),
             jobs: VecDeque::new(),
@@ -145,7 +148,7 @@ impl Context {
     /// Whether this node would rather that another led.
     pub(crate) fn is_reluctant(&self) -> bool {
         let active = self.roster.standing(self.config.id) == Some(Standing::Active);
-        !active || self.leaving || (self.disk_is_slow && !self.is_starved())
+        !active || self.leaving || self.disk_is_full || (self.disk_is_slow && !self.is_starved())
     }
 
     /// Whether most peers have lately been unfit too, so that leadership would only be passed round.

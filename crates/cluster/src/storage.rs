@@ -1,7 +1,8 @@
 //! What the core asks of a disk.
 //!
 //! A disk does [`Job`]s and answers with [`Done`]s. There is never more than one [`Job::Write`] in
-//! flight, and it is atomic. The other jobs are done in order, apart from the writes.
+//! flight, and it is atomic. The other jobs are done in order, apart from the writes, except that
+//! a snapshot for which there is no room waits, and only later snapshots wait behind it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -49,6 +50,9 @@ pub enum Job {
 pub enum Done {
     /// The write in flight is durable.
     Written,
+    /// The write in flight has found no room, and will be repeated. Say so at each attempt. Until
+    /// it is [written](Self::Written), the node's replicas take no part in their shards.
+    Full,
     /// A snapshot is durable.
     SnapshotSaved {
         /// Whose it is.
@@ -72,7 +76,7 @@ pub enum Done {
 /// What is wrong with a disk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
-    /// The operating system refused, as when the disk is full.
+    /// The operating system gave an error.
     #[error("the disk has failed: {0}")]
     Failed(String),
     /// Something that had been synced is missing, or fails its checksum.

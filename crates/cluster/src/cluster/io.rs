@@ -66,6 +66,8 @@ impl Cluster {
                 Item::Request(version, change) => {
                     self.shards[0].change_roster(version, &change, context);
                 }
+                // Raft allows any message to be lost. Taking these would only fill memory.
+                Item::Shard(..) if context.disk_is_full => {}
                 Item::Shard(shard, item) => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     shard.ok_or(Malformed("shard"))?.handle(from, item, context);
@@ -86,7 +88,19 @@ impl Cluster {
             _ if context.failure.is_some() => {}
             Done::Written => {
                 self.writing_since = None;
+                if std::mem::take(&mut context.disk_is_full) {
+                    tracing::info!("the log has room again");
+                }
                 self.shards.iter_mut().for_each(|shard| shard.written(context));
+            }
+            Done::Full if self.writing_since.is_none() => {}
+            Done::Full => {
+                // A disk that answers has not hung.
+                self.writing_since = Some(context.awake);
+                if !std::mem::replace(&mut context.disk_is_full, true) {
+                    tracing::error!("the disk is full, so the log waits for room");
+                    self.shards.iter_mut().for_each(|shard| shard.withdraw(context));
+                }
             }
             Done::SnapshotSaved { shard, index } => {
                 self.shards[usize::from(shard.0)].snapshot_saved(index, context);
@@ -96,6 +110,12 @@ impl Cluster {
             }
             Done::Failed(error) => self.halt(error),
         }
+    }
+
+    /// Whether the log is waiting for room on the disk. Meanwhile this node neither leads, follows
+    /// nor votes. It keeps its replica ids, so it goes on as a node that was cut off would.
+    pub fn is_disk_full(&self) -> bool {
+        self.context.disk_is_full
     }
 
     /// Runs whatever timers are due. It does no harm to call this early.

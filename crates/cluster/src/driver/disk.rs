@@ -7,7 +7,7 @@
 //! damaged/         the last log that was set aside, for the operator to examine and delete
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -17,6 +17,7 @@ use std::{fs, io};
 
 use super::engine::{Engine, EngineWriter, failed};
 use super::snapshots::{SnapshotFiles, sync_dir};
+use super::space::RetryingFiles;
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
@@ -27,6 +28,8 @@ const FORMAT: u8 = 2;
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.
 const PURGE_INTERVAL: Duration = Duration::from_secs(15);
+/// How often a snapshot for which there was no room is tried again.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Store {
     writer: EngineWriter,
@@ -72,13 +75,14 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
     let identity = format!(
         "format {FORMAT}, node {id} (uid {uid:016x}), {count} shards (regions {homes:08x})"
     );
-    if let Some(found) = engine.identity().filter(|found| found != identity.as_bytes()) {
-        let found = String::from_utf8_lossy(&found);
-        return Err(DiskError::Unsuitable(format!("it is for {found}, not {identity}")));
+    match engine.identity() {
+        None => writer.set_identity(identity.into())?,
+        Some(found) if found == identity.as_bytes() => {}
+        Some(found) => {
+            let found = String::from_utf8_lossy(&found);
+            return Err(DiskError::Unsuitable(format!("it is for {found}, not {identity}")));
+        }
     }
-    // Written on every start for the sake of its sync: a killed process may have left entries that
-    // can be read but are not durable, and this node is about to acknowledge them.
-    writer.set_identity(identity.into())?;
     let mut shards = BTreeMap::new();
     for shard in (0..count as u16).map(ShardId) {
         let snapshot = match engine.snapshot(shard)? {
@@ -96,6 +100,7 @@ pub(super) struct Disk {
     /// Dropping these ends the threads.
     queues: Option<(Sender<Write>, Sender<Job>)>,
     done: Receiver<Done>,
+    files: RetryingFiles,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -106,7 +111,8 @@ impl Disk {
         wake: impl Fn() + Clone + Send + 'static,
     ) -> io::Result<Self> {
         let Store { writer, snapshots } = store;
-        let engine = writer.engine().clone();
+        let (engine, files) = (writer.engine().clone(), writer.files().clone());
+        files.set_retrying(true);
         let ((writes, write_queue), (jobs, job_queue)) = (mpsc::channel(), mpsc::channel());
         let (sender, done) = mpsc::channel();
         let answer = move |done| {
@@ -129,7 +135,7 @@ impl Disk {
             thread::Builder::new().name("cluster-log".into()).spawn(log)?,
             thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
         ];
-        Ok(Self { queues: Some((writes, jobs)), done, threads })
+        Ok(Self { queues: Some((writes, jobs)), done, files, threads })
     }
 
     /// A thread that has ended has already reported why.
@@ -142,13 +148,15 @@ impl Disk {
     }
 
     pub(super) fn poll(&self) -> Option<Done> {
-        self.done.try_recv().ok()
+        // This comes first, so that it seldom follows the answer to the write that found no room.
+        self.files.take_found_full().then_some(Done::Full).or_else(|| self.done.try_recv().ok())
     }
 }
 
 impl Drop for Disk {
     fn drop(&mut self) {
         self.queues = None;
+        self.files.set_retrying(false);
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
@@ -176,13 +184,11 @@ fn tend(
     queue: &Receiver<Job>,
     answer: &impl Fn(Done),
 ) -> Result<(), DiskError> {
-    let mut purged = Instant::now();
+    let (mut purged, mut unsaved) = (Instant::now(), VecDeque::new());
     loop {
-        match queue.recv_timeout(PURGE_INTERVAL.saturating_sub(purged.elapsed())) {
-            Ok(Job::SaveSnapshot { shard, index, data }) => {
-                snapshots.save(shard, index, &data)?;
-                answer(Done::SnapshotSaved { shard, index });
-            }
+        let longest = if unsaved.is_empty() { PURGE_INTERVAL } else { SAVE_INTERVAL };
+        match queue.recv_timeout(PURGE_INTERVAL.saturating_sub(purged.elapsed()).min(longest)) {
+            Ok(Job::SaveSnapshot { shard, index, data }) => unsaved.push_back((shard, index, data)),
             Ok(Job::LoadSnapshot { shard, index }) => {
                 answer(Done::SnapshotLoaded { shard, index, data: snapshots.load(shard, index)? });
             }
@@ -190,6 +196,13 @@ fn tend(
             Ok(Job::Write(_)) => unreachable!("writes have a queue of their own"),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+        // A snapshot that waits for room holds up only later ones, and not the jobs that free some.
+        while let Some(&(shard, index, ref data)) = unsaved.front()
+            && snapshots.save(shard, index, data)?
+        {
+            unsaved.pop_front();
+            answer(Done::SnapshotSaved { shard, index });
         }
         if purged.elapsed() >= PURGE_INTERVAL {
             engine.purge()?;

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 
+use super::space::{self, RetryingFiles};
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::ShardId;
 use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta, Write};
@@ -36,7 +37,7 @@ impl MessageExt for Entries {
     }
 }
 
-pub(super) struct Engine(raft_engine::Engine);
+pub(super) struct Engine(raft_engine::Engine<RetryingFiles>);
 
 /// The one handle by which the engine is written.
 pub(super) struct EngineWriter {
@@ -44,24 +45,32 @@ pub(super) struct EngineWriter {
     batch: LogBatch,
     serial: u64,
     mark: File,
+    files: RetryingFiles,
     sync: bool,
 }
 
 impl Engine {
     /// Opens the log in `dir`, cutting off a torn tail.
     pub(super) fn open(dir: &Path) -> Result<EngineWriter, DiskError> {
+        let entries = dir.join("entries");
+        fs::create_dir_all(&entries).map_err(failed)?;
+        // Trimmed entries are freed a file at a time, so a small disk needs small files.
+        let [capacity, _] = space::measure(&entries).map_err(failed)?;
+        let file_bytes = (capacity / 128).clamp(1 << 20, 32 << 20);
         let config = raft_engine::Config {
-            dir: dir.join("entries").to_string_lossy().into_owned(),
+            dir: entries.to_string_lossy().into_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
             // Entries are ciphertext.
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize::mb(32),
-            purge_threshold: ReadableSize::mb(64),
+            target_file_size: ReadableSize(file_bytes),
+            purge_threshold: ReadableSize(2 * file_bytes),
             enable_log_recycle: false,
             ..raft_engine::Config::default()
         };
-        fs::create_dir_all(&config.dir).map_err(failed)?;
-        let opened = catch_unwind(|| raft_engine::Engine::open(config));
+        let files = RetryingFiles::default();
+        let opened = catch_unwind(|| {
+            raft_engine::Engine::open_with_file_system(config, files.clone().into())
+        });
         let opened =
             opened.map_err(|_| DiskError::Damaged("its records do not fit together".into()));
         let engine = Arc::new(Self(opened?.map_err(unreadable)?));
@@ -77,7 +86,11 @@ impl Engine {
         if let Some(marked) = read_mark(&mark).filter(|marked| *marked > serial) {
             return Err(DiskError::Damaged(format!("it ends at write {serial} of {marked}")));
         }
-        Ok(EngineWriter { engine, batch: LogBatch::default(), serial, mark, sync: !skips_sync() })
+        // A killed process may have left entries that can be read but are not durable, and this
+        // node is about to acknowledge them. A sync needs no room on the disk, as a write would.
+        sync_files(&entries).map_err(failed)?;
+        let (batch, sync) = (LogBatch::default(), !skips_sync());
+        Ok(EngineWriter { engine, batch, serial, mark, files, sync })
     }
 
     pub(super) fn identity(&self) -> Option<Vec<u8>> {
@@ -133,6 +146,10 @@ impl EngineWriter {
         &self.engine
     }
 
+    pub(super) fn files(&self) -> &RetryingFiles {
+        &self.files
+    }
+
     pub(super) fn set_identity(&mut self, identity: Vec<u8>) -> Result<(), DiskError> {
         self.batch.put(NODE_GROUP, IDENTITY_KEY.into(), identity).map_err(failed)?;
         self.write(Write(Vec::new()))
@@ -165,8 +182,16 @@ impl EngineWriter {
     /// Notes how far the log has got. The mark needs no sync: an older one is only less use.
     pub(super) fn mark(&self) -> Result<(), DiskError> {
         let record = [self.serial.to_le_bytes(), (!self.serial).to_le_bytes()];
-        self.mark.write_all_at(record.as_flattened(), 0).map_err(failed)
+        match self.mark.write_all_at(record.as_flattened(), 0) {
+            Err(error) if !space::is_full(&error) => Err(failed(error)),
+            _ => Ok(()),
+        }
     }
+}
+
+fn sync_files(dir: &Path) -> std::io::Result<()> {
+    fs::read_dir(dir)?.try_for_each(|file| File::open(file?.path())?.sync_all())?;
+    File::open(dir)?.sync_all()
 }
 
 fn read_mark(file: &File) -> Option<u64> {

@@ -10,6 +10,7 @@ mod engine;
 pub(crate) mod hello;
 mod network;
 mod snapshots;
+mod space;
 mod tls;
 
 use std::collections::BTreeMap;
@@ -65,7 +66,7 @@ pub enum DriverError {
     /// The configuration makes no sense.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// The disk is full, failing, or not this node's. The process should exit.
+    /// The disk is failing, or is not this node's. The process should exit.
     #[error(transparent)]
     Disk(#[from] DiskError),
     /// The certificates or the key cannot be used.

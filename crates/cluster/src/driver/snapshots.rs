@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 
 use super::engine::failed;
+use super::space;
 use crate::ids::ShardId;
 use crate::storage::DiskError;
 
@@ -22,7 +23,12 @@ impl SnapshotFiles {
         Ok(Self(dir))
     }
 
-    pub(super) fn save(&self, shard: ShardId, index: u64, data: &[u8]) -> Result<(), DiskError> {
+    /// Returns false, and leaves nothing behind, if the disk has no room for it.
+    pub(super) fn save(&self, shard: ShardId, index: u64, data: &[u8]) -> Result<bool, DiskError> {
+        // Trying anyway would take the last of the room from the log.
+        if space::measure(&self.0).is_ok_and(|[_, free]| free < data.len() as u64) {
+            return Ok(false);
+        }
         let (name, draft) = (name(shard, index), self.0.join("draft"));
         let save = || {
             let mut file = File::create(&draft)?;
@@ -37,7 +43,14 @@ impl SnapshotFiles {
             fs::rename(&draft, self.0.join(&name))?;
             sync_dir(&self.0)
         };
-        save().map_err(failed)
+        match save() {
+            Err(error) if space::is_full(&error) => {
+                // There may be no draft, and the next attempt replaces any that is left.
+                let _ = fs::remove_file(&draft);
+                Ok(false)
+            }
+            outcome => outcome.map(|()| true).map_err(failed),
+        }
     }
 
     pub(super) fn load(&self, shard: ShardId, index: u64) -> Result<Bytes, DiskError> {

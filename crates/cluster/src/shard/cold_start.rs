@@ -49,7 +49,8 @@ impl Shard {
     }
 
     pub(crate) fn cold_start_status(&self, context: &Context) -> Option<ColdStart> {
-        let cold = self.leader.is_none() && self.is_beyond_election(context);
+        let cold =
+            self.leader.is_none() && !context.disk_is_full && self.is_beyond_election(context);
         cold.then(|| self.muster(context).err().unwrap_or(ColdStart::Resuming))
     }
 

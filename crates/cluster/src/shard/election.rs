@@ -111,6 +111,17 @@ impl Shard {
         }
     }
 
+    /// Stops leading or following, as the log cannot be written. A leader says so once, so that
+    /// another is elected at once. After that the replica is silent, and counts towards no quorum.
+    pub(crate) fn withdraw(&mut self, context: &mut Context) {
+        if self.leadership.is_some() {
+            self.step_down(context);
+            self.broadcast_report(context);
+        } else {
+            self.give_up_leader(context);
+        }
+    }
+
     /// Frees this replica to vote, and says so at once. The leader's next word undoes it.
     fn give_up_leader(&mut self, context: &mut Context) {
         if self.leader.is_some() {

@@ -144,7 +144,9 @@ impl Shard {
     pub(crate) fn beat(&mut self, context: &mut Context) {
         self.advance(context);
         self.trim(context);
-
+        if context.disk_is_full {
+            return;
+        }
         if self.leadership.is_some() {
             self.lead(context);
         } else {

@@ -13,12 +13,17 @@ use crate::membership::Membership;
 use crate::storage::{DiskError, Done, Job, LogReader, Recovered, ShardState, ShardWrite};
 use crate::storage::{SnapshotMeta, StoredShard};
 
+/// What a write or an entry takes besides its data.
+const RECORD_BYTES: u64 = 32;
+
 /// One node's disk.
 pub struct Disk {
     /// The most that each half of a job takes: until it happens, and from then until its answer.
     pub latency: Duration,
     /// Whether every job fails, and every read after the first such job.
     pub broken: bool,
+    /// A job that would take the contents beyond this many bytes waits for room.
+    pub capacity_bytes: Option<u64>,
     /// A planted bug: answer writes at once, and sync them only every second.
     pub skips_sync: bool,
     /// What has been done to this disk.
@@ -67,7 +72,8 @@ impl Default for Disk {
     fn default() -> Self {
         let (tally, platter) = Default::default();
         let latency = Duration::from_millis(1);
-        Self { latency, broken: false, skips_sync: false, tally, platter, synced: None }
+        let (capacity_bytes, synced) = (None, None);
+        Self { latency, broken: false, capacity_bytes, skips_sync: false, tally, platter, synced }
     }
 }
 
@@ -81,6 +87,26 @@ impl Disk {
     pub fn restore(&mut self, backup: Backup) {
         self.platter.lock().0 = backup;
         self.synced = None;
+    }
+
+    /// The size of the entries and snapshots that it holds.
+    pub fn used_bytes(&self) -> u64 {
+        let Backup { shards, snapshots } = &self.platter.lock().0;
+        let entries = shards.values().flat_map(|shard| shard.entries.values());
+        entries.map(entry_bytes).chain(snapshots.values().map(|data| data.len() as u64)).sum()
+    }
+
+    pub(super) fn has_room_for(&self, job: &Job) -> bool {
+        let Some(capacity) = self.capacity_bytes else { return true };
+        let bytes = match job {
+            Job::Write(write) => {
+                let entries = write.0.iter().flat_map(|(_, part)| &part.entries);
+                RECORD_BYTES + entries.map(entry_bytes).sum::<u64>()
+            }
+            Job::SaveSnapshot { data, .. } => data.len() as u64,
+            Job::LoadSnapshot { .. } | Job::DropSnapshots { .. } => return true,
+        };
+        self.used_bytes() + bytes <= capacity
     }
 
     pub(super) fn cut_power(&mut self) {
@@ -224,6 +250,10 @@ impl AddAssign for Tally {
         self.installs += other.installs;
         self.trims += other.trims;
     }
+}
+
+fn entry_bytes(entry: &Entry) -> u64 {
+    RECORD_BYTES + entry.data.len() as u64
 }
 
 fn broken() -> DiskError {

@@ -26,13 +26,13 @@
 //!   may be cut in one direction, close, or stay busy.
 //! - A disk job happens at one moment and is answered at a later one. A crash can fall before,
 //!   between or after. A write is atomic, as the real log's checksums make it.
-//! - A disk may be slow, fail, be emptied, or be put back from a backup of any age.
+//! - A disk may be slow, full, fail, be emptied, or be put back from a backup of any age.
 //! - A node may be frozen, and then gets all that piled up meanwhile.
 //! - A machine's monotonic clock may leap either way, and then runs on from there.
 
 mod disk;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -46,6 +46,9 @@ use crate::storage::{Done, Job};
 
 /// How often a node finds out which of its links are up.
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How often a job that found no room on the disk is repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How badly all links behave. Chances are from 0 to 1.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,6 +73,8 @@ enum Kind {
     Frame(NodeId, Lane, Bytes),
     Link(NodeId, LinkState),
     Job(Job),
+    /// The snapshots that found no room are tried again.
+    RetrySaves,
     Done(Done),
 }
 
@@ -77,7 +82,7 @@ impl Input {
     /// Hands the input over, and runs the cluster's timers as a driver's turn would.
     pub fn give_to(self, cluster: &mut Cluster, now: Instant) {
         match self.0 {
-            Kind::Timeout | Kind::Job(_) => {}
+            Kind::Timeout | Kind::Job(_) | Kind::RetrySaves => {}
             Kind::Frame(from, lane, bytes) => {
                 cluster.handle_frame(now, from, lane, bytes).expect("no frame is ever corrupted");
             }
@@ -103,6 +108,8 @@ struct Machine {
     next_dial: Option<Instant>,
     /// When the disk will be free for another snapshot job.
     files_free: Option<Instant>,
+    /// The snapshots that are waiting for room, in order.
+    unsaved: VecDeque<Job>,
     /// How far its monotonic clock is ahead of the simulated time.
     clock_error_ms: i64,
 }
@@ -245,7 +252,11 @@ impl Hardware {
                 continue;
             }
             match (kind, machine.frozen_until.filter(|thaw| *thaw > now)) {
-                (Kind::Job(job), _) => self.perform(node, job),
+                (Kind::Job(job), _) => self.attempt(node, job),
+                (Kind::RetrySaves, _) => {
+                    let unsaved = std::mem::take(&mut machine.unsaved);
+                    unsaved.into_iter().for_each(|job| self.attempt(node, job));
+                }
                 (Kind::Timeout, _) if machine.timer != Some(now) => {}
                 (Kind::Timeout, Some(thaw)) => {
                     machine.timer = Some(thaw);
@@ -286,6 +297,25 @@ impl Hardware {
         if self.machine(node).timer.is_none_or(|timer| at < timer) {
             self.machine(node).timer = Some(at);
             self.schedule(at, node, Kind::Timeout);
+        }
+    }
+
+    /// Does a job, or has it wait for room.
+    fn attempt(&mut self, node: NodeId, job: Job) {
+        let (now, machine) = (self.now, self.machine(node));
+        let (has_room, first) = (machine.disk.has_room_for(&job), machine.unsaved.is_empty());
+        match job {
+            Job::Write(_) if !has_room => {
+                self.schedule(now, node, Kind::Done(Done::Full));
+                self.schedule(now + RETRY_INTERVAL, node, Kind::Job(job));
+            }
+            Job::SaveSnapshot { .. } if !(has_room && first) => {
+                machine.unsaved.push_back(job);
+                if first {
+                    self.schedule(now + RETRY_INTERVAL, node, Kind::RetrySaves);
+                }
+            }
+            job => self.perform(node, job),
         }
     }
 

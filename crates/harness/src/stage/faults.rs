@@ -215,6 +215,9 @@ impl<'a> Director<'a> {
         if ailment.is_some_and(Ailment::is_fatal) && node.is_running() {
             return Err(io::Error::other(format!("{} did not exit", node.name)));
         }
+        if kind == FaultKind::FullDisk && !node.is_running() {
+            return Err(io::Error::other(format!("{} exited for a full disk", node.name)));
+        }
         if let Some(ailment) = ailment {
             node.set_ailing(ailment, false)?;
         }

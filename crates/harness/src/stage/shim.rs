@@ -48,7 +48,7 @@ impl Ailment {
 
     /// Whether a relay that has it must exit with an error.
     pub(super) fn is_fatal(self) -> bool {
-        matches!(self, Self::FullDisk | Self::MonotonicBack)
+        self == Self::MonotonicBack
     }
 
     /// Switches it on or off, for the process that follows `file`. A leap of the monotonic clock is
