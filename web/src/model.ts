@@ -11,6 +11,8 @@ export interface Overview {
   enrolled: boolean;
   /** Why the relays will not have this device. */
   rejection: string | null;
+  /** Whether something is waiting for room on the relays' disks. */
+  relaysFull: boolean;
   /** The device that it is waiting to add to its groups. */
   linking: string | null;
   groups: Summary[];

@@ -117,6 +117,9 @@ impl Archive {
     /// Gives a node's latest report of its disk. This node's own is among them.
     pub fn set_disk_space(&mut self, node: NodeId, space: DiskSpace) {
         self.context.disk_space.insert(node, space);
+        if node == self.context.me && !space.has_room_for_cache() {
+            self.keeper.evict(&mut self.context);
+        }
     }
 
     /// A node's latest report of its disk, if there has been one.

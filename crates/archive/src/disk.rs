@@ -7,6 +7,8 @@ pub(crate) mod space;
 
 use std::{io, ops::Range};
 
+use self::space::DiskSpace;
+
 /// How long a file must last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
@@ -32,4 +34,7 @@ pub trait Disk {
 
     /// Removes a file, or a directory with all in it, if it exists. A power cut may undo this.
     fn remove(&self, path: &str) -> io::Result<()>;
+
+    /// How much room there is now, unless that is unlimited or cannot be told.
+    fn space(&self) -> Option<DiskSpace>;
 }

@@ -160,6 +160,10 @@ impl Job {
 }
 
 fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io::Result<()> {
+    // The last of the disk is the log's. Reports of space lag, so this is decided here.
+    if disk.space().is_some_and(|space| !space.has_room_for_fragment(fragment.file_length())) {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
     let Fragment { shape, position, .. } = *fragment;
     let row = match source {
         Source::Segment(bytes) => erasure::encode(&bytes, shape, position..position + 1).remove(0),

@@ -1,7 +1,8 @@
 //! Whole copies of recent segments, one in each region, so that catching up crosses no ocean.
 //!
 //! A keeper already has the segment in memory when it is stored, and writes it out as one file,
-//! without a sync. The oldest go when the budget is reached, and all go at a restart. This is a
+//! without a sync. The oldest go when the budget is reached, and all go at a restart or when the disk is
+//! nearly full. This is a
 //! cache, and no part of any promise.
 
 use std::{collections::VecDeque, io};
@@ -23,6 +24,13 @@ pub(crate) fn keeper_of(segment: SegmentId, context: &Context) -> Option<NodeId>
     (coded && !segment.shard.is_annex() && context.config.keeper_bytes > 0).then_some(keeper.id)
 }
 
+fn budget_bytes(context: &Context) -> u64 {
+    match context.disk_space.get(&context.me) {
+        Some(space) if !space.has_room_for_cache() => 0,
+        _ => context.config.keeper_bytes,
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Keeper {
     /// Oldest first.
@@ -38,6 +46,7 @@ impl Keeper {
     /// Keeps a newly stored segment, if that falls to this node.
     pub(crate) fn offer(&self, segment: SegmentId, bytes: &Bytes, context: &mut Context) {
         if keeper_of(segment, context) == Some(context.me)
+            && budget_bytes(context) > 0
             && let Some(manifest) = context.manifest(segment)
         {
             let fragment = Fragment::kept(segment, manifest.content);
@@ -64,9 +73,9 @@ impl Keeper {
 
     /// Removes the copies that have expired or are over the budget.
     pub(crate) fn evict(&mut self, context: &mut Context) {
-        let mut dropped = Vec::new();
+        let (mut dropped, budget) = (Vec::new(), budget_bytes(context));
         self.copies.retain(|copy| {
-            let drop = self.bytes > context.config.keeper_bytes || context.is_expired(copy.segment);
+            let drop = self.bytes > budget || context.is_expired(copy.segment);
             if drop {
                 self.bytes -= copy.file_length() as u64;
                 dropped.push(*copy);

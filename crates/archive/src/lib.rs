@@ -75,7 +75,11 @@ pub use blob::{Blob, BlobName};
 pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::sim::SimDisk;
-pub use disk::{Disk, Durability, files::FileDisk, space::DiskSpace};
+pub use disk::{
+    Disk, Durability,
+    files::FileDisk,
+    space::{DiskSpace, SpaceLevel},
+};
 pub use format::FormatError;
 pub use ids::{NodeId, ShardId, Stream};
 pub use job::{Done, Job};

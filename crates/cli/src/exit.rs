@@ -27,6 +27,8 @@ pub(crate) enum Stop {
     Usage(String),
     #[error("the relays have not confirmed this yet")]
     Queued,
+    #[error("the relays' disks are full, so this has to wait")]
+    Full,
     #[error("no relay answered in time")]
     Offline,
     #[error("the codes DIFFER: the two of you do not hold the same keys")]
@@ -68,6 +70,11 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
             4,
             "It is safe on this device, and goes out with the next command that connects, such as \
              `hawser status`. Do not repeat it.",
+        ),
+        (Some(Stop::Full), _) => (
+            4,
+            "It is safe on this device, and goes out with the next command that connects once there \
+             is room. Do not repeat it, but tell whoever runs the relays.",
         ),
         (Some(Stop::Offline), _) => {
             (5, "Check the network and try again, or allow a longer --timeout.")

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use hawser_relay::config::Log;
-use hawser_relay::{Config, Relay};
+use hawser_relay::{Config, Relay, RelayError};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::Level;
@@ -42,7 +42,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }));
 
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let relay = Relay::start(config)?;
+    let Some(relay) = start_when_there_is_room(&config, &mut signals)? else { return Ok(()) };
     let remote = relay.remote();
     std::thread::spawn(move || {
         for signal in signals.forever() {
@@ -56,6 +56,23 @@ pub(crate) fn run(args: Args) -> Result<()> {
     relay.wait()?;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Waits rather than exit, which would only be a crash loop. `None` if told to stop meanwhile.
+fn start_when_there_is_room(config: &Config, signals: &mut Signals) -> Result<Option<Relay>> {
+    let mut reported = false;
+    while signals.pending().all(|signal| signal == SIGHUP) {
+        match Relay::start(config.clone()) {
+            Err(error @ RelayError::Full(_)) => {
+                if !std::mem::replace(&mut reported, true) {
+                    tracing::error!(%error, "waiting for room");
+                }
+                std::thread::sleep(std::time::Duration::from_secs(1));
+            }
+            started => return Ok(Some(started?)),
+        }
+    }
+    Ok(None)
 }
 
 fn start_logging(log: &Log) -> Result<()> {

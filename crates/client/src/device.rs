@@ -64,6 +64,8 @@ pub struct Device {
     errands: BTreeSet<GroupId>,
     /// Whether the user is waiting to hear from a relay at all.
     expectant: bool,
+    /// What the last [`Event::RelaysFull`] said.
+    relays_full: bool,
     /// Whether a frame is partly transferred.
     mid_frame: bool,
     /// Whether repeats wait for the next whole frame, whatever their timers say.
@@ -146,6 +148,7 @@ impl Device {
             unsettled: BTreeSet::new(),
             errands: BTreeSet::new(),
             expectant: false,
+            relays_full: false,
             mid_frame: false,
             repeats_held: false,
             debt_bytes: 0,
@@ -279,6 +282,9 @@ impl Device {
                 self.cx.outlet.request(Credit { bytes }.into());
             }
         }
+        if self.relays_full && !self.is_waiting_for_room() {
+            self.set_relays_full(false);
+        }
         self.connection.send(self.cx.outlet.take_requests());
         self.connection.set_waiting(self.wait(), self.cx.now_ms);
         self.connection.tend(&mut self.cx.chance, self.cx.now_ms);
@@ -295,6 +301,19 @@ impl Device {
         list(&mut self.errands, group.has_errands());
         let deadline = group.deadline(self.cx.now_ms);
         self.repeat_by(deadline);
+    }
+
+    fn is_waiting_for_room(&self) -> bool {
+        let mut unsettled = self.unsettled.iter().filter_map(|id| self.groups.get(id));
+        self.shelf.repeat.is_waiting_for_room()
+            || self.cx.uploads.repeat.is_waiting_for_room()
+            || unsettled.any(|group| group.is_waiting_for_room())
+    }
+
+    fn set_relays_full(&mut self, full: bool) {
+        if std::mem::replace(&mut self.relays_full, full) != full {
+            self.cx.outlet.event(Event::RelaysFull(full));
+        }
     }
 
     fn wait(&self) -> Wait {

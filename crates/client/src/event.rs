@@ -40,6 +40,9 @@ pub enum Event {
     ///
     /// [`Device::serving_relay`]: crate::Device::serving_relay
     Stalled(bool),
+    /// The relays' disks are full, or have room again. Meanwhile what the user sends is kept on the
+    /// device, and goes by itself later. Reading, removing and revoking still work.
+    RelaysFull(bool),
     /// A relay will not have this device, which has therefore gone offline.
     Rejected(Denial),
     /// The relay holds this device's key packages, so others can add it.

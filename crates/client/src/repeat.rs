@@ -1,6 +1,6 @@
 //! When to repeat a request that has had no effect.
 
-use hawser_protocol::wire::Refusal;
+use hawser_protocol::wire::{Reason, Refusal};
 
 use crate::chance::Chance;
 
@@ -13,6 +13,8 @@ const LONGEST_MS: u64 = 10_000;
 /// there have been so many that this one is not about to end.
 const LONGEST_REFUSED_MS: u64 = 500;
 const BRISK_TRIES: u8 = 32;
+/// Disks may stay full for hours, so the wait that the relay asks for doubles this many times.
+const FULL_DOUBLINGS: u8 = 4;
 
 /// A timer that backs off until there is progress.
 #[derive(Debug, Default)]
@@ -22,6 +24,8 @@ pub(crate) struct Repeat {
     /// How often it has run out since there was progress, and since the relay last refused.
     tries: u8,
     silences: u8,
+    /// Whether the last answer was that the relays' disks are full.
+    full: bool,
 }
 
 /// What set the timer.
@@ -44,6 +48,11 @@ impl Repeat {
         self.cause == Cause::Overload
     }
 
+    /// Whether the request is waiting for room on the relays' disks.
+    pub(crate) fn is_waiting_for_room(&self) -> bool {
+        self.full
+    }
+
     /// How many repeats there have been since the last progress.
     pub(crate) fn tries(&self) -> u8 {
         self.tries
@@ -63,7 +72,9 @@ impl Repeat {
     /// The relay has said "not now".
     pub(crate) fn refused(&mut self, refusal: &Refusal, chance: &mut Chance, now_ms: u64) {
         let Some(due_ms) = self.due_ms.filter(|_| !self.is_barred()) else { return };
-        let asked_ms = u64::from(refusal.retry_after_ms);
+        let full = refusal.reason() == Reason::Full;
+        let doublings = if full { self.tries.min(FULL_DOUBLINGS) } else { 0 };
+        let asked_ms = u64::from(refusal.retry_after_ms) << doublings;
         let (cause, due_ms) = if asked_ms > 0 {
             (Cause::Overload, now_ms + asked_ms + chance.below(asked_ms / 2))
         } else {
@@ -71,7 +82,7 @@ impl Repeat {
             let wait_ms = (REFUSED_MS << self.tries.min(8)).min(longest_ms);
             (Cause::Refusal, due_ms.min(now_ms + chance.around(wait_ms)))
         };
-        *self = Self { due_ms: Some(due_ms), cause, tries: self.tries, silences: 0 };
+        *self = Self { due_ms: Some(due_ms), cause, tries: self.tries, silences: 0, full };
     }
 
     /// Whether it is time to repeat. If so the timer stops, to be armed by the repeat.
@@ -90,6 +101,7 @@ impl Repeat {
     pub(crate) fn progress(&mut self) {
         self.due_ms.take_if(|_| self.cause == Cause::Silence);
         (self.tries, self.silences) = (0, 0);
+        self.full &= self.is_barred();
     }
 
     /// There is no more to wait for.

@@ -23,7 +23,7 @@ impl Reason {
 
     /// Whether this means "no", and not "not now".
     pub fn is_final(self) -> bool {
-        self > Self::NotAMember
+        self > Self::NotAMember && self != Self::Full
     }
 }
 

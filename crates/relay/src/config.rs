@@ -49,6 +49,8 @@ pub struct File {
     #[serde(default)]
     pub archive: Archive,
     #[serde(default)]
+    pub disk: Disk,
+    #[serde(default)]
     pub files: node::FileLimits,
     #[serde(default)]
     pub web: Web,
@@ -122,6 +124,10 @@ table!(Archive, "The `[archive]` table.":
     keeper_mib: u32 = 2048,
     repair_mib_per_s: u32 = 32,
     scrub_mib_per_s: u32 = 8,
+);
+
+table!(Disk, "The `[disk]` table.":
+    reserve_mib: u32 = 0,
 );
 
 table!(Web, "The `[web]` table.":

@@ -24,6 +24,8 @@ pub(crate) struct Phone {
     pub(crate) backlogs: BTreeMap<GroupId, (u64, u64)>,
     /// Why the relays will not have this device.
     pub(crate) rejection: Option<String>,
+    /// Whether something is waiting for room on the relays' disks.
+    pub(crate) relays_full: bool,
     pub(crate) files: Files,
     pub(crate) scribe: Scribe,
     newest: Position,
@@ -53,6 +55,7 @@ impl Phone {
             conversations: BTreeMap::new(),
             backlogs: BTreeMap::new(),
             rejection: None,
+            relays_full: false,
             files: Files::default(),
             newest: 0,
             saved_notes: String::new(),
@@ -167,6 +170,7 @@ impl Phone {
         match event {
             Event::Stocked => self.notes.enrolled = true,
             Event::Connected { .. } => self.rejection = None,
+            Event::RelaysFull(full) => self.relays_full = full,
             Event::Disconnected => self.backlogs.clear(),
             Event::Rejected(denial) => self.rejection = Some(denial.detail),
             Event::Group(group, GroupEvent::Progress { done, total }) => {

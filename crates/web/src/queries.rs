@@ -31,6 +31,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "relay": device.serving_relay().map(|relay| &relay.name),
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
         "rejection": phone.rejection,
+        "relaysFull": phone.relays_full,
         "linking": phone.notes.linking.as_ref().map(|it| it.device.to_string()),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
     })

@@ -1,4 +1,4 @@
-import { CloudOff, ShieldX } from "lucide-react";
+import { CloudOff, HardDrive, ShieldX } from "lucide-react";
 import { useEffect, useState } from "react";
 import { sentence } from "../app/words";
 import type { Overview, Summary } from "../model";
@@ -6,7 +6,7 @@ import type { Overview, Summary } from "../model";
 /** A change of relay is usually over before this. */
 const GRACE_MS = 1000;
 
-/** Says so if the device is cut off, or is catching up on these groups. */
+/** Says so if the device is cut off, is waiting for room, or is catching up on these groups. */
 export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) {
   const [offline, setOffline] = useState(false);
   useEffect(() => {
@@ -23,6 +23,11 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
       ) : offline ? (
         <p className="banner">
           <CloudOff size={18} /> Offline. What you write will be sent later.
+        </p>
+      ) : me.relaysFull ? (
+        <p className="banner">
+          <HardDrive size={18} /> The servers are full. What you write is kept here, and will be sent
+          when there is room.
         </p>
       ) : (
         sum(1) > 0 && (

@@ -16,13 +16,15 @@ use std::{
     },
 };
 
-use super::{Disk, Durability};
+use super::{Disk, Durability, space::DiskSpace};
 use crate::format::VERSION;
 
 /// A [`Disk`] in a directory of its own.
 #[derive(Debug)]
 pub struct FileDisk {
     root: PathBuf,
+    /// The default if `None`.
+    reserve_bytes: Option<u64>,
     next_incoming: AtomicU64,
     /// Directories that this process has made durable. That one exists proves nothing: whoever
     /// created it may not have synced its parent yet.
@@ -35,7 +37,8 @@ impl FileDisk {
         let root = std::path::absolute(root.into())?;
         fs::create_dir_all(&root)?;
         root.parent().map_or(Ok(()), sync_directory)?;
-        let disk = Self { root, next_incoming: AtomicU64::new(0), durable: Mutex::default() };
+        let (next_incoming, durable) = Default::default();
+        let disk = Self { root, reserve_bytes: None, next_incoming, durable };
         let found = unless_missing(fs::read(disk.root.join("FORMAT")))?;
         let found = String::from_utf8_lossy(&found);
         let version =
@@ -47,9 +50,10 @@ impl FileDisk {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
-        for scratch in ["incoming", "kept"] {
-            disk.remove(scratch)?;
-            fs::create_dir(disk.root.join(scratch))?;
+        // The directories themselves stay, as a full disk might have no room to make them again.
+        for scratch in ["incoming", "kept"].map(|name| disk.root.join(name)) {
+            fs::create_dir_all(&scratch)?;
+            fs::read_dir(scratch)?.try_for_each(|file| fs::remove_file(file?.path()))?;
         }
         // A damaged marker is simply replaced: every block's checksum covers the version too.
         if version.is_none() {
@@ -57,6 +61,11 @@ impl FileDisk {
             disk.write("FORMAT", marker.as_bytes(), Durability::Synced)?;
         }
         Ok(disk)
+    }
+
+    /// Sets [`DiskSpace::reserve_bytes`], in place of the default.
+    pub fn set_reserve(&mut self, bytes: u64) {
+        self.reserve_bytes = Some(bytes);
     }
 
     fn durable(&self) -> MutexGuard<'_, HashSet<PathBuf>> {
@@ -142,6 +151,21 @@ impl Disk for FileDisk {
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
             result => result,
         }
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        let stats = rustix::fs::statvfs(&self.root).ok().filter(|stats| stats.f_blocks > 0)?;
+        let capacity_bytes = stats.f_blocks * stats.f_frsize;
+        // Inodes may run out first. Their free share then counts as the disk's.
+        let by_inodes =
+            capacity_bytes.checked_div(stats.f_files).map(|bytes| bytes * stats.f_favail);
+        let by_blocks = stats.f_bavail * stats.f_frsize;
+        Some(DiskSpace {
+            capacity_bytes,
+            free_bytes: by_blocks.min(by_inodes.unwrap_or(u64::MAX)),
+            reserve_bytes: self.reserve_bytes.unwrap_or(DiskSpace::default_reserve(capacity_bytes)),
+            unarchived_bytes: 0,
+        })
     }
 }
 

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{Disk, Durability};
+use super::{Disk, Durability, space::DiskSpace};
 
 /// A [`Disk`] in memory. Clones share no state, and are cheap.
 #[derive(Debug, Default)]
@@ -27,6 +27,8 @@ struct State {
     removed: Vec<(String, (Bytes, Durability))>,
     /// Unlimited if `None`.
     capacity_bytes: Option<u64>,
+    /// What of that is taken by something else.
+    foreign_bytes: u64,
     full: bool,
     starved: bool,
     failing: bool,
@@ -52,6 +54,11 @@ impl SimDisk {
     /// Makes a write fail if the files would then be longer than this in all.
     pub fn set_capacity(&self, bytes: u64) {
         self.state().capacity_bytes = Some(bytes);
+    }
+
+    /// Says how much of the capacity is taken by something else, such as the log.
+    pub fn set_foreign_bytes(&self, bytes: u64) {
+        self.state().foreign_bytes = bytes;
     }
 
     /// The total length of all files.
@@ -108,6 +115,10 @@ impl State {
     fn used_bytes(&self) -> u64 {
         self.files.values().map(|(content, _)| content.len() as u64).sum()
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        Some(self.capacity_bytes?.saturating_sub(self.used_bytes() + self.foreign_bytes))
+    }
 }
 
 impl Clone for SimDisk {
@@ -124,8 +135,7 @@ fn below(directory: &str) -> Range<String> {
 impl Disk for SimDisk {
     fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()> {
         let mut state = self.state();
-        let overflows = |capacity| state.used_bytes() + content.len() as u64 > capacity;
-        if state.full || state.capacity_bytes.is_some_and(overflows) {
+        if state.full || state.free_bytes().is_some_and(|free| free < content.len() as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if durability == Durability::Synced {
@@ -164,5 +174,12 @@ impl Disk for SimDisk {
         removed.extend(files.remove_entry(path));
         removed.extend(files.extract_if(below(path), |_, _| true));
         Ok(())
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        let state = self.state();
+        let (capacity_bytes, free_bytes) = state.capacity_bytes.zip(state.free_bytes())?;
+        let reserve_bytes = DiskSpace::default_reserve(capacity_bytes);
+        Some(DiskSpace { capacity_bytes, free_bytes, reserve_bytes, unarchived_bytes: 0 })
     }
 }

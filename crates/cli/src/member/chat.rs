@@ -184,6 +184,7 @@ fn prompt(state: &State, pending: usize) -> String {
     let (done, total) = progress(state);
     let notes = [
         (state.running && state.relay.is_none()).then(|| "connecting".into()),
+        state.relays_full.then(|| "the relays' disks are full".into()),
         (total > 0).then(|| format!("catching up: {done} of {total}")),
         (pending > 0).then(|| format!("{pending} waiting")),
     ];

@@ -62,7 +62,9 @@ impl Session {
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T> {
-        match self.wait(PATIENCE, work).await.ok_or(Stop::Queued)? {
+        let queued =
+            || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
+        match self.wait(PATIENCE, work).await.ok_or_else(queued)? {
             Err(error @ Error::Rejected(_)) => Err(Stop::Unheard(error).into()),
             ended => Ok(ended?),
         }
@@ -129,7 +131,9 @@ impl Session {
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }
-            if since.elapsed() >= patience {
+            // Room will hardly come soon, but a removal needs none, and may still be on its way.
+            let hopeless = state.relays_full && self.options.timeout.is_none();
+            if since.elapsed() >= if hopeless { SHORT_PATIENCE } else { patience } {
                 return None;
             }
             if began.elapsed() > QUIET {
@@ -165,6 +169,7 @@ fn doing(state: &State) -> String {
     match (&state.relay, progress(state)) {
         _ if !state.running => "Waiting for the other hawser that is using this device".into(),
         (None, _) => "Looking for a relay".into(),
+        (Some(_), (_, 0)) if state.relays_full => "Waiting: the relays' disks are full".into(),
         (Some(_), (_, 0)) if !state.transfers.is_empty() => {
             let (done, total) = transferred(state);
             format!("Transferring: {} of {}", HumanBytes(done), HumanBytes(total))

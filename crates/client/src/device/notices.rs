@@ -206,6 +206,9 @@ impl Device {
     }
 
     fn handle_refusal(&mut self, refusal: &Refusal) {
+        if refusal.reason() == Reason::Full {
+            self.set_relays_full(true);
+        }
         let group = match refusal.subject() {
             Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
             Subject::Upload => return self.handle_upload_refusal(refusal),

@@ -281,6 +281,11 @@ impl Outbox {
                 cx.device.uploads.doubt(cx.group, letter.id);
                 cx.device.put_off(refusal, &mut self.repeat);
             }
+            // One message is enough to find out when there is room.
+            Reason::Full => {
+                self.restraint = FLIGHT_LETTERS - 1;
+                cx.device.put_off(refusal, &mut self.repeat);
+            }
             Reason::Overloaded => {
                 self.restraint = FLIGHT_LETTERS - CAUTIOUS_LETTERS;
                 cx.device.put_off(refusal, &mut self.repeat);

@@ -26,6 +26,13 @@ impl Group {
         self.claims.is_open(id)
     }
 
+    /// Whether something of this group's is waiting for room on the relays' disks.
+    pub(crate) fn is_waiting_for_room(&self) -> bool {
+        [&self.outbox.repeat, &self.turns.repeat, &self.claims.repeat, &self.feed.repeat]
+            .iter()
+            .any(|repeat| repeat.is_waiting_for_room())
+    }
+
     pub(crate) fn handle_claimed(&mut self, claimed: &Claimed, cx: &mut Scope) {
         let Some(Question::Package(device)) = self.claims.answered(claimed.id) else { return };
         match self.check_package(device, &claimed.key_package, cx) {

@@ -17,6 +17,8 @@ pub struct State {
     pub running: bool,
     /// The name of the relay that serves this process. One that is stalled does not.
     pub relay: Option<String>,
+    /// Whether something is waiting for room on the relays' disks.
+    pub relays_full: bool,
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
     /// The files that this process is sending or fetching.
@@ -29,6 +31,6 @@ impl State {
     pub(super) fn differs_from(&self, other: &Self) -> bool {
         (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
             != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
-            || self.transfers != other.transfers
+            || (&self.transfers, self.relays_full) != (&other.transfers, other.relays_full)
     }
 }

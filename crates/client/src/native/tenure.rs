@@ -164,6 +164,7 @@ impl Tenure {
             Event::Connected { .. } | Event::Stalled(_) => {
                 state.relay = self.device.serving_relay().map(|relay| relay.name.clone());
             }
+            Event::RelaysFull(full) => state.relays_full = full,
             Event::Disconnected => (state.relay, state.backlogs) = Default::default(),
             Event::Rejected(denial) => {
                 state.failure = Some(Error::Rejected(denial.clone()));

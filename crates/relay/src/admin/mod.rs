@@ -7,6 +7,7 @@
 mod operator;
 mod status;
 
+pub use hawser_archive::{DiskSpace, SpaceLevel};
 use hawser_protocol::wire::Revocation;
 use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{DeviceReport, GroupReport, TreeReport};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_archive::{DiskSpace, Health};
+use hawser_archive::{DiskSpace, Health, SpaceLevel};
 use serde::{Deserialize, Serialize};
 
 use crate::federation::{Member, Uid};
@@ -29,6 +29,9 @@ pub struct Status {
     pub awaited: Vec<String>,
     /// How many more nodes may be lost before some shard stops. Negative if one already has.
     pub spare_nodes: i32,
+    /// What the cluster refuses for want of room on its disks.
+    #[serde(default)]
+    pub space: SpaceLevel,
     /// Devices' connections to this node.
     pub connections: u64,
     /// When its certificate expires, in seconds since 1970.

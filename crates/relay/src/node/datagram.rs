@@ -62,11 +62,12 @@ impl Datagram {
                 out.put_u32(*lag_ms);
                 out.put_u8((*welcomes).into());
             }
-            Self::Space(DiskSpace { capacity_bytes, free_bytes, reserve_bytes }) => {
+            Self::Space(space) => {
                 out.put_u8(8);
-                out.put_u64(*capacity_bytes);
-                out.put_u64(*free_bytes);
-                out.put_u64(*reserve_bytes);
+                out.put_u64(space.capacity_bytes);
+                out.put_u64(space.free_bytes);
+                out.put_u64(space.reserve_bytes);
+                out.put_u64(space.unarchived_bytes);
             }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
@@ -102,6 +103,7 @@ impl Datagram {
                 capacity_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 free_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 reserve_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
+                unarchived_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
             }),
             _ => return Err(Unreadable),
         })
@@ -149,7 +151,12 @@ mod tests {
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::Canvass(group),
             Datagram::Report(Report { devices: 9, lag_ms: 4, welcomes: true }),
-            Datagram::Space(DiskSpace { capacity_bytes: 9, free_bytes: 5, reserve_bytes: 2 }),
+            Datagram::Space(DiskSpace {
+                capacity_bytes: 9,
+                free_bytes: 5,
+                reserve_bytes: 2,
+                unarchived_bytes: 1,
+            }),
             Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),

@@ -3,6 +3,7 @@
 //! An entry is its owner's bytes, after one byte that says whose they are. The sequencer's are a
 //! [`Batch`].
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -169,6 +170,15 @@ impl Node {
                 Output::BlobStored(shard, name) => self.part_stored(shard, name),
                 Output::BlobRead { name, result } => self.part_read(name, result),
                 Output::Stored(shard) => self.queue_if_safe(shard.0),
+                // The reports of space already say so, and nothing is wrong with the disk.
+                Output::Fault(Fault::Disk(error))
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) =>
+                {
+                    tracing::debug!("there is no room for a fragment");
+                }
                 Output::Fault(error @ Fault::Disk(_)) => {
                     self.stats.disk_faults += 1;
                     tracing::error!(%error);

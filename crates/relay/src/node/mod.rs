@@ -92,6 +92,7 @@ pub struct Node {
     files: Files,
     lookups: Lookups,
     service: Service,
+    space: space::Space,
     started: Instant,
     /// Its `wall_ms` is the cluster's time, never this machine's.
     now: Now,
@@ -103,7 +104,6 @@ pub struct Node {
     /// The gateway that last made referrals.
     referrer: u8,
     next_tick: Instant,
-    next_space_report: Instant,
     updates: VecDeque<Update>,
     /// `None` until somebody asks for them.
     unpublished: Option<Vec<Publication>>,
@@ -129,6 +129,7 @@ impl Node {
             files: Files::default(),
             lookups: Lookups::new(seed),
             service: Service::Closed,
+            space: space::Space::default(),
             started: now.instant,
             now: Now { wall_ms: 0, ..now },
             clock_went_back: None,
@@ -137,7 +138,6 @@ impl Node {
             balance: Balance::default(),
             referrer: 0,
             next_tick: now.instant,
-            next_space_report: now.instant,
             updates: VecDeque::new(),
             unpublished: None,
             jobs: VecDeque::new(),

@@ -66,7 +66,11 @@ impl Node {
         let Route::Leader(shard) = self.settings.layout.route(&request, origin.device) else {
             return self.admit(None, origin, request);
         };
-        let me = self.cluster.id();
+        let (me, leading) = (self.cluster.id(), self.shards[usize::from(shard)].leading);
+        if let Some(refusal) = self.refusal_for_space(&request, leading) {
+            self.stats.full_refusals += 1;
+            return self.notify(origin, refusal.into());
+        }
         let (state, now) = (&mut self.shards[usize::from(shard)], self.now.instant);
         let ours = origin.node == u32::from(me.0);
         if ours && state.traffic.recent.back() != Some(&(now, caller(origin))) {

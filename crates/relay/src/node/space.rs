@@ -1,34 +1,140 @@
-//! Every node tells every other how much of its disk is free.
+//! Refusing what the cluster's disks have no room for.
+//!
+//! Every node tells every other how much of its disk is free. The cluster takes whatever a majority
+//! of its voters has room for, so a minority of full disks is tolerated as a minority of dead nodes
+//! is. This is a function of the latest reports and nothing else, so it ends when room returns.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hawser_archive::DiskSpace;
+use hawser_archive::{DiskSpace, ShardId, SpaceLevel};
+use hawser_cluster::{NodeId, Standing};
+use hawser_protocol::wire::{Need, Reason, Refusal, Request, request::Kind};
 
 use super::datagram::Datagram;
 use super::{Node, archive_id};
 
-/// How often a node repeats its report.
+/// How often a node repeats its report, unless its level has changed.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a refused device first waits. It waits longer each time.
+const RETRY_AFTER_MS: u32 = 2000;
+
+/// What a node last reported of its own disk, and last concluded of the cluster's.
+#[derive(Default)]
+pub(super) struct Space {
+    reported: Option<(Instant, SpaceLevel)>,
+    level: SpaceLevel,
+}
+
+impl Space {
+    /// Whether to send a report now.
+    fn is_report_due(&mut self, now: Instant, own: SpaceLevel) -> bool {
+        let due = self.reported.is_none_or(|(at, told)| told != own || now >= at + REPORT_INTERVAL);
+        if due {
+            self.reported = Some((now, own));
+        }
+        due
+    }
+
+    /// Takes the levels of the voters that are up, out of `voters` in all.
+    fn judge(&mut self, mut live: Vec<SpaceLevel>, voters: usize) {
+        live.sort_unstable();
+        let level = live.get(voters / 2).or(live.last()).copied().unwrap_or_default();
+        match (std::mem::replace(&mut self.level, level), level) {
+            (before, now) if before == now => {}
+            (_, SpaceLevel::Ample) => tracing::info!("the cluster's disks have room again"),
+            (_, level) => tracing::warn!(?level, "the cluster's disks are short of room"),
+        }
+    }
+}
 
 impl Node {
-    /// Gives a new measurement of this node's disk. Call it a few times a second.
-    pub fn handle_disk_space(&mut self, space: DiskSpace) {
+    /// Gives a new measurement of this node's disk. Call it several times a second.
+    pub fn handle_disk_space(&mut self, mut space: DiskSpace) {
+        let shards = (0..self.settings.layout.shards()).map(ShardId);
+        space.unarchived_bytes = shards.map(|it| self.archive.unstored_bytes(it) as u64).sum();
+        // A quota can be used up on a file system that has room.
+        if self.cluster.is_disk_full() {
+            space.free_bytes = 0;
+        }
         let me = self.cluster.id();
         self.archive.set_disk_space(archive_id(me), space);
-        if self.now.instant < self.next_space_report {
-            return;
-        }
-        self.next_space_report = self.now.instant + REPORT_INTERVAL;
-        let members: Vec<_> = self.cluster.members().map(|node| node.id).collect();
-        for node in members {
-            if node != me && self.cluster.is_live(node) {
-                _ = self.send(node, Datagram::Space(space));
-            }
+        let mut live = self.cluster.members().map(|node| node.id).collect::<Vec<_>>();
+        live.retain(|node| self.cluster.is_live(*node));
+
+        let votes = |node: &NodeId| self.cluster.standing(*node) != Some(Standing::Joining);
+        let voters = self.cluster.members().filter(|node| votes(&node.id)).count();
+        let level = |node| self.disk_space(node).map(|it| it.level()).unwrap_or_default();
+        let levels = live.iter().copied().filter(votes).map(level).collect();
+        self.space.judge(levels, voters);
+
+        if self.space.is_report_due(self.now.instant, space.level()) {
+            let others = live.into_iter().filter(|node| *node != me);
+            others.for_each(|node| _ = self.send(node, Datagram::Space(space)));
         }
     }
 
     /// What a node last said of its disk, unless this process has never heard from it.
-    pub fn disk_space(&self, node: hawser_cluster::NodeId) -> Option<DiskSpace> {
+    pub fn disk_space(&self, node: NodeId) -> Option<DiskSpace> {
         self.archive.disk_space(archive_id(node))
+    }
+
+    /// What the cluster as a whole has no room for.
+    pub fn space_level(&self) -> SpaceLevel {
+        self.space.level
+    }
+
+    /// The refusal of a request that must wait for room. Only a shard's leader knows whether a
+    /// commit is due to remove anyone, so elsewhere a commit passes.
+    ///
+    /// At [`SpaceLevel::NoFiles`] a file is refused for good instead, when its upload begins:
+    /// while it waited, it would hold up the messages behind it.
+    pub(super) fn refusal_for_space(&self, request: &Request, leading: bool) -> Option<Refusal> {
+        if self.space.level < SpaceLevel::NoMessages {
+            return None;
+        }
+        let must_wait = match request.kind.as_ref()? {
+            Kind::Post(_) | Kind::DatedPost(_) | Kind::Upload(_) => true,
+            Kind::Create(_) | Kind::Stock(_) | Kind::Claim(_) => true,
+            Kind::Propose(propose) => !propose.proposals.is_empty(),
+            Kind::Ask(ask) => {
+                ask.removals.is_empty()
+                    && (ask.need() != Need::Nothing || !ask.additions.is_empty())
+            }
+            Kind::Commit(commit) => {
+                self.space.level == SpaceLevel::NoCommits
+                    || (leading && !self.sequencer.has_pending_removal(commit.group))
+            }
+            _ => false,
+        };
+        must_wait.then(|| Refusal {
+            retry_after_ms: RETRY_AFTER_MS,
+            ..request.about().refusal(Reason::Full.because("the relays' disks are full"))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use SpaceLevel::{Ample, NoCommits, NoFiles, NoMessages};
+
+    use super::*;
+
+    fn judge(live: &[SpaceLevel], voters: usize) -> SpaceLevel {
+        let mut space = Space::default();
+        space.judge(live.to_vec(), voters);
+        space.level
+    }
+
+    #[test]
+    fn the_cluster_takes_what_a_majority_has_room_for() {
+        assert_eq!(judge(&[NoCommits, Ample, Ample], 3), Ample);
+        assert_eq!(judge(&[NoCommits, Ample, NoFiles, NoMessages, Ample], 5), NoFiles);
+        assert_eq!(judge(&[NoMessages, Ample, Ample, NoMessages], 4), NoMessages);
+    }
+
+    #[test]
+    fn a_node_that_is_down_adds_no_room_and_is_not_called_full() {
+        assert_eq!(judge(&[NoMessages, Ample], 3), NoMessages);
+        assert_eq!(judge(&[Ample], 3), Ample);
     }
 }

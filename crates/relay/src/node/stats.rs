@@ -21,6 +21,8 @@ pub struct Stats {
     pub overloads: u64,
     /// Counter: those of them that were turned away because archiving had stalled.
     pub backlog_refusals: u64,
+    /// Counter: requests that were told to wait for room on the disks.
+    pub full_refusals: u64,
     /// Counter: datagrams that a link did not take.
     pub unsent_datagrams: u64,
     /// Counter: times that the node has fallen out of touch, and kept its devices.

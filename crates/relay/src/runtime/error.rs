@@ -19,6 +19,9 @@ pub enum RelayError {
     /// The archive's directory cannot be used.
     #[error("cannot use {} (`data_dir`): {}", .0.display(), .1)]
     Data(PathBuf, io::Error),
+    /// There is no room for a new node's first files.
+    #[error("the disk that holds {} (`data_dir`) is full", .0.display())]
+    Full(PathBuf),
     /// The log or the links to peers have failed.
     #[error(transparent)]
     Cluster(#[from] hawser_cluster::DriverError),

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_archive::FileDisk;
-use hawser_cluster::{Driver, Site};
+use hawser_cluster::{DiskError, Driver, DriverError, Site};
 
 pub use self::check::check;
 pub use self::error::RelayError;
@@ -58,7 +58,22 @@ pub struct Remote {
 impl Relay {
     /// Recovers the node's data, opens its ports and starts its threads. It takes devices once it
     /// has caught up with the cluster.
-    pub fn start(mut config: Config) -> Result<Self, RelayError> {
+    ///
+    /// A node that has run before needs no room on its disk to start. A new one may end in
+    /// [`RelayError::Full`], and can be started again later.
+    pub fn start(config: Config) -> Result<Self, RelayError> {
+        let data_dir = config.file.data_dir.clone();
+        Self::open(config).map_err(|error| match error {
+            RelayError::Data(..) | RelayError::Cluster(DriverError::Disk(DiskError::Failed(_)))
+                if space::is_too_full_to_start(&data_dir) =>
+            {
+                RelayError::Full(data_dir)
+            }
+            error => error,
+        })
+    }
+
+    fn open(mut config: Config) -> Result<Self, RelayError> {
         let certificate = Certificate::load(&config)?;
         let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
         let app = Arc::new(devices::Site::load(&config.file.web)?);
@@ -70,18 +85,21 @@ impl Relay {
         let site =
             Site { data_dir: data_dir.join("log"), listen: listen.peers, dial, tls: peers_tls };
         let (driver, cluster) = Driver::open(config.cluster(), site)?;
-        let disk = FileDisk::open(data_dir.join("archive"))
+        let mut disk = FileDisk::open(data_dir.join("archive"))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
+        if config.file.disk.reserve_mib > 0 {
+            disk.set_reserve(u64::from(config.file.disk.reserve_mib) << 20);
+        }
+        let disk = Arc::new(disk);
 
         let polls = (0..config.gateways()).map(|_| devices::poll());
         let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
         let waker = driver.waker();
         let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
 
-        let workers = Workers::start(config.workers(), disk, &mut threads)?;
-        let measured = data_dir.clone();
+        let workers = Workers::start(config.workers(), &disk, &mut threads)?;
         threads.spawn("space", move |shared| {
-            space::watch(&measured, shared);
+            space::watch(&disk, shared);
             Ok(())
         })?;
         let node = Node::new(now(), config.node(), cluster, rand::random());

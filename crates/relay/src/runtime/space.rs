@@ -1,29 +1,26 @@
 //! The thread that measures the data directory's file system.
 
-use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use hawser_archive::DiskSpace;
+use hawser_archive::{Disk, FileDisk};
 
 use super::shared::{NodeMail, Shared};
 
 const INTERVAL: Duration = Duration::from_millis(100);
+/// Less than this may be too little for a new node's first files and directories.
+const START_BYTES: u64 = 4 << 20;
 
 /// Tells the node of its disk until the relay stops.
-pub(super) fn watch(data_dir: &Path, shared: &Shared) {
+pub(super) fn watch(disk: &FileDisk, shared: &Shared) {
     while !shared.is_stopped() {
-        match measure(data_dir) {
-            Ok(space) => shared.node.post([NodeMail::DiskSpace(space)]),
-            Err(error) => tracing::debug!(%error, "the disk's free space cannot be measured"),
-        }
+        shared.node.post(disk.space().map(NodeMail::DiskSpace));
         std::thread::sleep(INTERVAL);
     }
 }
 
-fn measure(data_dir: &Path) -> io::Result<DiskSpace> {
-    let stats = rustix::fs::statvfs(data_dir)?;
-    let capacity_bytes = stats.f_blocks * stats.f_frsize;
-    let reserve_bytes = (capacity_bytes / 100).max((capacity_bytes / 4).min(1 << 30));
-    Ok(DiskSpace { capacity_bytes, free_bytes: stats.f_bavail * stats.f_frsize, reserve_bytes })
+/// Whether a start that has failed may have done so for want of room.
+pub(super) fn is_too_full_to_start(data_dir: &Path) -> bool {
+    let nearest = data_dir.ancestors().find_map(|dir| rustix::fs::statvfs(dir).ok());
+    nearest.is_some_and(|it| it.f_blocks > 0 && it.f_bavail * it.f_frsize < START_BYTES)
 }

@@ -19,8 +19,11 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub(super) fn start(computing: u8, disk: FileDisk, threads: &mut Threads) -> io::Result<Self> {
-        let disk = Arc::new(disk);
+    pub(super) fn start(
+        computing: u8,
+        disk: &Arc<FileDisk>,
+        threads: &mut Threads,
+    ) -> io::Result<Self> {
         let mut pool = |name, count, prepare: fn()| {
             let (queue, jobs) = crossbeam_channel::unbounded::<Job>();
             for _ in 0..count {

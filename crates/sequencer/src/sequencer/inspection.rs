@@ -51,6 +51,13 @@ pub struct DeviceReport {
 }
 
 impl Sequencer {
+    /// Whether this node leads the group, and waits for a commit that removes somebody from it.
+    pub fn has_pending_removal(&self, group: GroupId) -> bool {
+        let reign = self.reigns[usize::from(self.state.layout.group_shard(group))].as_ref();
+        let desk = reign.and_then(|reign| reign.desks.get(&group));
+        desk.is_some_and(|desk| !desk.removals.is_empty() || !desk.tip.departure.devices.is_empty())
+    }
+
     /// Describes a group, and starts loading its latest tree for the next call.
     pub fn inspect_group(&mut self, now: Now, id: GroupId) -> Option<GroupReport> {
         self.now = now;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_archive::{Blob, BlobName, ShardId};
+use hawser_archive::{Blob, BlobName, ShardId, SpaceLevel};
 use hawser_protocol::limits::{PART_BYTES, PERSON_UPLOADS, SLICE_BYTES};
 use hawser_protocol::wire::{Reason, Receipt, Request, Upload};
 use hawser_protocol::{Denial, DeviceId};
@@ -139,7 +139,9 @@ impl Node {
 
     fn admit_upload(&mut self, person: &str, upload: &Upload) -> Result<(), Denial> {
         let (limits, now) = (&self.settings.files, self.now.instant);
-        if self.archive.blob_bytes() >= u64::from(limits.total_gib) << 30 {
+        if self.space_level() >= SpaceLevel::NoFiles
+            || self.archive.blob_bytes() >= u64::from(limits.total_gib) << 30
+        {
             return Err(Reason::TooLarge.because("the relays have no room for more files"));
         }
         if self.files.stored.debt(person, now) >= DAY {

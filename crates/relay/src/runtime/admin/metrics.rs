@@ -1,6 +1,6 @@
 //! `/metrics`, in Prometheus's text format. A name that ends in `_total` is a counter's.
 
-use hawser_archive::DiskSpace;
+use hawser_archive::{DiskSpace, SpaceLevel};
 
 use super::report::Report;
 use crate::admin::{NodeStatus, ShardStatus, Standing};
@@ -27,6 +27,15 @@ const NODE: &[Metric<Report>] = &[
     ("disk_free_bytes", "What is free of it.", |it| disk(it, |disk| disk.free_bytes)),
     ("disk_room_bytes", "What is free of it beyond the reserve. At zero the node counts as full.",
         |it| disk(it, DiskSpace::room_bytes)),
+    ("full_nodes", "Members whose disks have no room for messages.",
+        |it| members(it, |node| node.disk.is_some_and(|disk| disk.level() >= SpaceLevel::NoMessages))),
+    ("refusing_files", "Whether the cluster refuses files for want of room.",
+        |it| (it.status.space >= SpaceLevel::NoFiles).into()),
+    ("refusing_messages", "Whether the cluster refuses messages for want of room.",
+        |it| (it.status.space >= SpaceLevel::NoMessages).into()),
+    ("log_write_blocked", "Whether this node's log is waiting for room on its disk.",
+        |it| it.log_blocked.into()),
+    ("full_refusals_total", "Requests told to wait for room on the disks.", |it| it.node.full_refusals),
     ("egress_delay_milliseconds", "How long what the node sends waits on its way out.",
         |it| it.egress_delay.as_millis() as u64),
     ("write_limit", "Writes to devices a second, while the way out is crowded; otherwise 0.",

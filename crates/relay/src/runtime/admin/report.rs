@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_archive::{DiskSpace, Health, Share};
+use hawser_archive::{DiskSpace, Health, Share, SpaceLevel};
 use hawser_cluster::{ColdStart, NodeId};
 use rustls::pki_types::UnixTime;
 
@@ -21,6 +21,7 @@ pub(super) struct Report {
     pub(super) archive: hawser_archive::Stats,
     pub(super) gateways: Vec<Figures>,
     pub(super) shut_out: u64,
+    pub(super) log_blocked: bool,
     pub(super) machine: Machine,
     pub(super) egress_delay: Duration,
     pub(super) write_limit: Option<f64>,
@@ -35,6 +36,8 @@ pub(super) struct Machine {
 struct Inside {
     ready: bool,
     share: Share,
+    space: SpaceLevel,
+    log_blocked: bool,
     time_ms: u64,
     egress_delay: Duration,
     cluster: hawser_cluster::Status,
@@ -70,16 +73,27 @@ impl Report {
             waiting_for,
             awaited: inside.awaited(config),
             spare_nodes: inside.cluster.spare_nodes,
+            space: inside.space,
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
             certificate_expires_s: certificate.expires_s(),
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             nodes: inside.nodes(),
             shards: inside.shards(config),
         };
-        let Inside { node, archive, egress_delay, .. } = inside;
+        let Inside { node, archive, egress_delay, log_blocked, .. } = inside;
         let (machine, write_limit) = (Machine::measure(), shared.write_limit());
         let shut_out = shared.shut_out.load(Relaxed);
-        Some(Self { status, node, archive, gateways, shut_out, machine, egress_delay, write_limit })
+        Some(Self {
+            status,
+            node,
+            archive,
+            gateways,
+            shut_out,
+            log_blocked,
+            machine,
+            egress_delay,
+            write_limit,
+        })
     }
 }
 
@@ -91,6 +105,8 @@ impl Inside {
         Self {
             ready: node.is_serving(),
             share: archive.share(),
+            space: node.space_level(),
+            log_blocked: node.cluster().is_disk_full(),
             time_ms: node.time_ms(),
             egress_delay: node.cluster().egress_delay(),
             history: history.collect(),
@@ -112,6 +128,7 @@ impl Inside {
         let me = self.cluster.nodes.iter().find(|it| it.node.name == config.file.name);
         match (&self.cluster.cold_start, me.map(|me| me.standing)) {
             (_, Some(Removed | Dead)) => "no longer in the cluster".into(),
+            _ if self.log_blocked => "its disk is full: the log is waiting for room".into(),
             (Some(cold_start), _) => cold_start.explain(|id| self.name(id, config)),
             (_, Some(Joining)) => "joining: history is being spread to it".into(),
             (_, Some(Leaving)) => "leaving: history is being moved off it".into(),
@@ -119,10 +136,16 @@ impl Inside {
             _ if self.share == Share::Lacking => {
                 let left =
                     self.archive.lacking_fragments.saturating_sub(self.archive.lost_fragments);
-                format!("rebuilding its share of history: {left} fragments to go")
+                let room = if self.takes_fragments(config) { "" } else { ", but its disk is full" };
+                format!("rebuilding its share of history: {left} fragments to go{room}")
             }
             _ => "catching up, stopping, or out of touch with a majority".into(),
         }
+    }
+
+    fn takes_fragments(&self, config: &Config) -> bool {
+        let own = self.cluster.nodes.iter().position(|it| it.node.name == config.file.name);
+        own.and_then(|at| self.disks[at]).is_none_or(|disk| disk.takes_fragments())
     }
 
     fn awaited(&self, config: &Config) -> Vec<String> {
