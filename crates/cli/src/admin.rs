@@ -3,6 +3,7 @@
 mod addresses;
 mod certificates;
 mod console;
+mod disks;
 mod inspect;
 mod nodes;
 mod reconcile;

@@ -161,6 +161,7 @@ fn verdict(view: &Status) -> String {
         (None, 0) => "Writes   will stop if one more node is lost.\n".into(),
         (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
     };
+    text += &super::disks::describe(view);
     text += &match view.history() {
         None => "History  is being surveyed.".into(),
         Some(health) => format!(

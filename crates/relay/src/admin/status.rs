@@ -116,7 +116,9 @@ impl Status {
     /// Why some or all groups cannot send, if that is how it looks from here.
     pub fn writes_stopped(&self) -> Option<String> {
         let leaderless = self.shards.iter().filter(|shard| shard.leader.is_none()).count();
-        if self.spare_nodes < 0 {
+        if self.space >= SpaceLevel::NoMessages {
+            Some("the disks are full".into())
+        } else if self.spare_nodes < 0 {
             Some("too few nodes can vote".into())
         } else if leaderless > 0 {
             Some(format!("{leaderless} of {} shards have no leader", self.shards.len()))
