@@ -216,6 +216,9 @@ fn read_back(world: &mut World, server: usize, group: GroupId) -> Verdict {
 }
 
 #[cfg(test)]
+mod full_disks;
+
+#[cfg(test)]
 mod tests {
     use hawser_client::{Event, GroupEvent};
     use hawser_cluster::NodeId;

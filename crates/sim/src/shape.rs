@@ -37,6 +37,9 @@ pub struct Variant {
     /// Add hostile members and strangers, and hold honest members' work to a time limit.
     #[arg(long, global = true)]
     pub hostile: bool,
+    /// Give the servers small disks, which other programs keep filling.
+    #[arg(long, global = true)]
+    pub small_disks: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -66,6 +69,8 @@ pub(crate) struct Shape {
     pub(crate) backlog_bytes: usize,
     pub(crate) pulse_ms: u32,
     pub(crate) archive: hawser_archive::Config,
+    /// The size of the file system that holds a server's log and archive, if that is limited.
+    pub(crate) volume_bytes: Option<u64>,
     pub(crate) page_cache_mib: usize,
     pub(crate) credit_bytes: u64,
     pub(crate) key_packages: u32,
@@ -99,7 +104,7 @@ impl Shape {
         }
     }
 
-    fn draw_honest(dice: &mut Dice, Variant { plant, crowd, hostile }: Variant) -> Self {
+    fn draw_honest(dice: &mut Dice, Variant { plant, crowd, hostile, small_disks }: Variant) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
             2 => dice.between(13, 39),
@@ -144,6 +149,7 @@ impl Shape {
             pulse_ms: dice.of([0, 10, 10, 30]),
             backlog_bytes: dice.of([2, 1000]) * archive.seal_bytes,
             archive,
+            volume_bytes: small_disks.then_some(256 << 20),
             page_cache_mib: dice.of([0, 1]),
             credit_bytes: dice.of([1 << 10, 8 << 10, 1 << 20]),
             key_packages: dice.of([0, 1, 3]),

@@ -69,6 +69,22 @@ fn every_promise_holds_while_a_crowd_folds_and_repairs() {
 }
 
 #[test]
+fn every_promise_holds_while_disks_fill_and_empty() {
+    let variant = Variant { small_disks: true, ..Variant::default() };
+    let Totals { failures, coverage, .. } = run_all(0..64, variant);
+    let replay = "hawser-sim replay SEED --small-disks";
+    assert!(failures.is_empty(), "`{replay}` tells the story: {failures:#?}");
+    for path in [
+        "space: a log is found waiting for room",
+        "space: the cluster comes to NoFiles",
+        "space: the cluster comes to NoMessages",
+        "space: the cluster comes to NoCommits",
+    ] {
+        assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_in_another_process() {
     for seed in 0..6 {
         let mut replay = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));

@@ -5,6 +5,7 @@ mod admin;
 mod bad_input;
 mod commands;
 mod crashes;
+mod disks;
 mod faults;
 mod files;
 mod fleet;

@@ -3,6 +3,7 @@
 mod changes;
 mod clocks;
 mod completeness;
+mod full_disks;
 mod restarts;
 
 use std::time::Duration;

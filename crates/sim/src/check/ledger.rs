@@ -20,6 +20,8 @@ pub(crate) struct Ledger {
     pub(crate) hostile: BTreeSet<DeviceId>,
     /// The group, if any, that an honest phone founded with a policy that is not open to all.
     pub(crate) restricted: Option<GroupId>,
+    /// Whether any node has found the disks too full for files.
+    pub(crate) files_may_be_refused: bool,
 }
 
 impl Ledger {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_client::{Failure, GroupEvent, MessageId, Received};
-use hawser_protocol::wire::Reason;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Payload, Reason};
 
 use super::diary::{Diary, Order};
 use super::epochs::Epochs;
@@ -145,8 +146,11 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
                 (id, Fate::Saved { epoch, record })
             }
             GroupEvent::Failed { id, failure: Failure::Refused(denial) } => {
-                let just =
-                    denial.reason == Reason::Forbidden && is_restricted(epochs) || diary.revoked;
+                let no_room = denial.reason == Reason::TooLarge
+                    && epochs.ledger.files_may_be_refused
+                    && has_file(diary, group, *id);
+                let forbidden = denial.reason == Reason::Forbidden && is_restricted(epochs);
+                let just = forbidden || no_room || diary.revoked;
                 ensure!(just, Answered, "in {group}, {device} saw {event:?}");
                 (*id, Fate::NeverSent)
             }
@@ -167,6 +171,13 @@ pub(super) fn letters<'a>(epochs: &Epochs, diary: &'a Diary) -> Verdict<Vec<Lett
         }
     }
     Ok(letters)
+}
+
+fn has_file(diary: &Diary, group: GroupId, id: MessageId) -> bool {
+    diary.told_in(group).filter(|command| command.id == id).any(|command| match &command.order {
+        Order::Send(payload) => Payload::parse(payload).is_some_and(|it| it.as_file().is_some()),
+        _ => false,
+    })
 }
 
 /// Whether any of the group's policies was not open to all.

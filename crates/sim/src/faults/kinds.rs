@@ -20,6 +20,9 @@ pub(super) enum Fault {
     SlowDisk,
     BrokenDisk,
     FullDisk,
+    /// Another program takes most or all of the room on some small disks, or on all. It is not
+    /// among [`FAULTS`], as most runs have disks without a limit.
+    Squeeze,
     SlowJobs,
     WrongClock,
     /// A monotonic clock leaps either way, alone or with the wall clock.

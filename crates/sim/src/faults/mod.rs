@@ -35,6 +35,7 @@ enum Sequel {
     Uncut(u64),
     ClearWeather,
     MendDisks(usize),
+    ClearVolume(usize),
     /// One clock is put right at the very moment when another takes on its error.
     PassClock(usize, usize),
     MendClock(usize),
@@ -61,8 +62,12 @@ impl Faults {
         let (now, dice, mut agenda) = (world.now(), &mut world.dice, Agenda::default());
         agenda.add(now + dice.up_to(ms(4000)), Sequel::Strike);
         let odds = dice.of([2, 3, 5]);
+        let mut kinds: Vec<_> = FAULTS.into_iter().filter(|_| dice.one_in(odds)).collect();
+        if world.shape.volume_bytes.is_some() {
+            kinds.extend(vec![Fault::Squeeze; 1 + kinds.len() / 2]);
+        }
         Self {
-            kinds: FAULTS.into_iter().filter(|_| dice.one_in(odds)).collect(),
+            kinds,
             pace: ms(dice.of([600, 2000, 2000, 5000])),
             days: dice.of([29, 100]),
             agenda,
@@ -270,6 +275,18 @@ impl Faults {
                 }
                 crowd.iter().for_each(|server| self.agenda.add(end, Sequel::MendDisks(*server)));
             }
+            Fault::Squeeze => {
+                if world.dice.one_in(2) {
+                    crowd = operator.survivors();
+                }
+                // Nothing, next to nothing, or just under one of the thresholds.
+                let free_bytes =
+                    world.dice.of([0, 0, 2000, 15 << 20, 30 << 20, 60 << 20, 90 << 20]);
+                for &server in &crowd {
+                    world.leave_free(server, Some(free_bytes));
+                    self.agenda.add(end + world.dice.up_to(spell), Sequel::ClearVolume(server));
+                }
+            }
             Fault::WrongClock => {
                 self.may_have_wrong_clock(operator, server).then_some(())?;
                 let error_ms =
@@ -368,6 +385,7 @@ impl Faults {
                 self.apply_cuts(world);
             }
             Sequel::ClearWeather => world.hardware.weather = Weather::default(),
+            Sequel::ClearVolume(server) => world.leave_free(server, None),
             Sequel::MendDisks(server) => {
                 let disk = world.log_disk(server);
                 disk.latency = ms(1);

@@ -9,6 +9,7 @@ mod links;
 mod phones;
 mod servers;
 mod tripwire;
+mod volumes;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -12,6 +12,7 @@ use hawser_relay::gateway::Gateway;
 use hawser_relay::link::{Command, SessionId, Update};
 use hawser_relay::node::{Class, Done, Node, NodeError, Settings};
 
+use super::volumes::Volume;
 use super::{Alarm, ServerStep, World};
 use crate::dice::{Dice, ms};
 use crate::shape::{Plant, Shape};
@@ -22,6 +23,7 @@ const AUDITOR: u8 = u8::MAX;
 
 pub(crate) struct Server {
     pub(crate) files: SimDisk,
+    pub(super) volume: Option<Volume>,
     /// How far its wall clock is ahead.
     pub(crate) clock_ms: i64,
     pub(crate) job_time: Duration,
@@ -88,6 +90,7 @@ impl Server {
     pub(super) fn new(shape: &Shape, dice: &mut Dice) -> Self {
         Self {
             files: SimDisk::default(),
+            volume: shape.volume_bytes.map(Volume::new),
             clock_ms: dice.between(0, 2 * shape.skew_ms as usize) as i64 - shape.skew_ms as i64,
             job_time: shape.job_time,
             run: 0,
@@ -237,6 +240,7 @@ impl World {
             ServerStep::NodeWakes => {}
             ServerStep::JobRuns(job) => {
                 self.servers[server].stores += u64::from(job.class() == Class::Storing);
+                self.share_volume(server);
                 let done = Box::new(job.run(&self.servers[server].files));
                 let at = self.soon(self.servers[server].job_time);
                 self.on_server(at, server, ServerStep::JobReturns(done));
@@ -305,7 +309,8 @@ impl World {
         let skipped = node.stats().skipped_entries;
         ensure!(skipped == 0, OneLog, "node {server} applied an entry that breaks the rules");
 
-        for publication in node.take_unpublished() {
+        self.measure_volume(server);
+        for publication in self.process(server).node.take_unpublished() {
             self.ledger.note(&publication, self.latest_ms())?;
         }
         while let Some(update) = self.process(server).node.poll_update() {

@@ -1,0 +1,212 @@
+//! Relays on small file systems that really fill.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use crate::fleet::{FORGETFUL, Fleet, eventually};
+use crate::member::{Member, said, text};
+
+const MIB: u64 = 1 << 20;
+
+/// A tmpfs in a user namespace of its own, which needs no root and goes when this is dropped.
+struct Volume {
+    holder: Child,
+    root: PathBuf,
+}
+
+impl Volume {
+    /// Mounts one as a relay's data directory. `None` if this system forbids user namespaces.
+    fn mount(fleet: &Fleet, node: usize, mib: u64) -> Option<Self> {
+        let point = fleet.path(node, "volume");
+        fs::create_dir(&point).unwrap();
+        let script = format!("mount -t tmpfs -o size={mib}m tmpfs \"$0\" && echo mounted && cat");
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(&point);
+        let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()?;
+        let mounted = BufReader::new(holder.stdout.take().unwrap()).lines().next().is_some();
+        let root = PathBuf::from(format!("/proc/{}/root{}", holder.id(), point.display()));
+        let volume = mounted.then_some(Self { holder, root })?;
+        fs::create_dir(volume.root.join("data")).unwrap();
+        std::os::unix::fs::symlink(volume.root.join("data"), fleet.path(node, "data")).unwrap();
+        Some(volume)
+    }
+
+    /// Takes every byte that is free, as a runaway program would.
+    fn fill(&self) {
+        let mut junk = File::options().create(true).append(true).open(self.junk()).unwrap();
+        let error = std::iter::repeat_with(|| junk.write_all(&[7; 4096])).find_map(Result::err);
+        assert_eq!(error.unwrap().kind(), ErrorKind::StorageFull);
+    }
+
+    fn clear(&self) {
+        fs::remove_file(self.junk()).unwrap();
+    }
+
+    fn junk(&self) -> PathBuf {
+        self.root.join("junk")
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        drop((self.holder.kill(), self.holder.wait()));
+    }
+}
+
+/// Gives each relay a volume. Where that is forbidden the test is skipped, though never in CI.
+fn volumes(fleet: &Fleet, mib: u64) -> Option<Vec<Volume>> {
+    let nodes = 0..fleet.federation.nodes.len();
+    let volumes: Option<_> = nodes.map(|node| Volume::mount(fleet, node, mib)).collect();
+    if volumes.is_none() {
+        assert!(std::env::var_os("CI").is_none(), "`unshare --map-root-user --mount` must work");
+        _ = writeln!(std::io::stderr(), "SKIPPED: this system forbids user namespaces");
+    }
+    volumes
+}
+
+fn status(fleet: &Fleet) -> String {
+    String::from_utf8(fleet.hawser(&["admin", "status"]).stdout).unwrap()
+}
+
+#[track_caller]
+fn await_status(fleet: &Fleet, saying: &str) {
+    eventually(saying, || status(fleet).contains(saying).then_some(()));
+}
+
+#[track_caller]
+fn await_metric(fleet: &Fleet, node: usize, name: &str, value: u64) {
+    eventually(name, || (fleet.metric(node, name) == value).then_some(()));
+}
+
+/// The exit code of a command that may fail, and what it said of that.
+fn attempt(member: &Member, args: &[&str]) -> (i32, String) {
+    let output = member.command(args).env_remove("HAWSER_TIMEOUT").output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+}
+
+/// Sends long texts until the log of a node has needed more room than it had.
+fn talk_until_blocked(fleet: &Fleet, node: usize, member: &Member, volume: &Volume) -> Vec<String> {
+    let mut sent = Vec::new();
+    while fleet.metric(node, "log_write_blocked") == 0 {
+        volume.fill();
+        let text = format!("{} {}", sent.len(), "x".repeat(100_000));
+        member.ok(&["send", "Quay", &text]);
+        sent.push(format!("ada: {text}"));
+        assert!(sent.len() < 100, "the log never runs out of room");
+    }
+    sent
+}
+
+#[test]
+fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_history_expires() {
+    let fleet = Fleet::init(5, FORGETFUL).with_movable_clock();
+    let Some(_volumes) = volumes(&fleet, 24) else { return };
+    let fleet = fleet.launched();
+    let [ada, bram, _chidi, dana] =
+        ["ada", "bram", "chidi", "dana"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram", "chidi", "dana"]);
+    await_status(&fleet, "Disks    have room.");
+
+    let (path, mut file) = (fleet.dir.path().join("cargo.bin"), vec![0; 2 * MIB as usize]);
+    rand::fill(&mut file[..]);
+    fs::write(&path, &file).unwrap();
+    let attach = || attempt(&ada, &["attach", "Quay", path.to_str().unwrap()]);
+    let (code, error) = std::iter::repeat_with(attach).take(40).find(|it| it.0 != 0).unwrap();
+    assert!(code == 3 && error.contains("no room for more files"), "{code}: {error}");
+    await_status(&fleet, "files are refused");
+    ada.ok(&["send", "Quay", "texts still go"]);
+
+    // Trimming the log gives back some room, so the first refusals may not last.
+    let mut sent = Vec::new();
+    let (code, error) = loop {
+        let text = format!("{} {}", sent.len(), "x".repeat(100_000));
+        sent.push(format!("ada: {text}"));
+        assert!(sent.len() < 500, "messages are never refused");
+        let outcome = attempt(&ada, &["send", "Quay", &text]);
+        if outcome.0 != 0 && fleet.metric(0, "disk_room_bytes") == 0 {
+            break outcome;
+        }
+    };
+    assert!(code == 4 && error.contains("disks are full"), "{code}: {error}");
+    await_status(&fleet, "messages wait on devices");
+    assert_eq!(fleet.metric(0, "refusing_messages"), 1);
+
+    ada.ok(&["remove", "Quay", "chidi"]);
+    fleet.admin(&["revoke", text(&dana.ok(&["status"])[0]["device"])]);
+    bram.sees("Quay", "devices", 2);
+    let first = bram.timeline("Quay").into_iter().find(|it| it["file"].is_object()).unwrap();
+    let folder = fleet.dir.path().to_str().unwrap();
+    let saved = bram.ok(&["save", "Quay", &first["record"].to_string(), folder]);
+    assert!(fs::read(text(&saved[0]["path"])).unwrap() == file);
+
+    fleet.skip_to(32.0);
+    await_status(&fleet, "Disks    have room.");
+    ada.ok(&["send", "Quay", "room again"]);
+    sent.push("ada: room again".into());
+    let heard = || Some(said(&bram.timeline("Quay"))).filter(|all| all.last() == sent.last());
+    assert!(eventually("the messages that waited", heard).ends_with(&sent));
+    assert_eq!(attach().0, 0);
+}
+
+#[test]
+fn one_disk_that_something_else_fills_stops_nothing_even_across_a_restart() {
+    let fleet = Fleet::init(3, FORGETFUL);
+    let Some(volumes) = volumes(&fleet, 64) else { return };
+    let mut fleet = fleet.launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+
+    // Node 0 leads the group, and serves both devices.
+    let mut sent = talk_until_blocked(&fleet, 0, &ada, &volumes[0]);
+    await_status(&fleet, "its disk is full: the log is waiting for room");
+    await_status(&fleet, "nothing is refused");
+    await_metric(&fleet, 1, "full_nodes", 1);
+    assert_eq!(fleet.metric(0, "archive_disk_faults_total"), 0, "a full disk is not a failing one");
+
+    assert!(fleet.end(0, "TERM").success());
+    volumes[0].fill();
+    fleet.launch(0);
+    eventually("the relay to start", || fleet.get(0, "/healthz").filter(|it| it.0 == 200));
+    sent.extend(talk_until_blocked(&fleet, 0, &ada, &volumes[0]));
+    assert_eq!(fleet.get(0, "/readyz").unwrap().0, 503);
+    bram.expect("Quay", &sent);
+
+    volumes[0].clear();
+    fleet.admin(&["wait"]);
+    fleet.end(1, "KILL");
+    ada.ok(&["send", "Quay", "it votes again"]);
+}
+
+#[test]
+fn every_disk_that_something_else_fills_delays_messages_and_loses_none() {
+    let fleet = Fleet::init(3, FORGETFUL);
+    let Some(volumes) = volumes(&fleet, 64) else { return };
+    let fleet = fleet.launched();
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.ok(&["send", "Quay", "before"]);
+
+    volumes.iter().for_each(Volume::fill);
+    (0..3).for_each(|node| await_metric(&fleet, node, "refusing_messages", 1));
+    let (code, error) = attempt(&ada, &["send", "Quay", "during"]);
+    assert!(code == 4 && error.contains("disks are full"), "{code}: {error}");
+    bram.expect("Quay", &["ada: before"]);
+
+    volumes.iter().for_each(Volume::clear);
+    ada.ok(&["send", "Quay", "after"]);
+    bram.expect("Quay", &["ada: before", "ada: during", "ada: after"]);
+}
+
+#[test]
+fn a_new_relay_waits_for_room_to_start() {
+    let mut fleet = Fleet::init(1, "");
+    let Some(volumes) = volumes(&fleet, 16) else { return };
+    volumes[0].fill();
+    fleet.launch(0);
+    let log = || fs::read_to_string(fleet.path(0, "log.txt")).unwrap();
+    eventually("the complaint", || log().contains("waiting for room").then_some(()));
+    volumes[0].clear();
+    fleet.await_ready(0);
+}
