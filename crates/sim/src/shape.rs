@@ -104,7 +104,10 @@ impl Shape {
         }
     }
 
-    fn draw_honest(dice: &mut Dice, Variant { plant, crowd, hostile, small_disks }: Variant) -> Self {
+    fn draw_honest(
+        dice: &mut Dice,
+        Variant { plant, crowd, hostile, small_disks }: Variant,
+    ) -> Self {
         let nodes = match dice.between(1, 200) {
             1 => 40,
             2 => dice.between(13, 39),

@@ -40,6 +40,15 @@ impl Volume {
         assert_eq!(error.unwrap().kind(), ErrorKind::StorageFull);
     }
 
+    /// Takes a little, so that no more than this is free.
+    fn leave_free(&self, bytes: u64) {
+        let stat = Command::new("stat").args(["-f", "-c", "%a %S"]).arg(&self.root).output();
+        let stat = String::from_utf8(stat.unwrap().stdout).unwrap();
+        let free: u64 = stat.split_whitespace().map(|it| it.parse::<u64>().unwrap()).product();
+        let mut junk = File::options().create(true).append(true).open(self.junk()).unwrap();
+        junk.write_all(&vec![7; free.saturating_sub(bytes) as usize]).unwrap();
+    }
+
     fn clear(&self) {
         fs::remove_file(self.junk()).unwrap();
     }
@@ -102,7 +111,7 @@ fn talk_until_blocked(fleet: &Fleet, node: usize, member: &Member, volume: &Volu
 #[test]
 fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_history_expires() {
     let fleet = Fleet::init(5, FORGETFUL).with_movable_clock();
-    let Some(_volumes) = volumes(&fleet, 24) else { return };
+    let Some(volumes) = volumes(&fleet, 24) else { return };
     let fleet = fleet.launched();
     let [ada, bram, _chidi, dana] =
         ["ada", "bram", "chidi", "dana"].map(|name| Member::enrol(&fleet, name, 0));
@@ -118,20 +127,22 @@ fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_his
     await_status(&fleet, "files are refused");
     ada.ok(&["send", "Quay", "texts still go"]);
 
-    // Trimming the log gives back some room, so the first refusals may not last.
+    // The reserve is 6 MiB. With few texts before it, trimming the log gives little back.
+    volumes.iter().for_each(|volume| volume.leave_free(13 * MIB / 2));
     let mut sent = Vec::new();
     let (code, error) = loop {
         let text = format!("{} {}", sent.len(), "x".repeat(100_000));
         sent.push(format!("ada: {text}"));
         assert!(sent.len() < 500, "messages are never refused");
         let outcome = attempt(&ada, &["send", "Quay", &text]);
-        if outcome.0 != 0 && fleet.metric(0, "disk_room_bytes") == 0 {
+        if outcome.0 != 0 {
             break outcome;
         }
     };
     assert!(code == 4 && error.contains("disks are full"), "{code}: {error}");
+    volumes.iter().for_each(|volume| volume.leave_free(5 * MIB));
     await_status(&fleet, "messages wait on devices");
-    assert_eq!(fleet.metric(0, "refusing_messages"), 1);
+    assert_eq!(fleet.hawser(&["admin", "status"]).status.code(), Some(9));
 
     ada.ok(&["remove", "Quay", "chidi"]);
     fleet.admin(&["revoke", text(&dana.ok(&["status"])[0]["device"])]);
@@ -140,6 +151,7 @@ fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_his
     let folder = fleet.dir.path().to_str().unwrap();
     let saved = bram.ok(&["save", "Quay", &first["record"].to_string(), folder]);
     assert!(fs::read(text(&saved[0]["path"])).unwrap() == file);
+    assert!((0..5).all(|node| fleet.metric(node, "refusing_messages") == 1));
 
     fleet.skip_to(32.0);
     await_status(&fleet, "Disks    have room.");
@@ -169,8 +181,10 @@ fn one_disk_that_something_else_fills_stops_nothing_even_across_a_restart() {
     volumes[0].fill();
     fleet.launch(0);
     eventually("the relay to start", || fleet.get(0, "/healthz").filter(|it| it.0 == 200));
-    sent.extend(talk_until_blocked(&fleet, 0, &ada, &volumes[0]));
-    assert_eq!(fleet.get(0, "/readyz").unwrap().0, 503);
+    let unready = |it: &(u16, String)| it.0 == 503 && it.1.contains("its disk is full");
+    eventually("the reason", || fleet.get(0, "/readyz").filter(unready));
+    ada.ok(&["send", "Quay", "without it"]);
+    sent.push("ada: without it".into());
     bram.expect("Quay", &sent);
 
     volumes[0].clear();

@@ -133,11 +133,11 @@ impl Inside {
             (_, Some(Joining)) => "joining: history is being spread to it".into(),
             (_, Some(Leaving)) => "leaving: history is being moved off it".into(),
             (_, Some(Draining)) => "drained by an operator".into(),
+            _ if !self.takes_fragments(config) => "its disk is full: it cannot catch up".into(),
             _ if self.share == Share::Lacking => {
                 let left =
                     self.archive.lacking_fragments.saturating_sub(self.archive.lost_fragments);
-                let room = if self.takes_fragments(config) { "" } else { ", but its disk is full" };
-                format!("rebuilding its share of history: {left} fragments to go{room}")
+                format!("rebuilding its share of history: {left} fragments to go")
             }
             _ => "catching up, stopping, or out of touch with a majority".into(),
         }
