@@ -53,6 +53,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A keeper holds whole segments as plain files, not runs in fjall](keepers-are-plain-files.md)
 - [Small codes evaluate the erasure locator directly](small-decodes-skip-the-whole-field.md)
 - [After a long stop, what was in flight is kept for thirty days more](thirty-days-from-the-acknowledgement.md)
+- [A device proves a rollback with the authenticated time of its last record](devices-prove-rollbacks.md)
 - [A time is believed only if a majority of clocks showed it at one moment](clocks-must-agree-at-one-moment.md)
 - [The agreed time is a value that clocks reported, and is not extrapolated](agreed-time-is-not-extrapolated.md)
 - [A file is sealed parts, and each part is a segment that never enters a log](files-are-segments.md)

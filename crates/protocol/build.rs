@@ -5,7 +5,8 @@ use prost_types::field_descriptor_proto::Label;
 const FILES: [&str; 5] = ["identity", "group", "request", "notice", "payload"];
 const IDS: [&str; 2] = [".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
-const NEVER_OPTIONAL: [&str; 8] = [
+const NEVER_OPTIONAL: [&str; 9] = [
+    ".hawser.v1.Stamp",
     ".hawser.v1.DeviceId",
     ".hawser.v1.GroupId",
     ".hawser.v1.Grant",
@@ -16,8 +17,9 @@ const NEVER_OPTIONAL: [&str; 8] = [
     ".hawser.v1.Addition",
 ];
 /// These are also kept in relays' snapshots and devices' databases.
-const STORED: [&str; 9] = [
+const STORED: [&str; 10] = [
     "GroupName",
+    "Stamp",
     "DeviceId",
     "GroupId",
     "Policy",

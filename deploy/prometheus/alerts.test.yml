@@ -412,6 +412,24 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="HawserSettingsDiffer", severity="ticket"}' }
 
+  - name: devices claim lost records without proof, then one proves it, and the operator acknowledges it
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_lost_cursors_total{job="hawser", instance="a"}', values: 0+500x30 }
+      - { series: 'hawser_rolled_back_shards{job="hawser", instance="a"}', values: 0x9 2x9 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 11m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserRolledBack", severity="page"}' }
+      - expr: *firing
+        eval_time: 22m
+        exp_samples: []
+
   - name: an entry is skipped
     interval: 1m
     input_series:

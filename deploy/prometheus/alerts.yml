@@ -124,6 +124,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The nodes disagree on cluster.nodes_per_leader"
+      - alert: HawserRolledBack
+        expr: max(hawser_rolled_back_shards) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Devices have proved that acknowledged records are lost, as after a restore from a backup"
       - alert: HawserRuleBroken
         expr: increase(hawser_skipped_entries_total[1h]) > 0
         labels: { severity: ticket }

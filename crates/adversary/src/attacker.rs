@@ -474,7 +474,7 @@ impl Attacker {
 fn query(kind: Query, group: GroupId, epoch: u64, rng: &mut fastrand::Rng) -> Vec<u8> {
     let digest = Bytes::from(vec![rng.u8(..); 32]);
     let request: Request = match kind {
-        Query::Follow => wire::Follow { group, next: 0 }.into(),
+        Query::Follow => wire::Follow { group, next: 0, ..Default::default() }.into(),
         Query::Enter(rejoin) => wire::Enter { group, epoch: rng.u64(..=epoch), rejoin }.into(),
         Query::Lookup => wire::Lookup { id: 1, prefix: rng.bool(), ..<_>::default() }.into(),
         Query::Upload => {

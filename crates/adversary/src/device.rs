@@ -87,7 +87,8 @@ impl Device {
     }
 
     pub(crate) fn hello(&self, challenge: &Challenge) -> Request {
-        let cursor = |(&group, it): (_, &Membership)| Follow { group, next: it.cursor };
+        let cursor =
+            |(&group, it): (_, &Membership)| Follow { group, next: it.cursor, ..Follow::default() };
         Request::from(Hello {
             version: VERSION,
             certificate: self.identity.encoded().clone(),
@@ -156,7 +157,7 @@ impl Device {
     }
 
     pub(crate) fn follow(&mut self, group: GroupId, membership: Membership) -> Request {
-        let follow = Follow { group, next: membership.cursor };
+        let follow = Follow { group, next: membership.cursor, ..Follow::default() };
         self.groups.insert(group, membership);
         follow.into()
     }

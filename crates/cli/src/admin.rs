@@ -7,6 +7,7 @@ mod disks;
 mod inspect;
 mod nodes;
 mod reconcile;
+mod rollback;
 mod status;
 mod warnings;
 
@@ -40,6 +41,8 @@ enum Command {
     Status,
     /// Wait until every node votes and history outlasts any minority: run it before the next restart
     Wait,
+    /// Stop reporting that acknowledged records were lost, once you have acted on it
+    AcknowledgeRollback,
     /// Make folders for new nodes. Start them, and then add them
     Certify {
         /// It takes devices at PORT (7400 by default), peers at PORT+1 and operators at PORT+2
@@ -123,6 +126,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
+        Command::AcknowledgeRollback => rollback::acknowledge(&console(directory)?),
         Command::Add { nodes } => nodes::change(console(directory)?, all(Goal::Active, nodes)),
         Command::Move { nodes } => addresses::change(console(directory)?, &nodes),
         Command::Drain { nodes } => nodes::change(console(directory)?, all(Goal::Drained, nodes)),

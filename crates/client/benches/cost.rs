@@ -40,6 +40,7 @@ fn main() {
             group: stage.group,
             number,
             time_ms: NOW_MS,
+            time_tag: u64::MAX,
             body: Some(body),
         })
         .map(frame)

@@ -274,7 +274,7 @@ impl Group {
     /// Whether the user is waiting for something here, and not the other way round.
     pub(crate) fn has_errands(&self) -> bool {
         let queued = self.outbox.first().is_some() || !self.wishes.pending.is_empty();
-        (queued && !self.is_unconfirmed())
+        (queued && !self.is_unconfirmed() && !self.feed.is_refused())
             || matches!(&self.standing, Standing::Member(member) if member.footing.creating)
     }
 
@@ -282,6 +282,7 @@ impl Group {
     pub(crate) fn is_settled(&self) -> bool {
         !self.has_errands()
             && match self.standing {
+                Standing::Member(_) | Standing::Watching { .. } if self.feed.is_refused() => true,
                 Standing::Member(_) => self.is_caught_up() && !self.turns.is_asking(),
                 Standing::Watching { .. } if self.is_unconfirmed() => {
                     self.is_caught_up() && !self.turns.is_asking()

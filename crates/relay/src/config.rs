@@ -216,6 +216,7 @@ impl Config {
             backlog_bytes: ((archive.backlog_mib as usize) << 20)
                 .max((archive.seal_kib as usize) << 11),
             files: files.clone(),
+            stamp_key: hawser_sequencer::StampKey(rand::random()),
             daily_bytes: u64::from(archive.person_mib_per_day) << 20,
             archive: hawser_archive::Config {
                 seal_bytes: (archive.seal_kib as usize) << 10,

@@ -28,5 +28,5 @@ mod runtime;
 
 pub use config::Config;
 pub use file::FileError;
-pub use hawser_sequencer::{DAILY_BYTES, Layout, Now};
+pub use hawser_sequencer::{DAILY_BYTES, Layout, Now, StampKey};
 pub use runtime::{Relay, RelayError, Remote, check};

@@ -189,6 +189,8 @@ pub enum Access {
     Until(u64),
     /// Nothing: no seat that this node knows of holds the cursor.
     None,
+    /// Nothing: the log has lost the record that the device last read.
+    RolledBack,
 }
 
 /// A stretch of a group's history.

@@ -5,6 +5,7 @@ use hawser_protocol::wire::{Policy, Revocation};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use crate::continuity::StampKey;
 use crate::reseats::Reseats;
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +48,16 @@ pub(crate) enum Action {
     Sweep,
     /// Once this is committed, its leader knows that it has missed nothing earlier.
     Barrier,
+    /// A leader's first entry. The shard keeps the key if it has none yet.
+    Lead(StampKey),
+    /// A device has shown an authentic record with this time, which the log does not have.
+    Rollback {
+        lost_ms: u64,
+    },
+    /// The operator knows of the rollbacks that had ended by this time.
+    AcknowledgeRollbacks {
+        until_ms: u64,
+    },
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

@@ -53,6 +53,7 @@ impl Layout {
             Some(Kind::DatedPost(dated)) => self.group_shard(dated.post.group),
             Some(Kind::Upload(upload)) => self.group_shard(upload.group),
             Some(Kind::Create(create)) => self.group_shard(create.group),
+            Some(Kind::Follow(cursor)) => self.group_shard(cursor.group),
             Some(Kind::Ask(ask)) => self.group_shard(ask.group),
             Some(Kind::Propose(propose)) => self.group_shard(propose.group),
             Some(Kind::Commit(commit)) => self.group_shard(commit.group),
@@ -60,7 +61,7 @@ impl Layout {
             Some(Kind::Claim(claim)) => self.device_shard(claim.device),
             Some(Kind::Revoke(revocation)) => self.device_shard(revocation.device),
             Some(Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_))
-            | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_))
+            | Some(Kind::Ping(_) | Kind::Credit(_))
             | None => return Route::Local,
         })
     }

@@ -2,7 +2,7 @@
 //!
 //! A [`Sequencer`] runs on every node. It turns devices' requests into entries for the shards'
 //! logs, and committed entries into records for devices. It does no I/O, reads no clock and holds
-//! no secret; its doc comment gives the calling contract.
+//! no group's secret; its doc comment gives the calling contract.
 //!
 //! | Module | What it holds | Where |
 //! |---|---|---|
@@ -11,6 +11,7 @@
 //! | `trees` | Public ratchet trees, loaded from history when needed | any node |
 //! | `job` | Signature checks and other slow work | worker threads |
 
+mod continuity;
 mod desk;
 mod entry;
 mod format;
@@ -30,6 +31,7 @@ pub mod sim;
 mod state;
 mod trees;
 
+pub use continuity::{Rollback, StampKey, StampVerdict};
 pub use format::Unreadable;
 pub use history::Stream;
 pub use job::{Done, Job};

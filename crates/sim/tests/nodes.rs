@@ -41,6 +41,7 @@ fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
         snapshot_bytes: 1,
         uncommitted_bytes: 1 << 20,
         backlog_bytes: 1 << 20,
+        stamp_key: Default::default(),
         daily_bytes: hawser_relay::DAILY_BYTES,
         archive: Default::default(),
         files: Default::default(),

@@ -4,12 +4,12 @@ use std::fmt::Write;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use hawser_relay::admin::{NodeStatus, Order, Status};
 use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey};
-use super::warnings;
+use super::{rollback, warnings};
 use crate::exit::Stop;
 
 const HEADINGS: [&str; 9] =
@@ -50,7 +50,8 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
         survey.0.iter().map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
     let (nodes, stopped) = (Value::Object(Map::from_iter(answers)), view.writes_stopped());
     console.say(json!({ "view": view, "nodes": nodes, "writes_stopped": stopped }), text)?;
-    stopped.map_or(Ok(()), |why| Err(Stop::WritesStopped(why).into()))
+    stopped.map_or(Ok(()), |why| Err(Stop::WritesStopped(why)))?;
+    check_not_rolled_back(survey)
 }
 
 /// For scripts: waits for every node at once, and for history to be safe under the present list.
@@ -58,7 +59,10 @@ pub(super) fn wait(console: &mut Console) -> Result<()> {
     let mut said = String::new();
     loop {
         let lacking = match look(console) {
-            Ok((survey, view)) => lack(&survey, &view),
+            Ok((survey, view)) => {
+                check_not_rolled_back(&survey)?;
+                lack(&survey, &view)
+            }
             Err(error) => Some(format!("{error:#}")),
         };
         let Some(lacking) = lacking else { break };
@@ -69,6 +73,14 @@ pub(super) fn wait(console: &mut Console) -> Result<()> {
         thread::sleep(5 * PAUSE);
     }
     console.say(json!({ "whole": true }), "Every node votes, and history outlasts any minority.")
+}
+
+/// No wait mends a rollback, so it is an error until the operator has acknowledged it.
+fn check_not_rolled_back(survey: &Survey) -> Result<()> {
+    match rollback::reported(survey) {
+        Some(rollback) => bail!(rollback::describe(rollback)),
+        None => Ok(()),
+    }
 }
 
 /// What keeps the cluster from being whole, if anything.

@@ -104,6 +104,9 @@ impl Session {
     /// Gives what earlier commands left queued its chance to go out.
     pub(super) async fn flush(&self) -> Result<()> {
         for ticket in self.client.inspect(queued).await? {
+            if self.view(ticket.group, |group| group.is_rolled_back()).await? {
+                continue;
+            }
             match self.wait(SHORT_PATIENCE, self.client.outcome(ticket)).await {
                 // A refusal is in the timeline, where `hawser read` shows it.
                 Some(Ok(_) | Err(Error::Refused(_))) => {}

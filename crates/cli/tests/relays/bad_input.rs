@@ -78,7 +78,10 @@ fn strangers_stale_epochs_oversized_messages_and_invalid_commits() {
     let fleet = Fleet::start(3, "");
     let [mut ana, mut ben, cho] = Phone::crew(&fleet, [1, 2, 0]);
     let mut eve = Phone::enrol(&fleet, 1, "eve");
-    assert_eq!(eve.refusal(Follow { group: GROUP, next: 0 }), Reason::NotAMember);
+    assert_eq!(
+        eve.refusal(Follow { group: GROUP, next: 0, ..Follow::default() }),
+        Reason::NotAMember
+    );
     assert_eq!(eve.refusal(Enter { group: GROUP, epoch: 1, rejoin: false }), Reason::NotAMember);
     assert_eq!(eve.refusal(ana.seal("as ana")), Reason::NotAMember);
     assert_eq!(eve.refusal(ana.build(Vec::new())), Reason::NotAMember);

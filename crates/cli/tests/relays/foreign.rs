@@ -149,7 +149,7 @@ impl<C: MlsConfig> Foreigner<C> {
         let tree = ExportedTree::from_bytes(&entry.tree).unwrap();
         let welcome = MlsMessage::from_bytes(&entry.welcome).unwrap();
         let (keys, info) = client.join_group(Some(tree), &welcome, None).unwrap();
-        line.send(vec![Follow { group, next: entry.record + 1 }.into()]);
+        line.send(vec![Follow { group, next: entry.record + 1, ..Follow::default() }.into()]);
 
         let name = info.group_info_extensions.get(NAME.into()).unwrap().extension_data;
         let id = certificate(keys.current_member_signing_identity().unwrap()).grant.invitation_key;

@@ -16,7 +16,7 @@ fn an_idle_connection_costs_under_24_kb_even_after_a_large_message() {
     let [mut ana, ben] = Phone::crew(&fleet, [0; 2]);
     let before = fleet.resident_kib(0);
 
-    let cursor = Follow { group: GROUP, next: ana.cursor.unwrap() };
+    let cursor = Follow { group: GROUP, next: ana.cursor.unwrap(), ..Follow::default() };
     let connect = |_| {
         let mut line = Line::dial(&fleet, 0).unwrap();
         line.greet(&ben.identity, vec![cursor]).unwrap();

@@ -21,4 +21,5 @@ mod nodes;
 mod operating;
 mod phone;
 mod retention;
+mod rollback;
 mod talking;

@@ -183,7 +183,7 @@ impl Phone {
         let (group_info, tree) =
             (group.group_info().to_bytes().into(), group.public().export_tree().into());
         (self.group, self.cursor) = (Some(group), Some(0));
-        self.line.send(vec![Follow { group: GROUP, next: 0 }.into()]);
+        self.line.send(vec![Follow { group: GROUP, next: 0, ..Follow::default() }.into()]);
         self.ask(Create { group: GROUP, group_info, tree }, |it| {
             matches!(it, Kind::Record(_)).then_some(())
         });
@@ -250,7 +250,9 @@ impl Phone {
             &self.trust,
         );
         (self.group, self.cursor) = (Some(joined.unwrap().0), Some(entry.record + 1));
-        self.line.send(vec![Follow { group: GROUP, next: entry.record + 1 }.into()]);
+        self.line.send(vec![
+            Follow { group: GROUP, next: entry.record + 1, ..Follow::default() }.into(),
+        ]);
     }
 
     /// The phone's next message, encrypted but not sent.
@@ -290,7 +292,11 @@ pub(crate) fn texts(label: &str, count: usize, len: usize) -> Vec<String> {
 fn connect(fleet: &Fleet, node: usize, who: &Identity, cursor: Option<u64>) -> Line {
     eventually("a greeting", || {
         let mut line = Line::dial(fleet, node)?;
-        line.greet(who, Vec::from_iter(cursor.map(|next| Follow { group: GROUP, next }))).ok()?;
+        line.greet(
+            who,
+            Vec::from_iter(cursor.map(|next| Follow { group: GROUP, next, ..Follow::default() })),
+        )
+        .ok()?;
         Some(line)
     })
 }

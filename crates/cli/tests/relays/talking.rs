@@ -26,7 +26,7 @@ fn devices_on_different_relays_talk_and_a_removed_one_reads_only_what_came_befor
     assert_eq!(cho.heard, before);
     assert_eq!(cho.refusal(late), Reason::NotAMember);
     let end = cho.cursor.unwrap();
-    cho.ask(Follow { group: GROUP, next: end }, |it| {
+    cho.ask(Follow { group: GROUP, next: end, ..Follow::default() }, |it| {
         matches!(it, Kind::Head(it) if it.next == end).then_some(())
     });
     cho.ask(Ping {}, |it| matches!(it, Kind::Pong(_)).then_some(()));

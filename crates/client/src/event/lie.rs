@@ -52,6 +52,13 @@ pub enum Lie {
     /// again. If not, one of the two is wrong, and it rejoins as after any gap.
     #[error("the relay says that recent messages have expired")]
     EarlyGap,
+    /// As after a restore of every relay from a backup. The device keeps its keys, and neither reads
+    /// nor sends in the group unless a relay has those records again: members that were removed
+    /// meanwhile may be back.
+    #[error(
+        "the relays have lost messages that this device has already read, so this group has stopped"
+    )]
+    RolledBack,
     /// The device is not added.
     #[error("the relay offered a key package that is not a valid one of {device}")]
     WrongKeyPackage {

@@ -1,6 +1,6 @@
 //! Following one group's log on the current connection.
 
-use hawser_protocol::wire::Follow;
+use hawser_protocol::wire::{Follow, Stamp};
 
 use crate::context::Scope;
 use crate::event::{GroupEvent, Lie};
@@ -8,8 +8,15 @@ use crate::repeat::Repeat;
 
 #[derive(Debug, Default)]
 pub(super) struct Feed {
-    /// The next record to process. This alone is saved.
+    /// The next record to process.
     pub(super) cursor: u64,
+    /// Of the last record that was processed. It is saved with the cursor.
+    pub(super) last: Stamp,
+    /// Whether the last relay to answer had lost that record. This is saved too, so that the user
+    /// is told only once.
+    pub(super) rolled_back: bool,
+    /// Whether it said so on this connection.
+    refused: bool,
     /// Whether the relay has been given the cursor.
     following: bool,
     /// When that was, by the device's own clock.
@@ -39,13 +46,13 @@ impl Feed {
 
     /// Forgets all that the relay has said, so that it is asked again.
     pub(super) fn restart(&mut self) {
-        (self.following, self.head, self.backlog) = (false, None, None);
+        (self.following, self.refused, self.head, self.backlog) = (false, false, None, None);
     }
 
     /// The cursor, for a request that is about to be sent.
     pub(super) fn follow(&mut self, cx: &Scope) -> Follow {
         (self.following, self.followed_ms) = (true, cx.device.now_ms);
-        Follow { group: cx.group, next: self.cursor }
+        Follow { group: cx.group, next: self.cursor, last: self.last }
     }
 
     /// Sends the cursor if the relay lacks it.
@@ -54,15 +61,29 @@ impl Feed {
             let follow = self.follow(cx);
             cx.device.outlet.request(follow.into());
         }
-        if self.head.is_none() || self.is_balked() {
+        if !self.refused && (self.head.is_none() || self.is_balked()) {
             cx.device.arm(&mut self.repeat);
         } else {
             self.repeat.reset();
         }
     }
 
+    /// The relay says that the log has lost the last record. It is asked again on the next connection.
+    pub(super) fn handle_rollback(&mut self, cx: &mut Scope) {
+        (self.refused, self.head, self.backlog) = (true, None, None);
+        if !std::mem::replace(&mut self.rolled_back, true) {
+            cx.alarm(self.cursor, Lie::RolledBack);
+        }
+    }
+
+    /// Whether nothing more will come on this connection, because the log has been rolled back.
+    pub(super) fn is_refused(&self) -> bool {
+        self.refused
+    }
+
     pub(super) fn handle_head(&mut self, next: u64) {
         if self.following && self.head.is_none() {
+            (self.rolled_back, self.refused) = (false, false);
             self.head = Some(next);
             self.backlog = Some((self.cursor, None));
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
 use hawser_protocol::rules::judge_warrants;
 use hawser_protocol::wire::{
-    Certificate, CommitBody, MessageBody, Record, Warrants, Who, record::Body,
+    Certificate, CommitBody, MessageBody, Record, Stamp, Warrants, Who, record::Body,
 };
 use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
@@ -44,6 +44,7 @@ impl Group {
             None => {}
         }
         self.feed.cursor += 1;
+        self.feed.last = Stamp { time_ms: record.time_ms, tag: record.time_tag };
         self.read_ms = record.time_ms;
         cx.touch(Part::Header);
         if let Standing::Member(member) = &mut self.standing {

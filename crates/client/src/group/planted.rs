@@ -20,7 +20,7 @@ impl Group {
         let (number, time_ms) = (self.feed.cursor, cx.device.log_ms());
         let body = Some(Body::Commit(body));
         self.handle_record(
-            &Record { group: cx.group, number, time_ms, body },
+            &Record { group: cx.group, number, time_ms, body, ..Record::default() },
             &mut Default::default(),
             cx,
         );

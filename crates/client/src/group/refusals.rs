@@ -165,6 +165,9 @@ impl Group {
             {
                 self.welcome_expired(refusal.number, cx);
             }
+            (Subject::Follow, _) if denial.reason == Reason::RolledBack => {
+                self.feed.handle_rollback(cx)
+            }
             // A seat is forgotten along with the records that ended it.
             (Subject::Follow, _) if denied && self.read_ms + RETENTION_MS < cx.device.log_ms() => {
                 self.lose(self.feed.cursor, cx);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_mls::{PublicGroup, Write};
 use hawser_protocol::DeviceId;
+use hawser_protocol::wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
@@ -22,6 +23,8 @@ use crate::wish::WishId;
 struct Header {
     name: Name,
     cursor: u64,
+    last: Stamp,
+    rolled_back: bool,
     read_ms: u64,
     current_ms: u64,
     counters: Counters,
@@ -77,6 +80,8 @@ impl Group {
         let Header {
             name,
             cursor,
+            last,
+            rolled_back,
             read_ms,
             current_ms,
             counters,
@@ -94,6 +99,7 @@ impl Group {
             evidence,
             ..Self::default()
         };
+        (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
         (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
@@ -140,6 +146,8 @@ impl Group {
         Header {
             name: self.name.clone(),
             cursor: self.feed.cursor,
+            last: self.feed.last,
+            rolled_back: self.feed.rolled_back,
             read_ms: self.read_ms,
             current_ms: self.current_ms,
             counters: self.outbox.counters,

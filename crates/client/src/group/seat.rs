@@ -130,7 +130,7 @@ impl Group {
             return self.restart_at(self.feed.cursor);
         }
         self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
-        self.read_ms = entry.time_ms;
+        (self.read_ms, self.feed.last.time_ms) = (entry.time_ms, entry.time_ms);
         if lost {
             return self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
         }

@@ -110,6 +110,12 @@ impl<'a> GroupView<'a> {
         self.group.is_caught_up()
     }
 
+    /// Whether the relay has [lost records](crate::Lie::RolledBack) that the device has read, so
+    /// that the group has stopped.
+    pub fn is_rolled_back(&self) -> bool {
+        self.group.feed.is_refused()
+    }
+
     /// The current epoch, while the device follows the group.
     pub fn epoch(&self) -> Option<u64> {
         self.group.roster().map(Roster::epoch)

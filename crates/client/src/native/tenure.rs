@@ -217,7 +217,9 @@ impl Tenure {
     /// Whether it has all that the relay had for it. Its own errands may take any time yet: a
     /// leave, for one, waits until another member is online.
     fn is_caught_up(&self) -> bool {
-        let read = |group: GroupView| group.is_caught_up() || group.status() == Status::Removed;
+        let read = |group: GroupView| {
+            group.is_caught_up() || group.is_rolled_back() || group.status() == Status::Removed
+        };
         let busy =
             |group: GroupView| group.unsent().next().is_some() || group.wishes().next().is_some();
         let device = &self.device;

@@ -244,7 +244,10 @@ fn a_reseat_with_the_askers_old_leaf_revives_no_addition() {
             let Commit { commit, welcome, signature, .. } = commit.clone();
             let body =
                 Body::Commit(CommitBody { commit, welcome, signature, ..CommitBody::default() });
-            Some(vec![Record { group, number: numbers.next()?, time_ms, body: Some(body) }.into()])
+            Some(vec![
+                Record { group, number: numbers.next()?, time_ms, time_tag: 0, body: Some(body) }
+                    .into(),
+            ])
         }
         _ => None,
     });

@@ -257,7 +257,16 @@ fn a_reseat_by_a_package_whose_secret_is_gone_is_no_ground_for_another() {
         _ => None,
     });
     let (number, before) = (world.view(3, group).cursor(), world.requests.len());
-    world.tell(3, Record { group, number, time_ms: world.now_ms, body: signed.map(Body::Commit) });
+    world.tell(
+        3,
+        Record {
+            time_tag: 0,
+            group,
+            number,
+            time_ms: world.now_ms,
+            body: signed.map(Body::Commit),
+        },
+    );
     world.run(100);
     assert!(had_gap(&world, 3, group));
     let reports = world.requests[before..].iter().filter_map(|(_, it)| match &it.kind {

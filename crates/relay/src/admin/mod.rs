@@ -10,7 +10,7 @@ mod status;
 pub use hawser_archive::{DiskSpace, SpaceLevel};
 use hawser_protocol::wire::Revocation;
 use hawser_protocol::{DeviceId, GroupId};
-pub use hawser_sequencer::{DeviceReport, GroupReport, TreeReport};
+pub use hawser_sequencer::{DeviceReport, GroupReport, Rollback, TreeReport};
 use serde::{Deserialize, Serialize};
 
 pub use self::operator::{Operator, OrderError};
@@ -36,6 +36,8 @@ pub enum Order {
     Remove(Uid),
     /// Strikes a node off at once, and for good.
     DeclareDead(Uid),
+    /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
+    AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.
     Group(GroupId),
     /// Answered with a [`DeviceReport`].

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, SpaceLevel};
+use hawser_sequencer::Rollback;
 use serde::{Deserialize, Serialize};
 
 use crate::federation::{Member, Uid};
@@ -105,6 +106,8 @@ pub struct ShardStatus {
     pub history: Option<Health>,
     /// How old that verdict is. It allows for every disk that was lost before then.
     pub history_age_ms: Option<u64>,
+    /// The latest loss of acknowledged entries, until the operator acknowledges it.
+    pub rollback: Option<Rollback>,
 }
 
 impl Status {

@@ -92,7 +92,13 @@ impl Feed {
         let (group, next) = (cursor.group, cursor.next);
         let asked = |it: &&mut Subscription| it.progress == Progress::Locating && it.next == next;
         let Some(subscription) = session.subscription(group).filter(asked) else { return };
+        let about = About { subject: Subject::Follow, group, number: 0 };
         (subscription.progress, subscription.end) = match access {
+            Access::RolledBack => {
+                let denial = Reason::RolledBack.because("the log has lost records that were read");
+                session.push_notice(about.refuse(denial));
+                return self.unsubscribe(session, group);
+            }
             // Seats may begin or end before this node reaches the cursor, so ask again then.
             _ if next > head => (Progress::Ahead, u64::MAX),
             Access::None if next == head => (Progress::Ahead, u64::MAX),
@@ -105,7 +111,6 @@ impl Feed {
             }
             Access::None => {
                 let denial = Reason::NotAMember.because("no seat of this device holds that record");
-                let about = About { subject: Subject::Follow, group, number: 0 };
                 session.push_notice(about.refuse(denial));
                 return self.unsubscribe(session, group);
             }

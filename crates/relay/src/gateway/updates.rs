@@ -79,7 +79,7 @@ impl Gateway {
         for (id, outcome) in changed {
             match (outcome, self.sessions.get(id)) {
                 (Outcome::Reached(next), _) => {
-                    self.follow(now, id, vec![Follow { group, next }], false);
+                    self.follow(now, id, vec![Follow { group, next, ..Follow::default() }], false);
                 }
                 (_, Some(session)) => self.feed.unsubscribe(session, group),
                 (_, None) => {}

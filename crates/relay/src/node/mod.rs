@@ -145,6 +145,7 @@ impl Node {
             settings,
             cluster,
         };
+        node.sequencer.set_stamp_key(node.settings.stamp_key);
         node.sequencer.set_quota(node.settings.daily_bytes);
         node.list_nodes();
         node.review_service();
@@ -364,8 +365,11 @@ impl Node {
         let state = &mut self.shards[usize::from(shard)];
         (state.leading, state.interrupted) = (true, false);
         self.sequencer.lead(self.now, shard);
-        self.name_steward(shard);
         self.drain_sequencer();
+        // A restarted node serves only once the archive has logged its arrival. With the leader's
+        // first entry ahead of that, the node can by then judge any cursor from before its restart.
+        self.append(shard);
+        self.name_steward(shard);
         self.reroute(shard);
     }
 

@@ -2,7 +2,7 @@
 
 use hawser_protocol::wire::Revocation;
 use hawser_protocol::{DeviceId, GroupId};
-use hawser_sequencer::{DeviceReport, GroupReport};
+use hawser_sequencer::{DeviceReport, GroupReport, Rollback};
 
 use super::Node;
 use crate::link::{Caller, SessionId};
@@ -27,6 +27,17 @@ impl Node {
     /// Describes a person's devices.
     pub fn inspect_person(&self, person: String) -> Vec<DeviceReport> {
         self.sequencer.inspect_person(person)
+    }
+
+    /// The latest loss of a shard's entries that the operator has not acknowledged.
+    pub fn rollback(&self, shard: u16) -> Option<Rollback> {
+        self.sequencer.rollback(shard)
+    }
+
+    /// Ends the report of the rollbacks up to this time, in the shards that this node leads.
+    pub fn acknowledge_rollbacks(&mut self, until_ms: u64) {
+        self.sequencer.acknowledge_rollbacks(self.now, until_ms);
+        self.drain_sequencer();
     }
 
     /// Submits a revocation, as a device would. Repeat this until the report shows it saved.

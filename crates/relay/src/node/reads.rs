@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_archive::{Read, ShardId, Unavailable};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Follow, Seat};
-use hawser_sequencer::{Span, Stream};
+use hawser_sequencer::{Span, StampVerdict, Stream};
 
 use super::Node;
 use crate::link::{Access, Caller, Content, Page, Position, Update, has_entered};
@@ -26,8 +26,18 @@ impl Node {
         for cursor in &cursors {
             let seats = self.sequencer.seats_in(caller.device, cursor.group);
             let head = self.sequencer.head(cursor.group).unwrap_or(0);
-            let position = Position { cursor: *cursor, head, access: access(&seats, *cursor) };
+            let verdict = self.sequencer.judge_cursor(cursor);
+            let access = match verdict {
+                StampVerdict::Consistent => access(&seats, *cursor),
+                StampVerdict::Lost | StampVerdict::ProvesRollback => Access::RolledBack,
+            };
+            let position = Position { cursor: *cursor, head, access };
             self.updates.push_back(Update::Position(caller.session, position));
+            self.stats.lost_cursors += u64::from(access == Access::RolledBack);
+            if verdict == StampVerdict::ProvesRollback {
+                tracing::error!(group = %cursor.group, "a device has read a record that the log has lost");
+                self.submit(caller, (*cursor).into());
+            }
         }
         if complete {
             cursors.sort_by_key(|cursor| cursor.group);
@@ -116,11 +126,17 @@ mod tests {
         let group = GroupId::from_bytes([1; 16]);
         let seat = |record, last_record| Span { group, record, epoch: 0, last_record };
         let seats = [seat(3, Some(6)), seat(10, None)];
-        let at = |next| access(&seats, Follow { group, next });
+        let at = |next| access(&seats, Follow { group, next, ..Follow::default() });
         assert_eq!([at(0), at(3)], [Access::None; 2]);
         assert_eq!([at(4), at(6), at(7), at(9), at(10)], [Access::Until(7); 5]);
         assert_eq!(at(11), Access::Open);
-        assert_eq!(access(&[seat(0, None)], Follow { group, next: 0 }), Access::Open);
-        assert_eq!(access(&seats, Follow { group: GroupId::default(), next: 11 }), Access::None);
+        assert_eq!(
+            access(&[seat(0, None)], Follow { group, next: 0, ..Follow::default() }),
+            Access::Open
+        );
+        assert_eq!(
+            access(&seats, Follow { group: GroupId::default(), next: 11, ..Follow::default() }),
+            Access::None
+        );
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use hawser_protocol::Trust;
-use hawser_sequencer::Layout;
+use hawser_sequencer::{Layout, StampKey};
 
 use super::files::FileLimits;
 
@@ -16,6 +16,8 @@ pub struct Settings {
     pub regions: Vec<String>,
     /// The federation's authority.
     pub trust: Trust,
+    /// For any shard that this node is the first to lead. It must be random, and secret.
+    pub stamp_key: StampKey,
     /// How many gateways the node has.
     pub gateways: usize,
     /// Leaders append at multiples of the least of these on the wall clock, which under load they

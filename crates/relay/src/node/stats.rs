@@ -27,6 +27,8 @@ pub struct Stats {
     pub unsent_datagrams: u64,
     /// Counter: times that the node has fallen out of touch, and kept its devices.
     pub stalls: u64,
+    /// Counter: cursors refused because the log lacks the record before them, with proof or without.
+    pub lost_cursors: u64,
     /// Counter: snapshots saved.
     pub snapshots: u64,
     /// Counter: failures of the archive's disk.

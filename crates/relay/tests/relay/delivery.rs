@@ -77,8 +77,8 @@ fn a_removed_device_gets_its_removal_and_nothing_after() {
     let offline = rig.follow(&members[2], 1, PLENTY);
     for id in [live, lagging, offline] {
         assert_eq!(rig.numbers(id), Vec::from_iter(1..=10));
-        rig.send(id, Follow { group: GROUP, next: 11 });
-        rig.send(id, Follow { group: GROUP, next: 15 });
+        rig.send(id, Follow { group: GROUP, next: 11, ..Follow::default() });
+        rig.send(id, Follow { group: GROUP, next: 15, ..Follow::default() });
         rig.settle();
         assert_eq!(rig.take(id), [Head { group: GROUP, next: 11 }.into()]);
     }
@@ -144,7 +144,7 @@ fn expired_records_are_reported_as_a_gap_which_ends_the_subscription() {
 fn devices_that_return_together_share_their_reads() {
     let (mut rig, members) = group_of(100);
     rig.chatter(500, 300);
-    let cursor = vec![Follow { group: GROUP, next: 1 }];
+    let cursor = vec![Follow { group: GROUP, next: 1, ..Follow::default() }];
     let ids: Vec<_> = members.iter().map(|who| rig.dial(who, cursor.clone(), PLENTY)).collect();
     rig.settle();
     assert!(ids.into_iter().all(|id| rig.numbers(id) == Vec::from_iter(1..501)));
@@ -159,7 +159,8 @@ fn small_live_records_do_not_wait_behind_large_ones_or_history() {
     let (other, reader) = (GroupId::from_bytes([2; 16]), rig.identity());
     rig.publish(other, 0, &[reader.device()], &[]);
     rig.chatter(50, 10);
-    let small = rig.dial(&reader, vec![Follow { group: other, next: 1 }], PLENTY);
+    let small =
+        rig.dial(&reader, vec![Follow { group: other, next: 1, ..Follow::default() }], PLENTY);
     let large: Vec<_> = members[..10].iter().map(|who| rig.follow(who, 51, PLENTY)).collect();
     let behind: Vec<_> = members[10..].iter().map(|who| rig.follow(who, 1, 0)).collect();
     behind.iter().for_each(|id| rig.send(*id, Credit { bytes: PLENTY }));
@@ -212,7 +213,8 @@ impl Reader {
 
     fn reconnect(&mut self, rig: &mut Rig) {
         rig.gateway.close(self.session);
-        let cursors = self.cursors.iter().map(|(&group, &next)| Follow { group, next });
+        let cursors =
+            self.cursors.iter().map(|(&group, &next)| Follow { group, next, ..Follow::default() });
         let credit = rig.rng.random_range(0..50_000);
         self.session = rig.dial(&self.identity, cursors.collect(), credit);
     }

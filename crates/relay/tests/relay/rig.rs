@@ -93,7 +93,7 @@ impl Rig {
 
     /// A greeted session that follows [`GROUP`].
     pub(crate) fn follow(&mut self, who: &Identity, next: u64, credit: u64) -> SessionId {
-        let id = self.dial(who, vec![Follow { group: GROUP, next }], credit);
+        let id = self.dial(who, vec![Follow { group: GROUP, next, ..Follow::default() }], credit);
         self.settle();
         id
     }
@@ -115,8 +115,12 @@ impl Rig {
         let number = log.records.len() as u64;
         let message =
             MessageBody { ciphertext: vec![number as u8; len].into(), ..Default::default() };
-        let record =
-            Record { group, number, time_ms: 0, body: Some(record::Body::Message(message)) };
+        let record = Record {
+            group,
+            number,
+            body: Some(record::Body::Message(message)),
+            ..Record::default()
+        };
         log.records.push(record.encode_to_vec().into());
         log.seats.extend(added.iter().map(|device| (*device, (number, None))));
         removed.iter().for_each(|device| log.seats.get_mut(device).unwrap().1 = Some(number));

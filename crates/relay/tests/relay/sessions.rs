@@ -161,8 +161,11 @@ fn subscriptions_and_connections_are_limited() {
         Limits { subscriptions: 2, connections: 3, connections_per_device: 2, ..Limits::default() };
     let mut rig = Rig::new(limits, 1);
     let ana = rig.identity();
-    let cursors =
-        [1, 2, 1, 3].map(|byte| Follow { group: GroupId::from_bytes([byte; 16]), next: 0 });
+    let cursors = [1, 2, 1, 3].map(|byte| Follow {
+        group: GroupId::from_bytes([byte; 16]),
+        next: 0,
+        ..Follow::default()
+    });
     let first = rig.dial(&ana, cursors.into(), PLENTY);
     assert_eq!(rig.refusals(first), [(Subject::Follow, TooLarge)]);
     let others = [rig.follow(&ana, 0, PLENTY), rig.follow(&ana, 0, PLENTY)];
@@ -242,7 +245,7 @@ fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
 
     rig.send(live, Lookup::default());
     rig.send(live, Enter::default());
-    rig.send(live, Follow { group: GROUP, next: 0 });
+    rig.send(live, Follow { group: GROUP, next: 0, ..Follow::default() });
     rig.send(live, Fetch::default());
     rig.send(live, Ask::default());
     let withheld = [Subject::Lookup, Subject::Enter, Subject::Follow, Subject::Fetch]

@@ -178,7 +178,8 @@ impl Sequencer {
         };
         let tree = Arc::new(Tree::new(public, start));
         let body = Body::Creation(CreationBody { creator, epoch: tree.epoch() });
-        let record = Record { group, number: 0, time_ms, body: Some(body) };
+        let time_tag = self.time_tag(shard, time_ms);
+        let record = Record { group, number: 0, time_ms, time_tag, body: Some(body) };
         let mut desk = Desk::new(Group::found(&record, &transition)?, self.now.instant);
         desk.turns.hold();
         desk.proposed = Some(Proposed { tree, change: None, repair_bytes: None });

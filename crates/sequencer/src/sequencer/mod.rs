@@ -11,6 +11,7 @@ mod quota;
 mod rations;
 mod reign;
 mod review;
+mod rollbacks;
 mod schedule;
 mod upkeep;
 
@@ -29,6 +30,7 @@ pub use self::quota::DAILY_BYTES;
 use self::quota::Quota;
 use self::rations::Rations;
 use self::reign::Reign;
+use crate::continuity::StampKey;
 use crate::desk::Desk;
 use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
@@ -72,6 +74,8 @@ pub struct Sequencer {
     reigns: Vec<Option<Reign>>,
     reigns_begun: u64,
     time_in_doubt: bool,
+    /// For a shard of which this node is the first leader.
+    spare_stamp_key: StampKey,
     alarms: BTreeSet<(Instant, GroupId)>,
     upkeep_at: Instant,
     rations: Rations,
@@ -93,6 +97,7 @@ impl Sequencer {
             reigns: (0..layout.shards()).map(|_| None).collect(),
             reigns_begun: 0,
             time_in_doubt: false,
+            spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
             rations: Rations::default(),
@@ -106,6 +111,12 @@ impl Sequencer {
     /// Sets what one person may add to history in a day. It must not be zero.
     pub fn set_quota(&mut self, daily_bytes: u64) {
         self.quota.daily_bytes = daily_bytes;
+    }
+
+    /// Gives the key for any shard that this node is the first to lead. Outside tests it must be set,
+    /// to a secret one, before [`lead`](Self::lead) is called.
+    pub fn set_stamp_key(&mut self, key: StampKey) {
+        self.spare_stamp_key = key;
     }
 
     /// The next thing for the node to do.
@@ -160,11 +171,15 @@ impl Sequencer {
             Some(Kind::Stock(stock)) => self.stock(origin, about, stock),
             Some(Kind::Claim(claim)) => self.claim(origin, about, claim),
             Some(Kind::Revoke(revocation)) => self.revoke(origin, about, revocation),
+            Some(Kind::Follow(cursor)) => {
+                self.report_rollback(&cursor);
+                Ok(())
+            }
             Some(Kind::Lookup(lookup)) => {
                 self.notify(origin, self.state.look_up(&lookup));
                 Ok(())
             }
-            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Follow(_))
+            Some(Kind::Ping(_) | Kind::Credit(_))
             | Some(Kind::Upload(_) | Kind::Fetch(_))
             | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }
@@ -334,6 +349,16 @@ impl Sequencer {
     fn log_time_ms(&self, shard: ShardId) -> u64 {
         let proposed_ms = self.reigns[usize::from(shard)].as_ref().map_or(0, |reign| reign.time_ms);
         proposed_ms.max(self.now.wall_ms)
+    }
+
+    /// The MAC for a record with this time. It means nothing unless this node leads the shard.
+    fn time_tag(&self, shard: ShardId, time_ms: u64) -> u64 {
+        self.stamp_key(shard).tag(time_ms)
+    }
+
+    /// Until the shard has a key, this node's is the one that its first entry will give it.
+    fn stamp_key(&self, shard: ShardId) -> StampKey {
+        self.state.shard(shard).continuity.key().unwrap_or(self.spare_stamp_key)
     }
 
     /// Appends to a shard's log, if this node still leads it.

@@ -73,8 +73,9 @@ impl Sequencer {
     ) -> Result<(), Denial> {
         let shard = self.state.layout.group_shard(group);
         let time_ms = self.log_time_ms(shard);
+        let time_tag = self.time_tag(shard, time_ms);
         let tip = &mut self.desk(group)?.tip;
-        let record = Record { group, number: tip.next_record, time_ms, body: Some(body) };
+        let record = Record { group, number: tip.next_record, time_ms, time_tag, body: Some(body) };
         tip.apply(&record, transition.as_deref())?;
         self.propose(shard, Action::Record(record.encode_to_vec().into(), transition));
         Ok(())

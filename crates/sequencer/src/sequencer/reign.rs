@@ -7,6 +7,7 @@ use hawser_protocol::{About, GroupId};
 
 use super::Sequencer;
 use crate::desk::Desk;
+use crate::entry::Action;
 use crate::job::DeviceRequest;
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
@@ -67,6 +68,7 @@ impl Sequencer {
         });
         reign.note_applied(state.time_ms, now, self.time_in_doubt);
         reign.restart_review();
+        self.propose(shard, Action::Lead(self.stamp_key(shard)));
         self.review_slice(shard);
     }
 

@@ -55,7 +55,7 @@ impl State {
         if let Some(until_ms) = entry.delayed_ms.filter(|_| !state.groups.is_empty()) {
             state.retention.note_delay(state.time_ms, until_ms);
         }
-        state.time_ms = time_ms;
+        let previous_ms = std::mem::replace(&mut state.time_ms, time_ms);
         let mut effects = Effects { shard, time_ms, out };
         match entry.action {
             Action::Record(bytes, transition) => {
@@ -107,6 +107,9 @@ impl State {
                 return Ok(Applied::Swept(swept));
             }
             Action::Barrier => {}
+            Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),
+            Action::Rollback { lost_ms } => state.continuity.note_lost(lost_ms),
+            Action::AcknowledgeRollbacks { until_ms } => state.continuity.acknowledge(until_ms),
         }
         Ok(Applied::Routine)
     }

@@ -26,6 +26,7 @@ use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
 use self::sweep::Sweep;
 pub(crate) use self::sweep::Swept;
+use crate::continuity::Continuity;
 use crate::format::{self, Unreadable};
 use crate::layout::{Layout, ShardId};
 use crate::paged_map::PagedMap;
@@ -67,6 +68,7 @@ pub(crate) struct Shard {
     pub(crate) time_ms: u64,
     pub(crate) sweep: Sweep,
     retention: Retention,
+    pub(crate) continuity: Continuity,
     groups: PagedMap<GroupId, Arc<Group>>,
     memberships: Memberships,
     devices: PagedMap<DeviceId, Arc<Device>>,

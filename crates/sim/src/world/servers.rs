@@ -148,6 +148,7 @@ impl World {
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
             trust: self.authority.trust(),
             backlog_bytes: shape.backlog_bytes,
+            stamp_key: hawser_relay::StampKey([server as u8; 32]),
             daily_bytes: hawser_relay::DAILY_BYTES,
             gateways: shape.gateways,
             snapshot_bytes: shape.snapshot_bytes,
@@ -306,6 +307,8 @@ impl World {
         if plant == Some(Plant::ReadyBeforeRepair) {
             node.cluster_mut().set_completeness(Completeness::Complete);
         }
+        let lost = node.stats().lost_cursors;
+        ensure!(lost == 0, OneLog, "node {server} says that a record which was read is lost");
         let skipped = node.stats().skipped_entries;
         ensure!(skipped == 0, OneLog, "node {server} applied an entry that breaks the rules");
 

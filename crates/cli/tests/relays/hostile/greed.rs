@@ -174,7 +174,8 @@ fn bystanders_under_floods() {
     let mut sleepers: Vec<Line> =
         (0..24).filter_map(|at| Line::dial(&quay.fleet, at % 3)).collect();
     for line in &mut sleepers {
-        line.greet(&sleeper.identity, vec![Follow { group: GROUP, next: 1 }]).unwrap();
+        line.greet(&sleeper.identity, vec![Follow { group: GROUP, next: 1, ..Follow::default() }])
+            .unwrap();
     }
     let mut hello = Vec::new();
     let config = rustls::ClientConfig::builder_with_provider(

@@ -45,7 +45,9 @@ fn a_removed_device_cannot_send_commit_fetch_or_come_back() {
         assert!(reason == Reason::NotAMember || overtaken, "{reason:?} to {:?}", attempt.about());
     }
     let mut line = quay.line(2);
-    line.send((end..end + 3).map(|next| Follow { group, next }.into()).collect());
+    line.send(
+        (end..end + 3).map(|next| Follow { group, next, ..Follow::default() }.into()).collect(),
+    );
     quay.say(0, "later still", 1..2);
     assert!(!std::iter::from_fn(|| line.next().ok()).any(|it| matches!(it, Kind::Record(_))));
     assert_eq!((quay.view(1).member_count(), quay.heard(1).len()), (2, 2));

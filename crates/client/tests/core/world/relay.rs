@@ -103,7 +103,7 @@ impl Relay {
     }
 
     /// The end of the seat that a cursor reads in. One at a seat's first record has not entered it.
-    fn end(&self, device: DeviceId, Follow { group, next }: Follow) -> Option<u64> {
+    fn end(&self, device: DeviceId, Follow { group, next, .. }: Follow) -> Option<u64> {
         let mut spans =
             self.host.sequencer.seats(device).into_iter().filter(|span| span.group == group);
         let span = spans.rfind(|span| span.record < next || span.record == 0)?;
@@ -111,7 +111,7 @@ impl Relay {
     }
 
     fn follow(&mut self, id: u64, follow: Follow) {
-        let (Follow { group, next }, device) = (follow, self.sessions[&id].device);
+        let (Follow { group, next, .. }, device) = (follow, self.sessions[&id].device);
         let unborn = self.host.sequencer.head(group).is_none().then_some(0);
         let Some(end) = self.end(device, follow).or(unborn) else {
             let about = About { subject: Subject::Follow, group, number: 0 };
@@ -154,7 +154,9 @@ impl Relay {
             if !items.contains_key(&next) {
                 continue;
             }
-            let end = self.end(self.sessions[&id].device, Follow { group, next }).unwrap_or(0);
+            let end = self
+                .end(self.sessions[&id].device, Follow { group, next, ..Follow::default() })
+                .unwrap_or(0);
             let session = self.sessions.get_mut(&id).unwrap();
             while next < end && session.credit > 0 {
                 let record = Record::decode(items[&next].1.clone()).unwrap();

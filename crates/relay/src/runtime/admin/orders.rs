@@ -38,6 +38,10 @@ pub(super) fn obey(
         Order::Drain(uid) => change_one(uid, Change::Drain),
         Order::Remove(uid) => change_one(uid, Change::Remove),
         Order::DeclareDead(uid) => change_one(uid, Change::DeclareDead),
+        Order::AcknowledgeRollbacks(until_ms) => {
+            tracing::info!(until_ms, "an operator acknowledged a rollback");
+            Some(Response::json(&shared.visit(move |node| node.acknowledge_rollbacks(until_ms))?))
+        }
         Order::Group(id) => {
             Some(Response::json(&shared.visit(move |node| node.inspect_group(id))?))
         }

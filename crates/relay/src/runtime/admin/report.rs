@@ -8,7 +8,7 @@ use hawser_archive::{DiskSpace, Health, Share, SpaceLevel};
 use hawser_cluster::{ColdStart, NodeId};
 use rustls::pki_types::UnixTime;
 
-use crate::admin::{NodeStatus, ShardStatus, Status};
+use crate::admin::{NodeStatus, Rollback, ShardStatus, Status};
 use crate::config::Config;
 use crate::federation::Member;
 use crate::node::{self, Node};
@@ -44,6 +44,8 @@ struct Inside {
     history: Vec<Option<(Health, Duration)>>,
     /// In the order of the cluster's nodes.
     disks: Vec<Option<DiskSpace>>,
+    /// In order of shard.
+    rollbacks: Vec<Option<Rollback>>,
     node: node::Stats,
     archive: hawser_archive::Stats,
 }
@@ -110,6 +112,7 @@ impl Inside {
             time_ms: node.time_ms(),
             egress_delay: node.cluster().egress_delay(),
             history: history.collect(),
+            rollbacks: cluster.shards.iter().map(|it| node.rollback(it.shard.0)).collect(),
             disks: cluster.nodes.iter().map(|it| node.disk_space(it.node.id)).collect(),
             cluster,
             node: node.stats(),
@@ -178,6 +181,7 @@ impl Inside {
         let shards =
             self.cluster.shards.iter().zip(&self.history).map(|(it, history)| ShardStatus {
                 shard: it.shard.0,
+                rollback: self.rollbacks[usize::from(it.shard.0)],
                 home: regions[usize::from(layout.home(it.shard.0))].clone(),
                 leader: it.leader.map(|id| self.name(id, config)),
                 term: it.term,

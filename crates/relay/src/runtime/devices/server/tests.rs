@@ -111,7 +111,7 @@ impl Bench {
             version: VERSION,
             certificate: who.encoded().clone(),
             proof: who.prove(&challenge),
-            cursors: vec![Follow { group: GROUP, next }],
+            cursors: vec![Follow { group: GROUP, next, ..Follow::default() }],
             credit: 1 << 20,
             ..Hello::default()
         };

@@ -1,0 +1,161 @@
+//! Every relay restored from a backup, and devices that only pretend so.
+
+use std::fs;
+use std::process::Command;
+use std::time::SystemTime;
+
+use hawser_protocol::wire::{Follow, Reason, Stamp, notice::Kind};
+
+use crate::fleet::{Fleet, eventually};
+use crate::line::Line;
+use crate::member::{Member, said, text};
+use crate::phone::{GROUP, Phone};
+
+const NODES: [usize; 3] = [0, 1, 2];
+
+/// Stops these nodes, replaces one folder of each with a copy of another, and starts them again.
+fn copy_folders(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &str) {
+    nodes.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
+    for &node in nodes {
+        let [from, to] = [from, to].map(|name| fleet.path(node, name));
+        _ = fs::remove_dir_all(&to);
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        fleet.launch(node);
+    }
+    nodes.iter().for_each(|node| fleet.await_ready(*node));
+}
+
+fn alarms(member: &Member, group: &str) -> Vec<String> {
+    let entries = member.ok(&["read", group, "--all"]);
+    let alarms = entries.iter().filter(|entry| entry["kind"] == "alarm");
+    alarms.map(|alarm| text(&alarm["reason"]).to_owned()).collect()
+}
+
+#[track_caller]
+fn assert_alarmed_once(member: &Member, group: &str) {
+    let alarms = alarms(member, group);
+    assert!(matches!(&alarms[..], [alarm] if alarm.contains("have lost messages")), "{alarms:?}");
+}
+
+fn assert_operator_is_told(fleet: &Fleet) {
+    for node in NODES {
+        eventually("the metric", || (fleet.metric(node, "rolled_back_shards") == 1).then_some(()));
+    }
+    fleet.admin_refuses(&["wait"], "ROLLED BACK");
+    fleet.admin_refuses(&["status"], "ROLLED BACK");
+}
+
+fn assert_operator_is_not_told(fleet: &Fleet) {
+    fleet.admin(&["wait"]);
+    fleet.admin(&["status"]);
+    assert_eq!(NODES.map(|node| fleet.metric(node, "rolled_back_shards")), [0; 3]);
+}
+
+#[test]
+fn restoring_every_relay_alarms_the_devices_that_are_ahead_and_the_operator() {
+    let mut fleet = Fleet::start(3, "");
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram", "chidi"]);
+    ada.ok(&["create", "Yard", "bram"]);
+    ada.ok(&["send", "Quay", "kept"]);
+    [&bram, &chidi].iter().for_each(|member| member.expect("Quay", &["ada: kept"]));
+    copy_folders(&mut fleet, &NODES, "data", "backup");
+    ada.ok(&["send", "Quay", "lost"]);
+    bram.expect("Quay", &["ada: kept", "ada: lost"]);
+    copy_folders(&mut fleet, &NODES, "backup", "data");
+
+    assert_alarmed_once(&ada, "Quay");
+    assert_operator_is_told(&fleet);
+    // Chidi missed what was lost, and takes the log past Bram's cursor before Bram connects.
+    (0..3).for_each(|_| drop(chidi.ok(&["send", "Quay", "on another branch"])));
+    assert_alarmed_once(&bram, "Quay");
+    assert_eq!(said(&bram.ok(&["read", "Quay", "--all"])), ["ada: kept", "ada: lost"]);
+    ada.fails(&["--timeout=1s", "send", "Quay", "held"], 4, "not confirmed");
+    assert_eq!(said(&chidi.timeline("Quay")).len(), 4);
+    // A group that lost nothing goes on.
+    ada.ok(&["send", "Yard", "still here"]);
+    bram.expect("Yard", &["ada: still here"]);
+
+    crate::retention::restart(&mut fleet);
+    assert_operator_is_told(&fleet);
+    fleet.admin(&["acknowledge-rollback"]);
+    [&ada, &bram].iter().for_each(|member| assert_alarmed_once(member, "Quay"));
+    assert_operator_is_not_told(&fleet);
+}
+
+#[test]
+fn a_rolled_back_group_resumes_when_the_newer_disks_are_put_back() {
+    let mut fleet = Fleet::start(3, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    copy_folders(&mut fleet, &NODES, "data", "older");
+    ada.ok(&["create", "Quay", "bram"]);
+    ada.ok(&["send", "Quay", "one"]);
+    bram.expect("Quay", &["ada: one"]);
+    copy_folders(&mut fleet, &NODES, "data", "newer");
+    copy_folders(&mut fleet, &NODES, "older", "data");
+    // The relays do not even know of the group.
+    assert_alarmed_once(&bram, "Quay");
+    assert_operator_is_told(&fleet);
+    bram.fails(&["--timeout=1s", "send", "Quay", "two"], 4, "not confirmed");
+
+    copy_folders(&mut fleet, &NODES, "newer", "data");
+    bram.ok(&["send", "Quay", "three"]);
+    ada.expect("Quay", &["ada: one", "bram: two", "bram: three"]);
+    assert_operator_is_not_told(&fleet);
+}
+
+#[test]
+fn restoring_a_majority_of_relays_alarms_nobody() {
+    let mut fleet = Fleet::start(3, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    copy_folders(&mut fleet, &NODES, "data", "backup");
+    ada.ok(&["send", "Quay", "one"]);
+    // The node that is not restored must have the message.
+    Member::enrol(&fleet, "chidi", 2);
+    fleet.admin(&["wait"]);
+    copy_folders(&mut fleet, &[0, 1], "backup", "data");
+    ada.ok(&["send", "Quay", "two"]);
+    [&ada, &bram].iter().for_each(|member| member.expect("Quay", &["ada: one", "ada: two"]));
+    assert_operator_is_not_told(&fleet);
+    assert_eq!(NODES.map(|node| fleet.metric(node, "lost_cursors_total")), [0; 3]);
+}
+
+#[test]
+fn members_that_lie_about_their_cursors_page_nobody() {
+    let mut fleet = Fleet::start(3, "");
+    let mut crew = Phone::crew(&fleet, NODES);
+    crew[0].post(&["real"]);
+    let real = crew[1].ask(Follow { group: GROUP, next: 2, ..Follow::default() }, |it| match it {
+        Kind::Record(record) => Some(Stamp { time_ms: record.time_ms, tag: record.time_tag }),
+        _ => None,
+    });
+    // A stop of every node leaves an interval in the log, in which a liar can date its record.
+    NODES.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let stopped_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 500;
+    NODES.iter().for_each(|node| fleet.launch(*node));
+    NODES.iter().for_each(|node| fleet.await_ready(*node));
+
+    for (liar, node) in crew.iter().zip(NODES) {
+        let answer = |last| {
+            let mut line = Line::dial(&fleet, node).unwrap();
+            line.greet(&liar.identity, vec![Follow { group: GROUP, next: 1000, last }]).unwrap();
+            std::iter::from_fn(|| line.wait()).find_map(|notice| match notice {
+                Kind::Head(_) => Some(Ok(())),
+                Kind::Refusal(refusal) => Some(Err(refusal.reason())),
+                _ => None,
+            })
+        };
+        assert_eq!(answer(real), Some(Ok(())));
+        assert_eq!(answer(Stamp { time_ms: u64::MAX, ..real }), Some(Ok(())));
+        for tag in [0, real.tag] {
+            assert_eq!(answer(Stamp { time_ms: stopped_ms, tag }), Some(Err(Reason::RolledBack)));
+        }
+    }
+    crew.iter_mut().zip(NODES).for_each(|(phone, node)| phone.reconnect(&fleet, node));
+    crew[1].say(&["as before"]);
+    assert_eq!(crew[2].hear(2), ["real", "as before"]);
+    assert_eq!(NODES.map(|node| fleet.metric(node, "lost_cursors_total")), [2; 3]);
+    assert_operator_is_not_told(&fleet);
+}
