@@ -2,6 +2,7 @@
 
 mod balance;
 mod capture;
+mod clock;
 pub(crate) mod datagram;
 mod error;
 mod files;
@@ -32,6 +33,7 @@ use hawser_sequencer::{CANVASS_SAMPLE, Now, Sequencer, Stream};
 
 use self::balance::Balance;
 pub use self::balance::Load;
+use self::clock::LocalClock;
 use self::datagram::Datagram;
 pub use self::error::NodeError;
 pub use self::files::FileLimits;
@@ -48,8 +50,6 @@ pub use self::stats::Stats;
 use crate::link::{Command, Publication, Update};
 
 const TICK: Duration = Duration::from_millis(250);
-/// Every timer is late by as much as the monotonic clock goes back. Beyond this the node stops.
-const CLOCK_SETBACK_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Shard {
@@ -96,8 +96,7 @@ pub struct Node {
     started: Instant,
     /// Its `wall_ms` is the cluster's time, never this machine's.
     now: Now,
-    /// How far the monotonic clock has gone back, if that is more than the node can tolerate.
-    clock_went_back: Option<Duration>,
+    clock: LocalClock,
     pulse: Pulse,
     gateway_lag: Duration,
     balance: Balance,
@@ -132,7 +131,7 @@ impl Node {
             space: space::Space::default(),
             started: now.instant,
             now: Now { wall_ms: 0, ..now },
-            clock_went_back: None,
+            clock: LocalClock::new(now.instant),
             pulse: Pulse::new(now, settings.pulse_ms.clone()),
             gateway_lag: Duration::ZERO,
             balance: Balance::default(),
@@ -190,22 +189,20 @@ impl Node {
 
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
     pub fn handle_time(&mut self, now: Now) {
-        let setback = self.now.instant.saturating_duration_since(now.instant);
-        if setback > CLOCK_SETBACK_MAX {
-            self.clock_went_back = Some(setback);
-        }
-        let now = Now { instant: now.instant + setback, ..now };
-        self.cluster.handle_wall_clock(now.instant, Duration::from_millis(now.wall_ms));
+        let logged_ms = self.sequencer.logged_ms();
+        let (instant, vote) = self.clock.read(now, logged_ms);
+        let now = Now { instant, ..now };
+        self.cluster.handle_wall_clock(instant, vote);
         // Among a bare majority the slowest clock wins, but the logs may already show a later time.
         let agreed_ms = self.cluster.wall_time(now.instant).as_millis() as u64;
-        self.now = Now { wall_ms: agreed_ms.max(self.sequencer.logged_ms()), ..now };
+        self.now = Now { wall_ms: agreed_ms.max(logged_ms), ..now };
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap(now.instant));
         self.pulse.handle_time(now);
         self.archive.tick(now.instant - self.started);
     }
 
     /// The time by which the node dates entries and judges what has expired, in milliseconds since
-    /// the Unix epoch. A majority of wall clocks has shown it. It is zero until one is known.
+    /// the Unix epoch. A majority of the nodes has voted for it. It is zero until one is known.
     pub fn time_ms(&self) -> u64 {
         self.now.wall_ms
     }
@@ -256,7 +253,7 @@ impl Node {
 
     /// Acts on the cluster's events, and on whatever has fallen due.
     pub fn advance(&mut self) -> Result<(), NodeError> {
-        if let Some(setback) = self.clock_went_back {
+        if let Some(setback) = self.clock.went_back() {
             return Err(NodeError::ClockWentBack(setback));
         }
         self.advance_restores()?;
