@@ -23,6 +23,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The authority stays offline: an invitation is a one-time key](offline-authority.md)
 - [Every client speaks protobuf over WebSocket over TLS](one-protocol-for-every-client.md)
 - [Public trees live in history, not in the replicated state](trees-in-history.md)
+- [A tree that history has lost comes back from a member](members-resupply-lost-trees.md)
 
 ## Storms and decay
 

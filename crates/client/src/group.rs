@@ -29,7 +29,7 @@ mod wishes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::Write;
-use hawser_protocol::wire::{Create, Enter, Follow};
+use hawser_protocol::wire::{Enter, Follow};
 use hawser_protocol::{Denial, DeviceId};
 
 use crate::context::Scope;
@@ -236,9 +236,7 @@ impl Group {
         let enter = match (&self.standing, self.seats.first_key_value()) {
             (Standing::Member(member), _) if member.footing.creating && !self.knocked => {
                 self.knocked = true;
-                let group_info = member.keys.group_info().to_bytes().into();
-                let tree = member.keys.public().export_tree().into();
-                cx.device.outlet.request(Create { group, group_info, tree }.into());
+                cx.device.outlet.request(member.creation(group).into());
                 return self.feed.advance(cx);
             }
             (Standing::Member(member), _) if member.footing.creating => {

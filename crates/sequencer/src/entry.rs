@@ -26,6 +26,11 @@ pub(crate) enum Action {
         epoch: u64,
         checkpoint: Bytes,
     },
+    /// The leader could not read this checkpoint of a silent group, to write it again.
+    RefreshFailed {
+        group: GroupId,
+        checkpoint: u64,
+    },
     /// An encoded `Certificate`. The first for each device stands.
     Enrol(Bytes),
     Stock {
@@ -71,6 +76,8 @@ pub(crate) struct Transition {
     pub(crate) checkpoint: Option<Bytes>,
     pub(crate) policy: Option<Policy>,
     pub(crate) closes_window: bool,
+    /// The hash of the new epoch's public state.
+    pub(crate) state_hash: [u8; 32],
     /// What the group remembers from now on, if this commit reseats its members.
     pub(crate) reseats: Option<Reseats>,
     /// The members of a new group.

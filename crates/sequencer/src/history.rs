@@ -74,3 +74,12 @@ impl Start {
         format::encode(&Checkpoint { public, start: self.clone() })
     }
 }
+
+/// Enough of an epoch to recognise its public state, if a member must supply that.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct EpochDigest {
+    /// The record that began it, and that record's time.
+    pub(crate) record: u64,
+    pub(crate) time_ms: u64,
+    pub(crate) state_hash: [u8; 32],
+}

@@ -33,6 +33,9 @@ pub enum Output {
     Canvass(GroupId),
     /// The shard's history from before this time may go. Every node is told the same.
     Expire { shard: ShardId, before_ms: u64 },
+    /// Tell the operator that this group's tree cannot be read from history, and that its members are
+    /// being asked for it.
+    TreeUnreadable(GroupId),
     /// Close this device's connections to this node.
     Revoked(DeviceId),
 }

@@ -23,6 +23,8 @@ pub struct Host {
     pub uncommitted: VecDeque<Bytes>,
     /// Each item with its time.
     pub history: HashMap<Stream, BTreeMap<u64, (u64, Bytes)>>,
+    /// What the operator has been told of.
+    pub unreadable_trees: Vec<GroupId>,
     page_items: usize,
     trust: Trust,
 }
@@ -42,8 +44,8 @@ impl Host {
         let now = Now { instant: Instant::now(), wall_ms };
         let mut sequencer = Sequencer::new(now, LAYOUT, trust.clone());
         sequencer.lead(now, 0);
-        let (stalled, uncommitted, history) = Default::default();
-        Self { sequencer, now, stalled, uncommitted, history, page_items, trust }
+        let (stalled, uncommitted, history, unreadable_trees) = Default::default();
+        Self { sequencer, now, stalled, uncommitted, history, unreadable_trees, page_items, trust }
     }
 
     /// Another node takes over, with only a snapshot and the history. What was uncommitted is lost.
@@ -81,6 +83,7 @@ impl Host {
             Output::Notify { to, notice } => return Some(Errand::Notify(to, notice)),
             Output::Canvass(group) => return Some(Errand::Canvass(group)),
             Output::Revoked(device) => return Some(Errand::Revoked(device)),
+            Output::TreeUnreadable(group) => self.unreadable_trees.push(group),
             Output::Propose { entry, .. } => self.uncommitted.push_back(entry),
             Output::Append { stream, number, time_ms, bytes, .. } => {
                 let items = self.history.entry(stream).or_default();

@@ -34,6 +34,11 @@ impl Tree {
         self.exported.get_or_init(|| self.public.export_tree().into()).clone()
     }
 
+    /// The tree as history keeps it. This is slow.
+    pub(crate) fn checkpoint(&self) -> Bytes {
+        self.start.checkpoint(self.public.to_checkpoint().into())
+    }
+
     pub(crate) fn epoch(&self) -> u64 {
         self.public.epoch().0
     }

@@ -129,3 +129,36 @@ fn a_group_that_is_silent_for_months_still_works() {
     chidi.ok(&["send", "Quay", "summer"]);
     ada.expect("Quay", &["ada: spring", "chidi: summer"]);
 }
+
+/// Every node's archive is emptied, which is beyond what the cluster promises to survive.
+#[test]
+fn a_group_whose_tree_is_lost_from_every_disk_gets_it_from_a_member_and_removes_another() {
+    let mut fleet = fleet();
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram", "chidi"]);
+    ada.ok(&["send", "Quay", "before"]);
+    [&bram, &chidi].into_iter().for_each(|member| member.expect("Quay", &["ada: before"]));
+    let snapshots = [0, 1, 2].map(|node| fleet.metric(node, "snapshots_total"));
+    skip_to(&fleet, 1.0);
+    for (node, before) in snapshots.into_iter().enumerate() {
+        eventually("the logs to be trimmed", || {
+            let shards = fleet.status(node)["shards"].take();
+            let is_short = |shard: &Value| {
+                shard["first_index"].as_u64().map(|first| first + 2) > shard["applied"].as_u64()
+            };
+            let saved = fleet.metric(node, "snapshots_total") > before;
+            (saved && shards.as_array()?.iter().all(is_short)).then_some(())
+        });
+    }
+    (0..3).for_each(|node| _ = fleet.end(node, "KILL"));
+    (0..3).for_each(|node| std::fs::remove_dir_all(fleet.path(node, "data/archive")).unwrap());
+    (0..3).for_each(|node| fleet.launch(node));
+    (0..3).for_each(|node| fleet.await_ready(node));
+
+    ada.ok(&["remove", "Quay", "chidi"]);
+    ada.ok(&["send", "Quay", "after"]);
+    bram.expect("Quay", &["ada: before", "ada: after"]);
+    bram.sees("Quay", "devices", 2);
+    chidi.expect("Quay", &["ada: before"]);
+    assert!((0..3).any(|node| fleet.metric(node, "unreadable_trees_total") > 0));
+}

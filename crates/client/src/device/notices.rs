@@ -81,6 +81,9 @@ impl Device {
             Kind::Collect(call) => {
                 self.tell(call.group, |group, _| group.handle_collect(call.epoch))
             }
+            Kind::TreeWanted(wanted) => {
+                self.tell(wanted.group, |group, cx| group.handle_tree_wanted(wanted.epoch, cx));
+            }
             Kind::Turn(turn) => self.tell(turn.group, |group, _| group.handle_turn(turn)),
             Kind::Shelf(shelf) => self.shelf.handle_shelf(shelf, &mut self.cx),
             Kind::Claimed(claimed) => {

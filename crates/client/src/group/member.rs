@@ -2,8 +2,8 @@
 
 use hawser_mls::{Limits, Padding};
 use hawser_protocol::limits::GENERATION_GAP;
-use hawser_protocol::wire::Reason;
-use hawser_protocol::{DeviceId, Window};
+use hawser_protocol::wire::{Create, Reason};
+use hawser_protocol::{DeviceId, GroupId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::newcomers::Memory;
@@ -46,6 +46,12 @@ pub(super) struct Footing {
 }
 
 impl Member {
+    /// The group's public state, as a relay takes it.
+    pub(super) fn creation(&self, group: GroupId) -> Create {
+        let group_info = self.keys.group_info().to_bytes().into();
+        Create { group, group_info, tree: self.keys.public().export_tree().into() }
+    }
+
     /// One that has just gained its keys.
     pub(super) fn new(
         mut keys: hawser_mls::Group,

@@ -77,6 +77,17 @@ impl Group {
         self.turns.collect = Some(epoch);
     }
 
+    /// Gives the relays the public tree that they have lost. If this device is at another epoch,
+    /// they ask again.
+    pub(crate) fn handle_tree_wanted(&mut self, epoch: u64, cx: &mut Scope) {
+        // A GroupInfo is signed, and so would vouch for a tree that this device has not yet verified.
+        if let (Standing::Member(member), None) = (&self.standing, &self.known)
+            && member.roster.epoch() == epoch
+        {
+            cx.device.outlet.request(member.creation(cx.group).into());
+        }
+    }
+
     pub(crate) fn handle_turn(&mut self, turn: Turn) {
         self.turns.turn = Some(Box::new(turn));
     }

@@ -103,6 +103,10 @@ impl Node {
                     self.expire_files(shard, before_ms);
                     self.shards[usize::from(shard)].snapshots.expired = true;
                 }
+                Output::TreeUnreadable(group) => {
+                    self.stats.unreadable_trees += 1;
+                    tracing::error!(%group, "a group's tree cannot be read; asking its members for it");
+                }
                 Output::Revoked(device) => self.updates.push_back(Update::Revoked(device)),
             }
         }

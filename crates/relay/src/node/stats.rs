@@ -29,6 +29,8 @@ pub struct Stats {
     pub stalls: u64,
     /// Counter: cursors refused because the log lacks the record before them, with proof or without.
     pub lost_cursors: u64,
+    /// Counter: times that this leader has had to ask a group's members for its tree.
+    pub unreadable_trees: u64,
     /// Counter: snapshots saved.
     pub snapshots: u64,
     /// Counter: failures of the archive's disk.

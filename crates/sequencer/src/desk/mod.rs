@@ -8,6 +8,7 @@ mod recovery;
 mod removals;
 mod repair;
 mod search;
+mod tree_search;
 mod turns;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use self::recovery::Recovery;
 use self::removals::Removals;
 pub(crate) use self::removals::check_removal;
 use self::repair::Repair;
+pub(crate) use self::tree_search::TreeSearch;
 use self::turns::Turns;
 use crate::grant::Grant;
 use crate::origin::{Now, Origin};
@@ -49,6 +51,8 @@ pub(crate) struct Desk {
     pub(crate) additions: Additions,
     pub(crate) repair: Repair,
     pub(crate) recovery: Recovery,
+    /// Set while the current tree cannot be loaded.
+    pub(crate) tree_search: Option<TreeSearch>,
     /// The epoch that is proposed, but not yet committed.
     pub(crate) proposed: Option<Proposed>,
     /// When the desk is next to be looked at.
@@ -75,6 +79,7 @@ impl Desk {
             removals,
             additions: Additions::default(),
             repair,
+            tree_search: None,
             proposed: None,
             alarm: None,
             departed: None,

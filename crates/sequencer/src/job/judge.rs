@@ -133,7 +133,7 @@ fn too_large() -> Denial {
     Reason::TooLarge.because(format!("a tree may have {TREE_BYTES} bytes"))
 }
 
-fn rejoinable(group_info: &[u8]) -> Result<GroupInfo, Denial> {
+pub(super) fn rejoinable(group_info: &[u8]) -> Result<GroupInfo, Denial> {
     if group_info.len() > GROUP_INFO_BYTES {
         return Err(Reason::TooLarge.because(format!("a group info has {GROUP_INFO_BYTES} bytes")));
     }

@@ -13,6 +13,7 @@ use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
 pub(crate) use self::directory::DeviceRequest;
 pub(crate) use self::judge::{Founded, Offer, Verdict};
 pub(crate) use self::replay::Base;
+use crate::history::EpochDigest;
 use crate::origin::Origin;
 use crate::trees::Tree;
 
@@ -30,12 +31,34 @@ pub(crate) type Debt = Option<(String, usize)>;
 pub struct Done(pub(crate) Outcome, pub(crate) Debt);
 
 pub(crate) enum Work {
-    Check { origin: Origin, about: About, request: DeviceRequest, time_ms: u64 },
+    Check {
+        origin: Origin,
+        about: About,
+        request: DeviceRequest,
+        time_ms: u64,
+    },
     Found(Origin, About, Create),
     Judge(Box<Offer>, Arc<Tree>),
-    Replay { group: GroupId, epoch: u64, base: Base, commits: Vec<Bytes> },
-    Entry { to: Origin, about: About, tree: Arc<Tree>, welcomes: Option<Bytes> },
+    Replay {
+        group: GroupId,
+        epoch: u64,
+        base: Base,
+        commits: Vec<Bytes>,
+    },
+    Entry {
+        to: Origin,
+        about: About,
+        tree: Arc<Tree>,
+        welcomes: Option<Bytes>,
+    },
     Export(GroupId, Arc<Tree>),
+    /// Checks a tree that a member has sent in place of a lost one.
+    Supplied {
+        origin: Origin,
+        about: About,
+        create: Create,
+        expected: EpochDigest,
+    },
     Discard(Box<dyn Send>),
 }
 
@@ -55,6 +78,11 @@ pub(crate) enum Outcome {
         epoch: u64,
         tree: Result<Arc<Tree>, Denial>,
     },
+    Supplied {
+        group: GroupId,
+        tree: Arc<Tree>,
+        checkpoint: Bytes,
+    },
     Exported {
         group: GroupId,
         epoch: u64,
@@ -70,7 +98,9 @@ impl Work {
                 Some((origin.device, stock.encoded_len()))
             }
             Self::Check { origin, .. } | Self::Entry { to: origin, .. } => Some((origin.device, 0)),
-            Self::Found(origin, _, create) => Some((origin.device, create.encoded_len())),
+            Self::Found(origin, _, create) | Self::Supplied { origin, create, .. } => {
+                Some((origin.device, create.encoded_len()))
+            }
             Self::Judge(offer, _) => Some((offer.origin.device, offer.commit.encoded_len())),
             Self::Replay { .. } | Self::Export(..) | Self::Discard(_) => None,
         }
@@ -127,8 +157,17 @@ impl Job {
                 Outcome::Nothing
             }
             Work::Export(group, tree) => {
-                let checkpoint = tree.start.checkpoint(tree.public.to_checkpoint().into());
-                Outcome::Exported { group, epoch: tree.epoch(), checkpoint }
+                Outcome::Exported { group, epoch: tree.epoch(), checkpoint: tree.checkpoint() }
+            }
+            Work::Supplied { origin, about, create, expected } => {
+                match replay::supplied(&create, expected).map(Arc::new) {
+                    Ok(tree) => Outcome::Supplied {
+                        group: create.group,
+                        checkpoint: tree.checkpoint(),
+                        tree,
+                    },
+                    Err(denial) => refusal(origin, about, denial),
+                }
             }
         };
         Done(outcome, self.debt)

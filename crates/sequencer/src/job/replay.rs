@@ -8,11 +8,12 @@ use hawser_mls::{
     CredentialCheck, KeyPackageRef, MemberId, PublicGroup, SignaturePublicKey, UnixTime, Welcome,
 };
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Certificate, Entry, Message, Reason, Record, record::Body};
+use hawser_protocol::wire::{Certificate, Create, Entry, Message, Reason, Record, record::Body};
 use hawser_protocol::{About, Denial, DeviceId};
 
+use super::judge::rejoinable;
 use crate::format;
-use crate::history::{Checkpoint, EpochStart, Start, Welcomes};
+use crate::history::{Checkpoint, EpochDigest, EpochStart, Start, Welcomes};
 use crate::trees::Tree;
 
 /// What a replay starts from.
@@ -53,6 +54,17 @@ pub(super) fn tree(base: Base, commits: &[Bytes]) -> Result<Tree, Denial> {
         start = Start { record: number, time_ms, group_info };
     }
     Ok(Tree::new(public, start))
+}
+
+/// The tree in a member's Create, if it is exactly the one that the log arrived at. The hash covers
+/// the group context, and so the tree and every commit that led to it.
+pub(super) fn supplied(create: &Create, expected: EpochDigest) -> Result<Tree, Denial> {
+    let public = PublicGroup::new(&rejoinable(&create.group_info)?, Some(&create.tree), &Logged)?;
+    if public.state_hash() != expected.state_hash {
+        return Err(Reason::Invalid.because("this is not the group's current tree"));
+    }
+    let EpochDigest { record, time_ms, .. } = expected;
+    Ok(Tree::new(public, Start { record, time_ms, group_info: create.group_info.clone() }))
 }
 
 /// A Welcome for thousands is cut down to the one device's part.

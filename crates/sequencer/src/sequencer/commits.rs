@@ -94,6 +94,7 @@ impl Sequencer {
             checkpoint: exported.map(|public| start.checkpoint(public)),
             policy: change.policy.clone(),
             closes_window: change.closes_window,
+            state_hash: public.state_hash(),
             reseats: (!change.reseated.is_empty())
                 .then(|| desk.recovery.after_reseat(epoch + 1, public.member_count(), time_ms)),
             founders: Vec::new(),
@@ -138,7 +139,9 @@ impl Sequencer {
         about: About,
         create: Create,
     ) -> Result<(), Denial> {
-        if self.is_new(create.group, origin.device)? {
+        if self.wants_tree_from(origin, create.group) {
+            self.check_supplied_tree(origin, about, create);
+        } else if self.is_new(create.group, origin.device)? {
             let person = self.state.person(origin.device).unwrap_or_default();
             let seats = self.state.devices_of(&person).map(|id| self.state.spans(id).count());
             if seats.sum::<usize>() >= PERSON_SEATS {
@@ -173,6 +176,7 @@ impl Sequencer {
             group_info,
             checkpoint: Some(start.checkpoint(exported)),
             policy: Some(policy),
+            state_hash: public.state_hash(),
             founders: certificates.iter().map(|(device, _)| *device).collect(),
             ..Transition::default()
         };

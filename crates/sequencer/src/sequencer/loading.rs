@@ -1,7 +1,6 @@
 //! Getting a group's public tree as of some epoch: a checkpoint, then the commits since.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_protocol::wire::Reason;
@@ -13,9 +12,6 @@ use crate::job::{Base, Offer, Work};
 use crate::origin::Origin;
 use crate::output::{Output, Purpose, Ticket};
 use crate::trees::Tree;
-
-/// How soon a leader tries again for a tree that it could not load.
-const RETRY: Duration = Duration::from_secs(1);
 
 /// What a tree is wanted for.
 pub(super) enum Errand {
@@ -115,6 +111,9 @@ impl Sequencer {
     pub(super) fn loaded(&mut self, group: GroupId, epoch: u64, tree: Result<Arc<Tree>, Denial>) {
         if let Ok(tree) = &tree {
             self.trees.keep(group, tree.clone(), self.now.instant);
+            if let Some(desk) = self.open_desk(group).filter(|desk| desk.tip.epoch() == epoch) {
+                desk.tree_search = None;
+            }
         }
         for errand in self.loads.remove(&(group, epoch)).into_iter().flat_map(|load| load.errands) {
             self.run_errand(group, errand, tree.clone());
@@ -125,7 +124,7 @@ impl Sequencer {
         match (errand, tree) {
             // An error here means only that this node has stopped leading.
             (Errand::Schedule, Ok(tree)) => self.make_move(group, &tree).unwrap_or_default(),
-            (Errand::Schedule, Err(_)) => self.set_alarm(group, Some(self.now.instant + RETRY)),
+            (Errand::Schedule, Err(_)) => self.tree_failed(group),
             (Errand::Judge(offer), Ok(tree)) => self.start(Work::Judge(offer, tree)),
             (Errand::Judge(offer), Err(denial)) => self.judged(offer, Err(denial)),
             (Errand::Enter { to, about, welcomed }, Ok(tree)) => {
@@ -134,7 +133,8 @@ impl Sequencer {
             (Errand::Enter { to, about, .. }, Err(denial)) => self.refuse(to, about, denial),
             (Errand::Checkpoint, Ok(tree)) => self.start(Work::Export(group, tree)),
             // The next sweep will find it still stale.
-            (Errand::Checkpoint, Err(_)) | (Errand::Inspect, _) => {}
+            (Errand::Checkpoint, Err(_)) => self.refresh_failed(group),
+            (Errand::Inspect, _) => {}
         }
     }
 }

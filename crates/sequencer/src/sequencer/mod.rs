@@ -6,6 +6,7 @@ mod devices;
 mod entries;
 mod inspection;
 mod loading;
+mod lost_trees;
 mod posts;
 mod quota;
 mod rations;
@@ -269,6 +270,9 @@ impl Sequencer {
             Outcome::Founded(origin, about, founded) => self.founded(origin, about, *founded),
             Outcome::Judged(offer, verdict) => self.judged(offer, verdict.map(|boxed| *boxed)),
             Outcome::Replayed { group, epoch, tree } => self.loaded(group, epoch, tree),
+            Outcome::Supplied { group, tree, checkpoint } => {
+                self.tree_supplied(group, tree, checkpoint)
+            }
             Outcome::Exported { group, epoch, checkpoint } => {
                 let shard = self.state.layout.group_shard(group);
                 self.propose(shard, Action::Checkpoint { group, epoch, checkpoint });
@@ -330,6 +334,12 @@ impl Sequencer {
 
     fn desk(&mut self, group: GroupId) -> Result<&mut Desk, Denial> {
         self.desk_and_state(group).map(|(desk, _)| desk)
+    }
+
+    /// A group's desk, if this reign has used it.
+    fn open_desk(&mut self, group: GroupId) -> Option<&mut Desk> {
+        let reign = self.reign(self.state.layout.group_shard(group)).ok()?;
+        reign.desks.get_mut(&group).map(Box::as_mut)
     }
 
     /// A group's desk, opened on first use.

@@ -28,6 +28,7 @@ impl Sequencer {
         if let Ok(desk) = self.desk(group) {
             desk.note_present(present, now.instant);
             desk.additions.note_present(&helpers);
+            self.ask_for_tree(group, &helpers);
             self.schedule(group);
         }
     }
@@ -187,10 +188,7 @@ impl Sequencer {
         if epoch != tree.epoch() || desk.under_way(now).is_some() {
             return Ok(());
         }
-        if desk.removals.are_overdue(now) {
-            let warrants = desk.removals.take();
-            self.depart(group, warrants);
-        }
+        self.log_overdue_removals(group);
         self.adopt_additions(group, tree)?;
         let desk = self.desk(group)?;
         match desk.next(tree, now) {
@@ -215,6 +213,16 @@ impl Sequencer {
             }
         }
         Ok(())
+    }
+
+    /// Halts the group for the removals that no member has committed in time.
+    pub(super) fn log_overdue_removals(&mut self, group: GroupId) {
+        let now = self.now.instant;
+        let Ok(desk) = self.desk(group) else { return };
+        if desk.removals.are_overdue(now) {
+            let warrants = desk.removals.take();
+            self.depart(group, warrants);
+        }
     }
 
     pub(super) fn set_alarm(&mut self, group: GroupId, at: Option<Instant>) {

@@ -70,6 +70,11 @@ impl State {
                     return Ok(Applied::Checkpoint);
                 }
             }
+            Action::RefreshFailed { group, checkpoint } => {
+                if let Some(group) = state.groups.get_mut(&group) {
+                    Arc::make_mut(group).checkpoints.note_failure(checkpoint, time_ms);
+                }
+            }
             Action::Enrol(bytes) => {
                 let certificate = Certificate::parse(bytes.clone())?;
                 let id = certificate.device();

@@ -11,6 +11,10 @@ const COMMITS: u32 = 512;
 const COMMIT_BYTES: u64 = 64 << 10;
 /// How much longer than the retention period a checkpoint can hold history back.
 const AGE_MS: u64 = 12 * 60 * 60 * 1000;
+/// A checkpoint is given up as lost after this many failures to read it, at least this far apart.
+/// They are counted rather than timed, so that a stopped cluster or a leap of time loses none.
+const LOST_AFTER_FAILURES: u8 = 12;
+const FAILURE_GAP_MS: u64 = 30 * 60 * 1000;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Mark {
@@ -29,6 +33,9 @@ pub(crate) struct Checkpoints {
     tree_bytes: u64,
     commits_since: u32,
     bytes_since: u64,
+    /// How often leaders have failed to refresh the newest, and when that last counted.
+    failures: u8,
+    failed_ms: u64,
 }
 
 impl Checkpoints {
@@ -37,7 +44,22 @@ impl Checkpoints {
         let mark = Mark { number, epoch, time_ms, used_ms: time_ms };
         self.marks.push(mark);
         (self.tree_bytes, self.commits_since, self.bytes_since) = (bytes as u64, 0, 0);
+        (self.failures, self.failed_ms) = (0, 0);
         mark
+    }
+
+    /// Notes that a leader could not read this checkpoint, or the commits since.
+    pub(crate) fn note_failure(&mut self, number: u64, time_ms: u64) {
+        if self.newest().is_some_and(|newest| newest.number == number)
+            && time_ms >= self.failed_ms.saturating_add(FAILURE_GAP_MS)
+        {
+            (self.failures, self.failed_ms) = (self.failures.saturating_add(1), time_ms);
+        }
+    }
+
+    /// Whether the tree must come from a member, so that no history is kept for its sake.
+    pub(crate) fn is_lost(&self) -> bool {
+        self.failures >= LOST_AFTER_FAILURES
     }
 
     /// Notes a commit that came without a checkpoint.
@@ -87,7 +109,7 @@ impl Checkpoints {
 
     /// History from this time on is still needed.
     pub(crate) fn pinned_ms(&self) -> u64 {
-        self.marks.first().map_or(u64::MAX, |first| first.time_ms)
+        self.marks.first().filter(|_| !self.is_lost()).map_or(u64::MAX, |first| first.time_ms)
     }
 
     fn age_ms(&self, time_ms: u64) -> u64 {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoints::Checkpoints;
 use crate::entry::Transition;
+use crate::history::EpochDigest;
 use crate::reseats::Reseats;
 
 /// A device's membership of a group.
@@ -39,6 +40,7 @@ pub(crate) struct Group {
     pub(crate) policy: Policy,
     pub(crate) departure: Departure,
     pub(crate) checkpoints: Checkpoints,
+    pub(crate) epoch_digest: EpochDigest,
     window: Window,
     reseats: Option<Box<Reseats>>,
     #[serde(serialize_with = "crate::format::sorted")]
@@ -61,6 +63,7 @@ impl Group {
             policy: policy.clone(),
             departure: Departure::default(),
             checkpoints,
+            epoch_digest: epoch_digest(record, transition),
             window: Window::new(creation.epoch),
             reseats: None,
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
@@ -114,6 +117,7 @@ impl Group {
     ) -> Result<(), Denial> {
         self.check_epoch(commit.epoch.wrapping_sub(1))?;
         self.seat(commit.committer)?;
+        self.epoch_digest = epoch_digest(record, transition);
         self.window.advance(record.time_ms, transition.closes_window);
         for device in &commit.removed {
             self.seats.remove(device);
@@ -225,6 +229,14 @@ impl Group {
         seats.sort_unstable_by_key(|(device, _)| *device);
         (self.departure, self.policy, self.checkpoints, self.reseats) = Default::default();
         seats
+    }
+}
+
+fn epoch_digest(record: &Record, transition: &Transition) -> EpochDigest {
+    EpochDigest {
+        record: record.number,
+        time_ms: record.time_ms,
+        state_hash: transition.state_hash,
     }
 }
 

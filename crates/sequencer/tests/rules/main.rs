@@ -6,6 +6,7 @@ mod dock;
 mod gate;
 mod history;
 mod limits;
+mod lost_trees;
 mod node;
 mod phone;
 mod removals;

@@ -61,6 +61,8 @@ const NODE: &[Metric<Report>] = &[
         |it| it.node.backlog_refusals),
     ("unsent_datagrams_total", "Datagrams that a link did not take.", |it| it.node.unsent_datagrams),
     ("stalls_total", "Times that the node fell out of touch, and kept its devices.", |it| it.node.stalls),
+    ("unreadable_trees_total", "Times that a group's members were asked for a tree that history had lost.",
+        |it| it.node.unreadable_trees),
     ("snapshots_total", "Snapshots saved.", |it| it.node.snapshots),
     ("archive_disk_faults_total", "Failures of the archive's disk.", |it| it.node.disk_faults),
     ("archive_unsettled_shards", "Shards whose history is not known to outlast any minority.",
