@@ -115,14 +115,15 @@ fn varint(number: u64) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use hawser_protocol::wire::{Ask, Message, Removal, Request, request::Kind};
+    use hawser_protocol::wire::{Ask, DeviceId, GroupId, Message, Removal, Request, request::Kind};
 
     use super::*;
 
     #[test]
     fn mutations_reach_nested_fields_and_mostly_still_decode() {
-        let removal = Removal { epoch: 7, targets: vec![<_>::default()], ..Removal::default() };
-        let request = Request::from(Ask { removals: vec![removal], ..Ask::default() });
+        let (group, asker) = (GroupId { high: 1, low: 2 }, DeviceId { high: 3, low: 4 });
+        let removal = Removal { asker, epoch: 7, targets: vec![asker], ..Removal::default() };
+        let request = Request::from(Ask { group, removals: vec![removal], ..Ask::default() });
         let (encoded, rng) = (request.encode_to_vec(), &mut Rng::with_seed(1));
         let mutants = (0..1000).filter_map(|_| Request::decode(&mutate(&encoded, rng)[..]).ok());
         let asks =
