@@ -8,11 +8,27 @@ pub const RETENTION_MS: u64 = 30 * DAY_MS;
 /// The largest frame, either way. A tree of [`TREE_BYTES`] fits in one.
 pub const FRAME_BYTES: usize = 15 << 20;
 
+/// The largest record. The gate takes none that would not fit in a frame.
+pub const RECORD_BYTES: usize = FRAME_BYTES - (1 << 10);
+
 /// The largest ciphertext of one message.
 pub const MESSAGE_BYTES: usize = 128 << 10;
 
 /// The largest Commit. Its record, which also lists whom it adds and removes, fits in a frame.
 pub const COMMIT_BYTES: usize = 12 << 20;
+
+/// The most authenticated data in a commit that removes nobody.
+pub const COMMIT_DATA_BYTES: usize = 1 << 10;
+
+/// The most warrants, by size, in one Turn or departure. Any one Removal fits, as an Ask is smaller.
+pub const WARRANT_BYTES: usize = 1 << 20;
+
+/// A Removal may name twice as many devices as it adds to those that are going, and this many more.
+/// That leaves room for those that others have removed while it was on its way.
+pub const SPARE_TARGETS: usize = PERSON_DEVICES;
+
+/// The most bytes in a group context's extensions. Every member's GroupInfo has room for them.
+pub const CONTEXT_BYTES: usize = GROUP_INFO_BYTES / 2;
 
 /// The largest GroupInfo.
 pub const GROUP_INFO_BYTES: usize = 64 << 10;
@@ -62,6 +78,9 @@ pub const STOCK_PACKAGES: usize = 100;
 
 /// The most proposals in a Propose.
 pub const DEVICE_PROPOSALS: usize = 256;
+
+/// The largest proposal. It has room for the largest key package.
+pub const PROPOSAL_BYTES: usize = KEY_PACKAGE_BYTES + 256;
 
 /// The most removals in an Ask.
 pub const ASK_REMOVALS: usize = 64;

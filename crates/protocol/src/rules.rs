@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use hawser_mls::wire::{LeafNode, LeafSource};
-use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit};
+use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal};
 
 use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
@@ -74,15 +74,20 @@ pub fn judge_proposal(
     group: &PublicGroup,
     proposal: &[u8],
     time_ms: u64,
-) -> Result<(), Denial> {
+) -> Result<ValidatedProposal, Denial> {
     let proposal = group.validate_proposal(proposal, unix_time(time_ms), trust)?;
     match &proposal.change {
-        hawser_mls::Change::Update(_) => Ok(()),
+        hawser_mls::Change::Update(_) => {}
         hawser_mls::Change::Add(_, package) => {
-            check_addition(&Policy::of(group.extensions())?, &proposal.proposer, &package.leaf_node)
+            check_addition(
+                &Policy::of(group.extensions())?,
+                &proposal.proposer,
+                &package.leaf_node,
+            )?;
         }
-        _ => Err(Reason::Invalid.because("only updates and additions are folded in")),
+        _ => return Err(Reason::Invalid.because("only updates and additions are folded in")),
     }
+    Ok(proposal)
 }
 
 /// Checks that warrants cover every member that the relay says is going. A Turn's holder must, even

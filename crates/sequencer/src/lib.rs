@@ -23,8 +23,10 @@ mod job;
 mod layout;
 mod origin;
 mod output;
+mod owner;
 mod paged_map;
 mod reseats;
+mod room;
 mod sequencer;
 #[cfg(feature = "sim")]
 pub mod sim;

@@ -103,9 +103,11 @@ impl Group {
         let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         agenda.remove.extend(member.revoked(cx));
         if let Some(turn) = turn {
+            let empty = Agenda::default();
+            let own = if turn.removals_only { &empty } else { &agenda };
             let answer = match turn.reseat.is_empty() {
                 _ if !self.is_warranted(&turn.remove, &turn.warrants, cx) => Err(Pass::Unwarranted),
-                true => member.commit(&self.name, &agenda, &turn, &mut self.offers, cx),
+                true => member.commit(&self.name, own, &turn, &mut self.offers, cx),
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
                 false => member.reseat(&self.name, &turn, &mut self.offers, cx),
             };
@@ -123,7 +125,7 @@ impl Group {
                     return self.answer_without(devices, cx);
                 }
                 Err(Pass::Failed(denial)) => {
-                    let carried = agenda.wishes;
+                    let carried = own.wishes.clone();
                     pass(cx);
                     self.strike(&carried, &denial, cx);
                     return self.advance(cx);

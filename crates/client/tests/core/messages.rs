@@ -199,7 +199,8 @@ fn catching_up_writes_once_for_many_records_and_reports_progress() {
     for n in 0..500 {
         world.wish(n % 2, group, Wish::Rotate);
         world.send(n % 2, group, "news");
-        world.run(100);
+        // Each person may commit twice a second.
+        world.run(250);
     }
     let (writes, shown) = (world.phones[2].writes, world.phones[2].shown.len());
     world.verify(group);

@@ -13,7 +13,9 @@ use hawser_protocol::wire::{Addition, Newcomer};
 
 use super::moves::{Move, Task};
 use super::search::Search;
+use crate::grant::ForeignAdd;
 use crate::origin::Origin;
+use crate::room::Room;
 
 /// How long an asker has to claim the key package and ask for a turn.
 const GRACE: Duration = Duration::from_secs(1);
@@ -45,7 +47,7 @@ enum Stage {
     Asked(Instant),
     Fetching,
     /// With its key package.
-    Ready(Bytes),
+    Ready(Bytes, ForeignAdd),
 }
 
 impl Additions {
@@ -81,15 +83,15 @@ impl Additions {
                     *stage = Stage::Fetching;
                     abandoned.push(addition.clone());
                 }
-                Stage::Fetching | Stage::Ready(_) => {}
+                Stage::Fetching | Stage::Ready(..) => {}
             }
         }
         abandoned
     }
 
-    pub(crate) fn supply(&mut self, addition: &Addition, key_package: Bytes) {
+    pub(crate) fn supply(&mut self, addition: &Addition, key_package: Bytes, add: ForeignAdd) {
         if let Some(kept) = self.kept.iter_mut().find(|it| it.addition == *addition) {
-            kept.stage = Stage::Ready(key_package);
+            kept.stage = Stage::Ready(key_package, add);
             self.search = Search::default();
         }
     }
@@ -126,22 +128,34 @@ impl Additions {
     ///
     /// One may be why a turn came to nothing. So for the rest of that epoch they get only turns of
     /// their own, and hold up no removal.
-    pub(super) fn hand(&mut self, task: Task, suit: impl Fn(&Addition) -> bool) -> Vec<Newcomer> {
-        let mut newcomers = Vec::new();
+    pub(super) fn hand(
+        &mut self,
+        task: Task,
+        suit: impl Fn(&Addition) -> bool,
+        room: &mut Room,
+    ) -> (Vec<Newcomer>, Vec<ForeignAdd>) {
+        let (mut newcomers, mut adds) = (Vec::new(), Vec::new());
         if self.handed && task != Task::Add {
-            return newcomers;
+            return (newcomers, adds);
         }
         for Kept { addition, stage, turns, .. } in &mut self.kept {
-            if let Stage::Ready(key_package) = stage
+            if let Stage::Ready(key_package, add) = stage
                 && suit(addition)
             {
                 *turns += 1;
-                let (addition, key_package) = (addition.clone(), key_package.clone());
-                newcomers.push(Newcomer { addition, key_package });
+                if room.reserve(std::slice::from_ref(add)) {
+                    let (addition, key_package) = (addition.clone(), key_package.clone());
+                    newcomers.push(Newcomer { addition, key_package });
+                    adds.push(add.clone());
+                }
             }
         }
         self.handed |= !newcomers.is_empty();
-        newcomers
+        (newcomers, adds)
+    }
+
+    pub(super) fn forget_asker(&mut self, asker: DeviceId) {
+        self.kept.retain(|it| it.addition.asker != asker);
     }
 
     /// Drops those whose devices have been revoked, as no commit may add them.
@@ -164,6 +178,6 @@ impl Additions {
     }
 
     fn ready(&self) -> impl Iterator<Item = &Addition> {
-        self.kept.iter().filter(|it| matches!(it.stage, Stage::Ready(_))).map(|it| &it.addition)
+        self.kept.iter().filter(|it| matches!(it.stage, Stage::Ready(..))).map(|it| &it.addition)
     }
 }

@@ -1,13 +1,15 @@
-//! Devices that were given a turn and made nothing of it.
+//! People who were given a turn and made nothing of it, or sent a proposal that was refused.
 //!
 //! The leader cannot tell a slow phone from a vanished or a spiteful one, so it treats them alike.
-//! For a while such a device gets only turns that nobody else wants, which makes hogging cost the
-//! group one lease. Its next proper turn is longer, so that a slow phone gets through in the end.
+//! For a while all the devices of such a person get only turns that nobody else wants, which makes
+//! hogging cost the group one lease however many devices take part. The person's next proper turn
+//! is longer, so that a slow phone gets through in the end.
 
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use hawser_protocol::DeviceId;
+
+use crate::owner::Owner;
 
 /// The time on the bench after one wasted turn, after two, and after any more.
 const SPELLS: [Duration; 3] =
@@ -20,14 +22,14 @@ const MEMORY: Duration = Duration::from_secs(120);
 #[derive(Default)]
 pub(super) struct Bench {
     /// How many turns in a row each has wasted, and when its spell ends.
-    spells: HashMap<DeviceId, (usize, Instant)>,
+    spells: HashMap<Owner, (usize, Instant)>,
 }
 
 impl Bench {
-    /// The device has wasted a turn.
-    pub(super) fn send(&mut self, device: DeviceId, now: Instant) {
+    /// The person has wasted a turn.
+    pub(super) fn send(&mut self, owner: Owner, now: Instant) {
         self.spells.retain(|_, (_, until)| now < *until + MEMORY);
-        let (wasted, until) = self.spells.entry(device).or_insert((0, now));
+        let (wasted, until) = self.spells.entry(owner).or_insert((0, now));
         // A turn that nobody else wanted has cost nobody anything.
         if *until <= now {
             *until = now + SPELLS[(*wasted).min(SPELLS.len() - 1)];
@@ -35,17 +37,17 @@ impl Bench {
         }
     }
 
-    /// The device has used a turn well.
-    pub(super) fn pardon(&mut self, device: DeviceId) {
-        self.spells.remove(&device);
+    /// The person has used a turn well.
+    pub(super) fn pardon(&mut self, owner: Owner) {
+        self.spells.remove(&owner);
     }
 
-    pub(super) fn holds(&self, device: DeviceId, now: Instant) -> bool {
-        self.spells.get(&device).is_some_and(|(_, until)| now < *until)
+    pub(super) fn holds(&self, owner: Owner, now: Instant) -> bool {
+        self.spells.get(&owner).is_some_and(|(_, until)| now < *until)
     }
 
-    /// How many times the usual lease this device's next should be.
-    pub(super) fn stretch(&self, device: DeviceId) -> u32 {
-        self.spells.get(&device).map_or(1, |(wasted, _)| STRETCH.min(1 << (*wasted).min(8)))
+    /// How many times the usual lease this person's next should be.
+    pub(super) fn stretch(&self, owner: Owner) -> u32 {
+        self.spells.get(&owner).map_or(1, |(wasted, _)| STRETCH.min(1 << (*wasted).min(8)))
     }
 }

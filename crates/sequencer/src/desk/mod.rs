@@ -1,8 +1,10 @@
 //! A leader's own state for one group. None of it is replicated: losing it costs a retry.
 
 mod additions;
+mod attempts;
 mod bench;
 mod moves;
+mod pacing;
 mod queue;
 mod recovery;
 mod removals;
@@ -15,21 +17,25 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_protocol::limits::PERSON_DEVICES;
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{Addition, Certificate, Reason, Turn};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{Addition, Certificate, Reason, Removal, Turn};
+use hawser_protocol::{Denial, DeviceId, GroupId, planted};
 
 use self::additions::Additions;
 pub(crate) use self::moves::{Move, Task};
+use self::pacing::Pacing;
 use self::queue::CROWD;
 use self::recovery::Recovery;
 use self::removals::Removals;
-pub(crate) use self::removals::check_removal;
+pub(crate) use self::removals::{check_removal, check_targets, split};
 use self::repair::Repair;
 pub(crate) use self::tree_search::TreeSearch;
-use self::turns::Turns;
+use self::turns::{Demand, Turns};
 use crate::grant::Grant;
 use crate::origin::{Now, Origin};
+use crate::owner::{Candidate, Owner};
+use crate::room::Room;
 use crate::state::{Group, State};
 use crate::trees::Tree;
 
@@ -40,6 +46,8 @@ const LEASE_PER_OPERATION: Duration = Duration::from_micros(200);
 const RESEAT_OPERATIONS: usize = 8;
 /// The most key packages, by size, in one reseat. Members beyond that rejoin by themselves.
 const RESEAT_BYTES: usize = 8 << 20;
+/// How long a removal waits for a reseat that too few have asked for to be believed.
+const DOUBTFUL_RESEAT: Duration = Duration::from_secs(1);
 /// How many of each node's online members are remembered as able to commit a removal.
 const VOLUNTEERS: usize = 3;
 
@@ -53,6 +61,11 @@ pub(crate) struct Desk {
     pub(crate) recovery: Recovery,
     /// Set while the current tree cannot be loaded.
     pub(crate) tree_search: Option<TreeSearch>,
+    pacing: Pacing,
+    /// A suspended member that is online, to commit a departure if nobody else does.
+    standby: Option<Origin>,
+    /// Whether the last commit removed nobody although a removal was waiting.
+    overtaken: bool,
     /// The epoch that is proposed, but not yet committed.
     pub(crate) proposed: Option<Proposed>,
     /// When the desk is next to be looked at.
@@ -65,6 +78,7 @@ pub(crate) struct Proposed {
     pub(crate) tree: Arc<Tree>,
     /// What its commit does. A group's first epoch has none.
     pub(crate) change: Option<Change>,
+    pub(crate) grant: Grant,
     /// The commit's size, if it is only a repair.
     pub(crate) repair_bytes: Option<usize>,
 }
@@ -80,51 +94,115 @@ impl Desk {
             additions: Additions::default(),
             repair,
             tree_search: None,
+            pacing: Pacing::new(now),
+            standby: None,
+            overtaken: false,
             proposed: None,
             alarm: None,
             departed: None,
         }
     }
 
+    /// Whether any member's removal is waiting, or has been logged as a departure.
+    fn is_removing(&self) -> bool {
+        !self.removals.is_empty() || self.tip.is_halted()
+    }
+
     /// The wait for what is under way, if anything is.
     pub(crate) fn under_way(&self, now: Instant) -> Option<Move> {
-        let urgent = !self.removals.is_empty() || !self.tip.departure.devices.is_empty();
-        self.turns.under_way(urgent, now)
+        let wait = self.turns.under_way(self.is_removing(), now)?;
+        let doubtful = self.is_removing() && !self.recovery.has_quorum(self.tip.member_count());
+        match self.turns.reseating_since().filter(|_| doubtful).map(|at| at + DOUBTFUL_RESEAT) {
+            Some(until) if now >= until => None,
+            until => Some(wait.waking_by(until)),
+        }
     }
 
     /// What to start, when nothing is under way: removals first, then other changes, then abandoned
     /// additions, then repair, and last whatever a device on the bench wants.
-    pub(crate) fn next(&mut self, tree: &Tree, now: Instant) -> Move {
+    pub(crate) fn next(&mut self, tree: &Tree, state: &State, time: Now) -> Move {
+        let now = time.instant;
         if self.tip.departure.devices.len() == tree.public.member_count() {
             // Everyone has left, so the group is over.
             return Move::Wait(None);
         }
-        if let Some(rejoiner) = self.recovery.take_due() {
+        let is_staying = |it: &Origin| !self.removals.is_going(it.device, &self.tip);
+        if let Some(rejoiner) = self.recovery.take_due().filter(is_staying) {
             return Move::Invite(rejoiner, Task::Reseat);
         }
-        let going = self.removals.targets(&self.tip);
-        if let Some(next) = self.turns.next(&going, self.removals.since(), tree, now) {
+        self.turns.expire(now);
+        let (removing, paused_until) = (self.is_removing(), self.pacing.paused_until(now));
+        if !removing && paused_until.is_some() {
+            return Move::Wait(paused_until);
+        }
+        let unanswered = self.removals.is_unanswered(now);
+        let demand = Demand {
+            removing,
+            is_going: &|device| self.removals.is_going(device, &self.tip),
+            is_asker: &|device| self.removals.is_asker(device),
+            asked_at: self.removals.since(),
+            halted: self.tip.is_halted(),
+            // A second commit goes before a removal only if nobody seems able to commit that.
+            may_rejoin: paused_until.is_none() && (!removing || !self.overtaken || unanswered),
+        };
+        if let Some(next) = self.turns.next(&demand, tree, now) {
             return next;
         }
-        let next = match going.is_empty() {
-            true => self.chore(tree, now),
-            false => self.removals.search(now),
+        let spare = self.turns.spare(&demand, now);
+        let next = if removing { self.removals.search(now) } else { self.chore(tree, state, time) };
+        let Move::Wait(_) = next else { return next };
+        let standby = || {
+            let standby = self.standby.take_if(|_| unanswered && self.tip.is_halted())?;
+            (!self.tip.is_departing(standby.device)).then_some(Move::Invite(standby, Task::Change))
         };
-        match next {
-            Move::Wait(_) => {
-                self.turns.spare(!going.is_empty()).unwrap_or(next.waking_by(self.additions.due()))
-            }
-            _ => next,
-        }
+        let wait = next.waking_by(self.additions.due()).waking_by(paused_until);
+        spare.or_else(standby).unwrap_or(wait)
     }
 
     /// What can be done for a group in which nobody is waiting to commit.
-    fn chore(&mut self, tree: &Tree, now: Instant) -> Move {
-        let reliable = |device| !self.turns.is_benched(device, now);
-        let able = |device, it: &Addition| reliable(device) && can_add(device, it, &self.tip, tree);
+    fn chore(&mut self, tree: &Tree, state: &State, time: Now) -> Move {
+        let (now, suspended) = (time.instant, self.suspended(state, time.wall_ms));
+        let reliable = |device| {
+            let owner = Owner::of(state, device);
+            !self.turns.is_benched(owner, now)
+                && !suspended.contains(&owner)
+                && self.pacing.wait(owner, now).is_none()
+        };
+        let able = |device, it: &Addition| can_add(device, it, &self.tip, tree) && reliable(device);
         match self.additions.next(able, now) {
             Move::Wait(until) => self.repair.next(tree, reliable, now).waking_by(until),
             next => next,
+        }
+    }
+
+    /// Keeps a removal that has been checked, unless it is out of proportion to what it does.
+    pub(crate) fn take_removal(
+        &mut self,
+        removal: Removal,
+        state: &State,
+        now: Instant,
+    ) -> Result<(), Denial> {
+        let asker = Owner::of(state, removal.asker);
+        let is_own = are_owned_by(asker, &Vec::from_iter(self.tip.targets(&removal)), state);
+        self.removals.add(removal, &self.tip, now)?;
+        // Anyone may add and remove devices of their own. The debt keeps them from adding more.
+        if is_own {
+            self.pacing.charge_person(asker, true, now);
+        }
+        self.dismiss_the_going();
+        Ok(())
+    }
+
+    /// A device that is to be removed does not hold that up with a turn of its own.
+    pub(crate) fn dismiss_the_going(&mut self) {
+        self.turns.dismiss(|member| self.removals.is_going(member.device(), &self.tip));
+    }
+
+    /// Notes that a member is online, and could commit a removal.
+    pub(crate) fn volunteer(&mut self, member: Candidate, state: &State, time_ms: u64) {
+        match self.suspended(state, time_ms).contains(&member.owner) {
+            true => self.standby = Some(member.origin),
+            false => self.turns.volunteer(member),
         }
     }
 
@@ -137,24 +215,38 @@ impl Desk {
     pub(crate) fn invite(
         &mut self,
         group: GroupId,
-        holder: DeviceId,
+        origin: Origin,
         task: Task,
         tree: &Tree,
         state: &State,
-        now: Instant,
+        now: Now,
     ) -> Turn {
+        let (member, holder) = (Candidate::new(state, origin), origin.device);
         let mut turn = Turn { group, epoch: self.tip.epoch(), ..Turn::default() };
+        let mut grant = Grant { invited: true, optional: task == Task::Add, ..Grant::default() };
         match task {
             Task::Change | Task::Add | Task::Own => {
-                // Those that are kept back count as left out, or such a holder could starve a crowd.
-                let proposals = self.turns.hand_proposals(holder);
-                if task != Task::Own {
-                    let suit = |it: &Addition| can_add(holder, it, &self.tip, tree);
-                    turn.newcomers = self.additions.hand(task, suit);
-                    turn.proposals = proposals;
+                let batch = self.removals.batch(&self.tip);
+                if !batch.devices.is_empty() {
+                    let is_retry = self.turns.attempts().count() > 0;
+                    grant.restricted = self.check_may_commit(member.owner, state, now).is_err();
+                    turn.removals_only = grant.restricted
+                        || batch.is_partial
+                        || (is_retry && !planted("unchecked_proposal"));
                 }
-                turn.remove = self.removals.targets(&self.tip);
-                turn.warrants = self.removals.warrants(&self.tip);
+                (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
+                if !turn.removals_only {
+                    // Those that are kept back count as left out, or such a holder could starve a crowd.
+                    let room = &mut Room::new(&tree.public);
+                    let (proposals, proposed) = self.turns.hand_proposals(holder, room);
+                    if task != Task::Own {
+                        let suit = |it: &Addition| can_add(holder, it, &self.tip, tree);
+                        (turn.newcomers, grant.foreign_adds) =
+                            self.additions.hand(task, suit, room);
+                        turn.proposals = proposals;
+                        grant.foreign_adds.extend(proposed);
+                    }
+                }
             }
             Task::Rejoin => {
                 turn.group_info = tree.start.group_info.clone();
@@ -167,11 +259,10 @@ impl Desk {
         let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count())
             + RESEAT_OPERATIONS * turn.reseat.len();
         let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
-        let (remove, reseat) = (turn.remove.clone(), task == Task::Reseat);
-        let packages = turn.reseat.clone();
-        let grant =
-            Grant { remove, repair: turn.repair, reseat, packages, optional: task == Task::Add };
-        turn.lease_ms = self.turns.lease(holder, grant, usual, now).as_millis() as u32;
+        (grant.remove, grant.removals_only) = (turn.remove.clone(), turn.removals_only);
+        (grant.repair, grant.reseat) = (turn.repair, task == Task::Reseat);
+        grant.packages = turn.reseat.clone();
+        turn.lease_ms = self.turns.lease(member, grant, usual, now.instant).as_millis() as u32;
         turn
     }
 
@@ -189,30 +280,100 @@ impl Desk {
     }
 
     /// Takes one node's sample of online members.
-    pub(crate) fn note_present(&mut self, present: &[Origin], now: Instant) {
+    pub(crate) fn note_present(&mut self, present: &[Origin], state: &State, now: Now) {
         self.repair.note_present(present);
-        let going = self.removals.targets(&self.tip);
-        if !going.is_empty() {
-            let staying = present.iter().filter(|origin| {
-                self.tip.seat(origin.device).is_ok() && going.binary_search(&origin.device).is_err()
-            });
-            // Links that are dead, and always named first, must not keep out the living.
-            let mut staying: Vec<Origin> = staying.copied().collect();
-            staying.sort_by_key(|origin| self.turns.is_benched(origin.device, now));
-            staying.into_iter().take(VOLUNTEERS).for_each(|origin| self.turns.volunteer(origin));
+        if !self.is_removing() {
+            return;
+        }
+        let staying = present.iter().filter(|origin| {
+            self.tip.seat(origin.device).is_ok()
+                && !self.removals.is_going(origin.device, &self.tip)
+        });
+        let mut staying: Vec<_> = staying.map(|origin| Candidate::new(state, *origin)).collect();
+        // Links that are dead, and always named first, must not keep out the living.
+        let suspended = self.suspended(state, now.wall_ms);
+        staying.sort_by_key(|it| {
+            (suspended.contains(&it.owner), self.turns.suspicion(*it, now.instant))
+        });
+        for member in staying.into_iter().take(VOLUNTEERS) {
+            self.volunteer(member, state, now.wall_ms);
         }
     }
 
-    /// Refuses a device whose last commit many members could not read.
-    pub(crate) fn check_may_commit(&self, device: DeviceId, time_ms: u64) -> Result<(), Denial> {
-        match self.recovery.is_suspended(device, time_ms) {
-            true => Err(Reason::Overloaded.because("members could not read this device's commit")),
-            false => Ok(()),
+    /// The people who may not commit at this time. There are rarely any.
+    fn suspended(&self, state: &State, time_ms: u64) -> Vec<Owner> {
+        self.recovery.suspended(time_ms).map(|device| Owner::of(state, device)).collect()
+    }
+
+    /// Refuses a person who is suspended, or over the rate limit.
+    pub(crate) fn check_may_commit(
+        &self,
+        owner: Owner,
+        state: &State,
+        now: Now,
+    ) -> Result<(), Denial> {
+        if self.suspended(state, now.wall_ms).contains(&owner) {
+            return Err(Reason::Overloaded.because("this person's commits are suspended"));
+        }
+        match self.pacing.wait(owner, now.instant).map(|wait| wait.as_millis() + 1) {
+            Some(wait_ms) => Err(Reason::Overloaded
+                .because(format!("this person changes the group too often; wait {wait_ms} ms"))),
+            None => Ok(()),
+        }
+    }
+
+    /// A commit has come. Returns what it must do, if it may be the next.
+    pub(crate) fn offer(
+        &mut self,
+        origin: Origin,
+        state: &State,
+        now: Now,
+    ) -> Result<Grant, Denial> {
+        let member = Candidate::new(state, origin);
+        if self.turns.grant(origin.device).is_none() {
+            self.check_may_commit(member.owner, state, now)?;
+        }
+        let quiet = self.removals.is_empty()
+            && (self.tip.is_halted() || self.pacing.paused_until(now.instant).is_none());
+        let queued = || Reason::Queued.because("others are committing; wait for a turn");
+        self.turns.offer(member, quiet, now.instant).ok_or_else(queued)
+    }
+
+    /// A commit was refused. That costs the `culprits`, whose additions it was given, if there are
+    /// any. Otherwise it costs its sender, unless a departure came after the turn began.
+    pub(crate) fn refused(
+        &mut self,
+        origin: Origin,
+        grant: &Grant,
+        denial: &Denial,
+        culprits: &[DeviceId],
+        state: &State,
+        now: Now,
+    ) {
+        for culprit in culprits {
+            self.turns.blame(*culprit, Owner::of(state, *culprit), now.instant);
+            self.additions.forget_asker(*culprit);
+        }
+        let is_news = |device| grant.remove.binary_search(device).is_err();
+        let overtaken = denial.reason == Reason::Halted
+            && grant.invited
+            && !grant.removals_only
+            && self.tip.departure.devices.iter().any(is_news);
+        let committer = Candidate::new(state, origin);
+        if culprits.is_empty() && !overtaken {
+            return self.turns.refused(committer, denial, now.instant);
+        }
+        self.turns.excused(committer);
+        if self.is_removing() {
+            self.volunteer(committer, state, now.wall_ms);
         }
     }
 
     /// Checks what only the leader knows: that a valid commit is also the one that is due.
     pub(crate) fn check(&self, change: &Change, grant: &Grant) -> Result<(), Denial> {
+        if self.tip.is_departing(change.committer) {
+            return Err(Reason::NotAMember.because("this device is leaving the group"));
+        }
         let removes = |device: &DeviceId| change.removed.binary_search(device).is_ok();
         if !grant.remove.iter().all(removes) {
             return Err(Reason::Invalid.because("the commit leaves out a removal of its turn"));
@@ -221,8 +382,20 @@ impl Desk {
         if reseats && !grant.reseat {
             return Err(Reason::Forbidden.because("members are reseated only by invitation"));
         }
+        let only_removes = change.added.is_empty() && change.policy.is_none();
+        if grant.restricted && !only_removes {
+            return Err(Reason::Overloaded.because("this person may commit only removals for now"));
+        }
         if !change.rejoin && !reseats && !self.tip.departure.devices.iter().all(removes) {
-            return Err(Reason::Halted.because("the commit leaves out a departure"));
+            // Departures can come faster than turns, or be too many for one. A commit may leave
+            // some for the next if it makes progress, and their warrants will still be good.
+            let orphaned = |it: &Removal| {
+                removes(&it.asker) && !self.tip.targets(it).all(|device| removes(&device))
+            };
+            let orphans = self.tip.departure.warrants.removals.iter().any(orphaned);
+            if grant.remove.is_empty() || !only_removes || orphans {
+                return Err(Reason::Halted.because("the commit leaves out a departure"));
+            }
         }
         for (device, signed_at) in &change.warranted {
             if self.tip.seat(*device)?.epoch > *signed_at {
@@ -235,16 +408,27 @@ impl Desk {
     /// The proposed epoch is committed. Returns its tree.
     pub(crate) fn committed(&mut self, state: &State, now: Now) -> Option<Arc<Tree>> {
         let Now { instant: now, wall_ms } = now;
-        let Proposed { tree, change, repair_bytes } = self.proposed.take()?;
+        let Proposed { tree, change, grant, repair_bytes } = self.proposed.take()?;
         self.removals.prune(&self.tip, state);
+        self.standby = None;
         if let Some(change) = &change {
             self.additions.prune(change);
             self.recovery.committed(change, &self.tip, tree.public.member_count(), wall_ms);
+            self.charge(change, &grant, state, now);
+            self.overtaken = change.removed.is_empty() && self.is_removing();
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
+        let suspended = self.suspended(state, wall_ms);
+        // Those who may not commit lose their places, and are told why when they ask again.
+        let still_waits = |member: Candidate| {
+            served.binary_search(&member.device()).is_err()
+                && self.tip.seat(member.device()).is_ok()
+                && !suspended.contains(&member.owner)
+                && self.pacing.wait(member.owner, now).is_none()
+        };
         self.turns.committed(
-            change.as_ref().map(|change| change.committer),
-            |device| served.binary_search(&device).is_err() && self.tip.seat(device).is_ok(),
+            change.as_ref().map(|change| Owner::of(state, change.committer)),
+            still_waits,
             |device| self.removals.is_asker(device),
             now,
         );
@@ -257,7 +441,8 @@ impl Desk {
         if change.as_ref().map_or(0, touched) >= CROWD {
             self.repair.note_damage(now);
         }
-        if change.is_some_and(|change| change.closes_window) {
+        // A removal that a rejoin or a policy has overtaken has already waited once.
+        if change.is_some_and(|change| change.closes_window) && !self.overtaken {
             self.turns.space(now);
         }
         match repair_bytes {
@@ -266,6 +451,30 @@ impl Desk {
         }
         Some(tree)
     }
+
+    /// Charges a commit to the rate limits. Its author pays only for what it chose to do.
+    fn charge(&mut self, change: &Change, grant: &Grant, state: &State, now: Instant) {
+        if !change.reseated.is_empty() {
+            return;
+        }
+        let (owner, for_removals) = (Owner::of(state, change.committer), !grant.remove.is_empty());
+        if !for_removals {
+            self.pacing.charge_group(change.closes_window, now);
+        }
+        let closes = change.rejoin
+            || change.policy.is_some()
+            || (!for_removals && are_owned_by(owner, &change.removed, state));
+        let is_chore = for_removals || grant.repair || grant.optional;
+        if closes || !is_chore || change.added.len() > grant.foreign_adds.len() {
+            self.pacing.charge_person(owner, closes, now);
+        }
+    }
+}
+
+/// Whether there are any devices, and all are this person's.
+fn are_owned_by(owner: Owner, devices: &[DeviceId], state: &State) -> bool {
+    (1..=PERSON_DEVICES).contains(&devices.len())
+        && devices.iter().all(|device| Owner::of(state, *device) == owner)
 }
 
 /// Whether a member can make another's addition: it may add others, and has had its seat since.

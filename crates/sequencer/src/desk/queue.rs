@@ -4,10 +4,14 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::DeviceId;
-use hawser_protocol::wire::Need;
+use foldhash::HashSet;
+use hawser_protocol::wire::{Need, Reason};
+use hawser_protocol::{Denial, DeviceId};
 
+use crate::grant::ForeignAdd;
 use crate::origin::Origin;
+use crate::owner::{Candidate, Owner};
+use crate::room::Room;
 
 /// Folding blanks the tree while turns mend it, so fewer than this take turns.
 pub(super) const CROWD: usize = 6;
@@ -15,13 +19,15 @@ pub(super) const CROWD: usize = 6;
 /// bounds. That is of the crowd at its largest, or the folds would shrink as their paths grow dearer.
 const FOLDED_DEVICES: RangeInclusive<usize> = 100..=400;
 const FOLDED_BYTES: usize = 2 << 20;
+/// One person's share of that. A device that wants more commits it in a turn of its own.
+const PERSON_BYTES: usize = FOLDED_BYTES / 8;
 /// Each fold costs every member a dear path, so a crowd is left to gather for this long, or until
 /// nobody has joined it for a moment.
 const GATHERING: Duration = Duration::from_millis(1000);
 const LULL: Duration = Duration::from_millis(100);
 
 pub(super) struct Waiter {
-    pub(super) origin: Origin,
+    pub(super) member: Candidate,
     pub(super) need: Need,
     pub(super) since: Instant,
     part: Part,
@@ -30,14 +36,22 @@ pub(super) struct Waiter {
 }
 
 /// A waiter's part in this epoch's collection.
-#[derive(Default, PartialEq, Eq)]
+#[derive(Default)]
 enum Part {
     #[default]
     None,
     Invited,
-    Proposed(Vec<Bytes>),
+    Proposed(Validated),
     /// Its proposals have been given to a holder.
-    Handed(Vec<Bytes>),
+    Handed(Validated),
+}
+
+/// One device's proposals, which the leader has validated.
+#[derive(Default)]
+struct Validated {
+    proposals: Vec<Bytes>,
+    adds: Vec<ForeignAdd>,
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -50,15 +64,15 @@ pub(super) struct Queue {
 
 impl Queue {
     /// Notes what a device needs. It keeps its place if it has one.
-    pub(super) fn ask(&mut self, origin: Origin, need: Need, now: Instant) {
-        match (self.waiter(origin.device), need) {
-            (_, Need::Nothing) => self.retain(|device| device != origin.device),
+    pub(super) fn ask(&mut self, member: Candidate, need: Need, now: Instant) {
+        match (self.waiter(member.device()), need) {
+            (_, Need::Nothing) => self.retain(|other| other.device() != member.device()),
             // Its proposals were left out, so it is still owed a turn of its own.
-            (Some(waiter), Need::Proposal) if waiter.need == Need::Turn => waiter.origin = origin,
-            (Some(waiter), _) => (waiter.origin, waiter.need) = (origin, need),
+            (Some(waiter), Need::Proposal) if waiter.need == Need::Turn => waiter.member = member,
+            (Some(waiter), _) => (waiter.member, waiter.need) = (member, need),
             (None, _) => {
                 self.waiters.push(Waiter {
-                    origin,
+                    member,
                     need,
                     since: now,
                     part: Part::None,
@@ -68,20 +82,39 @@ impl Queue {
         }
     }
 
-    /// Notes a device's proposals for the current epoch.
-    pub(super) fn propose(&mut self, origin: Origin, proposals: Vec<Bytes>, now: Instant) {
-        self.ask(origin, if proposals.is_empty() { Need::Nothing } else { Need::Proposal }, now);
-        if let Some(waiter) = self.waiter(origin.device) {
-            waiter.part = Part::Proposed(proposals);
+    /// Keeps a device's valid proposals for the current epoch, if they fit its owner's share.
+    pub(super) fn propose(
+        &mut self,
+        author: Candidate,
+        proposals: Vec<Bytes>,
+        adds: Vec<ForeignAdd>,
+        now: Instant,
+    ) -> Result<(), Denial> {
+        let bytes: usize = proposals.iter().map(Bytes::len).sum();
+        let siblings = (self.waiters.iter())
+            .filter(|it| it.member.owner == author.owner && it.member.device() != author.device());
+        let fits = bytes + siblings.map(Waiter::proposed_bytes).sum::<usize>() <= PERSON_BYTES;
+        self.ask(author, if fits { Need::Proposal } else { Need::Turn }, now);
+        if let Some(waiter) = self.waiter(author.device()) {
+            let validated = fits.then_some(Validated { proposals, adds, bytes });
+            waiter.part = validated.map_or(Part::None, Part::Proposed);
         }
+        let denial = || Reason::Queued.because("these are too large to fold in; wait for a turn");
+        fits.then_some(()).ok_or_else(denial)
+    }
+
+    /// Moves a person's devices to the back, so that people take turns and not devices.
+    pub(super) fn send_back(&mut self, owner: Owner, now: Instant) {
+        let own: Vec<_> = self.waiters.extract_if(.., |it| it.member.owner == owner).collect();
+        self.waiters.extend(own.into_iter().map(|waiter| Waiter { since: now, ..waiter }));
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Waiter> + Clone {
         self.waiters.iter()
     }
 
-    pub(super) fn retain(&mut self, stays: impl Fn(DeviceId) -> bool) {
-        self.waiters.retain(|waiter| stays(waiter.origin.device));
+    pub(super) fn retain(&mut self, stays: impl Fn(Candidate) -> bool) {
+        self.waiters.retain(|waiter| stays(waiter.member));
     }
 
     pub(super) fn has_crowd(&self) -> bool {
@@ -103,8 +136,8 @@ impl Queue {
     pub(super) fn invite_crowd(&mut self, leaf: impl Fn(DeviceId) -> u32) -> Vec<Origin> {
         let mut crowd: Vec<_> =
             self.waiters.iter_mut().filter(|waiter| waiter.is_foldable()).collect();
-        let first = crowd.first().map_or(0, |waiter| leaf(waiter.origin.device));
-        let level = |waiter: &Waiter| (leaf(waiter.origin.device) ^ first).checked_ilog2();
+        let first = crowd.first().map_or(0, |waiter| leaf(waiter.member.device()));
+        let level = |waiter: &Waiter| (leaf(waiter.member.device()) ^ first).checked_ilog2();
         crowd.sort_by_cached_key(|waiter| level(waiter));
         self.peak = self.peak.max(crowd.len());
         let most = (self.peak / 3).clamp(*FOLDED_DEVICES.start(), *FOLDED_DEVICES.end());
@@ -114,35 +147,53 @@ impl Queue {
         }
         let invited = crowd.into_iter().map(|waiter| {
             waiter.part = Part::Invited;
-            waiter.origin
+            waiter.member.origin
         });
         invited.collect()
     }
 
     /// How many of the invited have not answered.
     pub(super) fn silent(&self) -> usize {
-        self.waiters.iter().filter(|waiter| waiter.part == Part::Invited).count()
+        self.waiters.iter().filter(|waiter| matches!(waiter.part, Part::Invited)).count()
     }
 
     /// Those that are only slow will ask again.
     pub(super) fn drop_silent(&mut self) {
-        self.waiters.retain(|waiter| waiter.part != Part::Invited);
+        self.waiters.retain(|waiter| !matches!(waiter.part, Part::Invited));
     }
 
-    /// The others' proposals, for this device to fold in.
-    pub(super) fn hand_proposals(&mut self, holder: DeviceId) -> Vec<Bytes> {
-        let (mut handed, mut bytes) = (Vec::new(), 0);
-        for waiter in self.waiters.iter_mut().filter(|waiter| waiter.origin.device != holder) {
-            if let Part::Proposed(proposals) | Part::Handed(proposals) = &mut waiter.part {
-                bytes += proposals.iter().map(Bytes::len).sum::<usize>();
-                if bytes > FOLDED_BYTES {
-                    break;
-                }
-                handed.extend_from_slice(proposals);
-                waiter.part = Part::Handed(std::mem::take(proposals));
+    /// As many of the others' proposals as this device can fold in, and the additions among them.
+    pub(super) fn hand_proposals(
+        &mut self,
+        holder: DeviceId,
+        room: &mut Room,
+    ) -> (Vec<Bytes>, Vec<ForeignAdd>) {
+        let (mut proposals, mut adds, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for waiter in self.waiters.iter_mut().filter(|waiter| waiter.member.device() != holder) {
+            let (Part::Proposed(own) | Part::Handed(own)) = &mut waiter.part else { continue };
+            if bytes + own.bytes > FOLDED_BYTES {
+                break;
+            }
+            if room.reserve(&own.adds) {
+                bytes += own.bytes;
+                proposals.extend_from_slice(&own.proposals);
+                adds.extend_from_slice(&own.adds);
+                waiter.part = Part::Handed(std::mem::take(own));
+            } else {
+                // If the group is full, it is the author's own commit that should be refused.
+                (waiter.need, waiter.part) = (Need::Turn, Part::None);
             }
         }
-        handed
+        (proposals, adds)
+    }
+
+    /// The next holder is given no proposals, so it will not have left any out.
+    pub(super) fn take_back_proposals(&mut self) {
+        for waiter in &mut self.waiters {
+            if let Part::Handed(own) = &mut waiter.part {
+                waiter.part = Part::Proposed(std::mem::take(own));
+            }
+        }
     }
 
     /// Drops the proposals of an epoch that has ended, once those that it served have left.
@@ -152,7 +203,10 @@ impl Queue {
     /// crowd would take too long over that, so it is first folded once more.
     pub(super) fn end_epoch(&mut self) -> bool {
         let is_left_out = |waiter: &Waiter| matches!(waiter.part, Part::Handed(_));
-        let crowd = self.waiters.iter().filter(|waiter| is_left_out(waiter)).count() >= CROWD;
+        // A holder must leave out a proposal with a bad membership tag, which the leader cannot
+        // check. Counting people keeps one from having an honest holder benched that way.
+        let left_out = self.waiters.iter().filter(|waiter| is_left_out(waiter));
+        let crowd = HashSet::from_iter(left_out.map(|waiter| waiter.member.owner)).len() >= CROWD;
         for waiter in &mut self.waiters {
             if is_left_out(waiter) && (std::mem::replace(&mut waiter.slighted, true) || !crowd) {
                 waiter.need = Need::Turn;
@@ -166,7 +220,7 @@ impl Queue {
     }
 
     fn waiter(&mut self, device: DeviceId) -> Option<&mut Waiter> {
-        self.waiters.iter_mut().find(|waiter| waiter.origin.device == device)
+        self.waiters.iter_mut().find(|waiter| waiter.member.device() == device)
     }
 }
 
@@ -180,8 +234,15 @@ impl Waiter {
         matches!(self.part, Part::Proposed(_) | Part::Handed(_))
     }
 
+    fn proposed_bytes(&self) -> usize {
+        match &self.part {
+            Part::Proposed(own) | Part::Handed(own) => own.bytes,
+            Part::None | Part::Invited => 0,
+        }
+    }
+
     fn is_foldable(&self) -> bool {
-        self.need == Need::Proposal && self.part == Part::None
+        self.need == Need::Proposal && matches!(self.part, Part::None)
     }
 }
 
@@ -192,9 +253,7 @@ mod tests {
     /// The sizes of the folds of a crowd that fills the first leaves of a tree.
     fn folds(queue: &mut Queue, crowd: u64) -> Vec<usize> {
         for low in 0..crowd {
-            let device = DeviceId { high: 0, low };
-            let origin = Origin { node: 0, session: low, device, near: true };
-            queue.ask(origin, Need::Proposal, Instant::now());
+            queue.ask(Candidate::numbered(low), Need::Proposal, Instant::now());
         }
         let fold = || {
             let invited = queue.invite_crowd(|device| device.low as u32).len();

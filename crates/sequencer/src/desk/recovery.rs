@@ -26,7 +26,7 @@ const QUORUM: usize = 16;
 const BENEFIT_OF_DOUBT_MS: u64 = HOUR_MS;
 /// One person leads a reseat at most this often.
 const LEADING_MS: u64 = 24 * HOUR_MS;
-/// How long the author of a commit that a quorum could not read may not commit.
+/// How long the author of a commit that a quorum could not read may not commit, from any device.
 const SUSPENSION_MS: u64 = HOUR_MS;
 /// How many epochs' authors are remembered.
 const AUTHORS: usize = 64;
@@ -70,8 +70,15 @@ impl Recovery {
         self.due.take()
     }
 
-    pub(crate) fn is_suspended(&self, device: DeviceId, time_ms: u64) -> bool {
-        self.reseats.suspended.get(&device).is_some_and(|until_ms| time_ms < *until_ms)
+    /// The devices that are suspended at this time.
+    pub(crate) fn suspended(&self, time_ms: u64) -> impl Iterator<Item = DeviceId> {
+        let current = self.reseats.suspended.iter().filter(move |(_, until)| time_ms < **until);
+        current.map(|(device, _)| *device)
+    }
+
+    /// Whether enough people have reported an unreadable commit to be believed.
+    pub(crate) fn has_quorum(&self, members: usize) -> bool {
+        self.reports.len() >= quorum(members)
     }
 
     /// What to log with the reseat that begins this epoch.

@@ -1,10 +1,16 @@
 //! Removals that have been asked for, and wait for the next commit.
+//!
+//! Their warrants go into Turns, commits and departure records, so their size is bounded three ways.
+//! One Removal is in proportion to the members that it adds to those who are going. Hence all of
+//! them together are in proportion to the group. And one Turn or record carries at most
+//! [`WARRANT_BYTES`], with the rest left to the next.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use foldhash::HashSet;
-use hawser_protocol::wire::{Reason, Removal, Warrants};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::limits::{SPARE_TARGETS, WARRANT_BYTES};
+use hawser_protocol::wire::{Message, Reason, Removal, Warrants};
+use hawser_protocol::{Denial, DeviceId, planted};
 
 use super::moves::Move;
 use super::search::Search;
@@ -12,78 +18,156 @@ use crate::state::{Group, State};
 
 /// A removal that no member has committed in this time is logged, which halts the group.
 const GRACE: Duration = Duration::from_millis(1500);
+/// The most that protobuf puts before a warrant in a list.
+const PREFIX_BYTES: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Removals {
-    /// Each with when it came, the earliest first.
+    /// In order of arrival, each with when its asker began to wait.
     waiting: Vec<(Removal, Instant)>,
+    /// The members that they remove.
+    targets: BTreeSet<DeviceId>,
     search: Search,
 }
 
-impl Removals {
-    /// Whether every device that this removal would remove is going already.
-    pub(crate) fn covers(&self, removal: &Removal, group: &Group) -> bool {
-        let going: HashSet<DeviceId> = self.targets(group).into_iter().collect();
-        group.targets(removal).all(|device| going.contains(&device))
-    }
+/// The removals of one turn.
+pub(super) struct Batch {
+    /// In order.
+    pub(super) devices: Vec<DeviceId>,
+    pub(super) warrants: Warrants,
+    /// Whether there are more than fit.
+    pub(super) is_partial: bool,
+}
 
+impl Removals {
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    /// When the earliest came.
-    pub(crate) fn since(&self) -> Option<Instant> {
-        self.waiting.first().map(|(_, since)| *since)
+    /// Whether a device's removal is waiting, or has been logged as a departure.
+    pub(crate) fn is_going(&self, device: DeviceId, group: &Group) -> bool {
+        self.targets.contains(&device) || group.is_departing(device)
     }
 
-    pub(crate) fn add(&mut self, removal: Removal, now: Instant) {
-        self.waiting.push((removal, now));
+    /// Whether every device that this removal would remove is going already.
+    pub(crate) fn covers(&self, removal: &Removal, group: &Group) -> bool {
+        group.targets(removal).all(|device| self.is_going(device, group))
+    }
+
+    /// When the earliest came.
+    pub(crate) fn since(&self) -> Option<Instant> {
+        self.waiting.iter().map(|(_, since)| *since).min()
+    }
+
+    /// Keeps a removal that has been checked, unless too many of its targets are of no use.
+    pub(super) fn add(
+        &mut self,
+        removal: Removal,
+        group: &Group,
+        now: Instant,
+    ) -> Result<(), Denial> {
+        // A member that wants more removed names them all again, and that replaces its last request.
+        let named: BTreeSet<DeviceId> = group.targets(&removal).collect();
+        let last = self.waiting.iter().rposition(|(old, _)| old.asker == removal.asker);
+        let replaced = last
+            .filter(|at| group.targets(&self.waiting[*at].0).all(|device| named.contains(&device)));
+        let inherited = replaced.map_or(0, |at| self.waiting[at].0.targets.len());
+        let new = named.iter().filter(|device| !self.is_going(**device, group)).count();
+        if removal.targets.len() > (2 * new + SPARE_TARGETS).max(inherited + new)
+            && !planted("padded_removal")
+        {
+            // An honest asker asks again in the next epoch, for those who are still members then.
+            return Err(Reason::Queued.because("most of these devices are gone or going already"));
+        }
+        self.targets.extend(named);
+        let since = replaced.map_or(now, |at| self.waiting.remove(at).1);
+        self.waiting.push((removal, since));
+        Ok(())
     }
 
     /// Drops those that a commit has carried out, or left without authority.
-    pub(crate) fn prune(&mut self, group: &Group, state: &State) {
+    pub(super) fn prune(&mut self, group: &Group, state: &State) {
         self.search = Search::default();
         self.waiting.retain(|(removal, _)| {
             group.targets(removal).next().is_some() && check_removal(removal, group, state).is_ok()
         });
+        self.targets = self.waiting.iter().flat_map(|(it, _)| group.targets(it)).collect();
     }
 
     /// Whether they have waited too long for a committer, and must be logged.
     pub(crate) fn are_overdue(&self, now: Instant) -> bool {
-        let unanswered = self.search.is_unanswered(now);
-        self.since().is_some_and(|since| unanswered || now >= since + GRACE)
+        self.since().is_some_and(|since| self.is_unanswered(now) || now >= since + GRACE)
     }
 
     /// Looks for a committer, less and less often.
-    pub(crate) fn search(&mut self, now: Instant) -> Move {
+    pub(super) fn search(&mut self, now: Instant) -> Move {
         self.search.next(now)
     }
 
-    pub(crate) fn is_asker(&self, device: DeviceId) -> bool {
+    /// Whether the nodes have had their time to name a committer.
+    pub(super) fn is_unanswered(&self, now: Instant) -> bool {
+        self.search.is_unanswered(now)
+    }
+
+    pub(super) fn is_asker(&self, device: DeviceId) -> bool {
         self.waiting.iter().any(|(removal, _)| removal.asker == device)
     }
 
-    /// Every device that the next commit should remove, logged departures included, in order.
-    pub(crate) fn targets(&self, group: &Group) -> Vec<DeviceId> {
-        let asked = self.waiting.iter().flat_map(|(removal, _)| group.targets(removal));
-        let mut targets: Vec<DeviceId> = asked.chain(group.departure.devices.clone()).collect();
-        targets.sort_unstable();
-        targets.dedup();
-        targets
-    }
-
-    /// The authority for all of [`Self::targets`].
-    pub(crate) fn warrants(&self, group: &Group) -> Warrants {
-        let mut warrants = group.departure.warrants.clone();
-        warrants.removals.extend(self.waiting.iter().map(|(removal, _)| removal.clone()));
-        warrants
+    /// What the next commit should remove, logged departures included.
+    pub(super) fn batch(&self, group: &Group) -> Batch {
+        let mut all = group.departure.warrants.clone();
+        all.removals.extend(self.waiting.iter().map(|(removal, _)| removal.clone()));
+        let mut batches = split(all).into_iter();
+        let warrants = batches.next().unwrap_or_default();
+        let asked = warrants.removals.iter().flat_map(|removal| group.targets(removal));
+        let revoked = warrants.revocations.iter().map(|revocation| revocation.device);
+        let devices: BTreeSet<DeviceId> = asked.chain(revoked).collect();
+        Batch { devices: devices.into_iter().collect(), warrants, is_partial: batches.len() > 0 }
     }
 
     /// Gives them up, to be logged as a departure.
     pub(crate) fn take(&mut self) -> Warrants {
+        self.targets.clear();
         let removals = self.waiting.drain(..).map(|(removal, _)| removal).collect();
         Warrants { removals, revocations: Vec::new() }
     }
+}
+
+/// Divides warrants into batches of at most [`WARRANT_BYTES`], to be committed in order.
+///
+/// A Removal counts only while its asker is a member. A device that is going can ask for no more,
+/// so with Removals in their order and revocations last, no batch removes a later one's asker.
+pub(crate) fn split(warrants: Warrants) -> Vec<Warrants> {
+    fn with_room<'a>(
+        batches: &'a mut Vec<(Warrants, usize)>,
+        warrant: &impl Message,
+    ) -> &'a mut Warrants {
+        let bytes = PREFIX_BYTES + warrant.encoded_len();
+        let is_full = |used: usize| used + bytes > WARRANT_BYTES && !planted("padded_removal");
+        if batches.last().is_none_or(|(_, used)| is_full(*used)) {
+            batches.push(Default::default());
+        }
+        let (batch, used) = batches.last_mut().expect("one was just pushed if there was none");
+        *used += bytes;
+        batch
+    }
+    let mut batches = Vec::new();
+    for removal in warrants.removals {
+        with_room(&mut batches, &removal).removals.push(removal);
+    }
+    for revocation in warrants.revocations {
+        with_room(&mut batches, &revocation).revocations.push(revocation);
+    }
+    batches.into_iter().map(|(batch, _)| batch).collect()
+}
+
+/// Refuses a removal that names devices which its asker cannot have seen as members.
+pub(crate) fn check_targets(removal: &Removal, group: &Group) -> Result<(), Denial> {
+    let has_strangers = || removal.targets.iter().any(|device| group.seat(*device).is_err());
+    if removal.epoch == group.epoch() && has_strangers() && !planted("padded_removal") {
+        return Err(Reason::Invalid.because("the removal names a device that is not a member"));
+    }
+    Ok(())
 }
 
 /// Whether members will accept this removal as a warrant in the current epoch, signature apart.
@@ -100,8 +184,9 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
         state.device(id).map(|device| device.parsed().grant.person).ok_or_else(behind)
     };
     let asker = person(removal.asker)?;
-    for target in group.targets(removal) {
-        if !group.policy.may_remove(&asker, &person(target)?) {
+    // A member that joined late cannot tell which targets came after the request, and checks all.
+    for target in removal.targets.iter().filter(|device| group.seat(**device).is_ok()) {
+        if !group.policy.may_remove(&asker, &person(*target)?) {
             return Err(Reason::Forbidden.because("only admins may remove other people"));
         }
     }

@@ -4,27 +4,33 @@
 //! short, leased turn. Removals ride on whichever turn is next. When a crowd is waiting, the
 //! epoch is first held for one round trip to collect their proposals, which the holder folds in.
 //!
+//! If a turn with removals comes to nothing, the later ones of that epoch carry nothing else. They
+//! go first to the removals' askers, then to people who have not tried, at shorter and shorter
+//! intervals. So neither others' proposals nor any number of stalling devices hold a removal up.
+//!
 //! A lease decides only when somebody else is invited too. The gate alone picks an epoch's commit.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Need;
+use hawser_protocol::{Denial, DeviceId};
 
+use super::attempts::Attempts;
 use super::bench::Bench;
 use super::moves::{Move, Task};
+use super::pacing::Spacing;
 use super::queue::{Queue, Waiter};
-use crate::grant::Grant;
+use crate::grant::{ForeignAdd, Grant};
 use crate::origin::Origin;
+use crate::owner::{Candidate, Owner};
+use crate::room::Room;
 use crate::trees::Tree;
 
 /// The worst round trip from a leader to a phone, and a little more.
 const COLLECTION: Duration = Duration::from_millis(250);
 /// How long a collection lasts if much of the crowd is slow, and no removal is waiting.
 const SLOW_COLLECTION: Duration = Duration::from_millis(750);
-/// After a removal, the time that a distant sender needs to encrypt again and be heard.
-const SPACING: Duration = Duration::from_millis(200);
 /// A removal that has waited this long has been held up by another commit.
 const HELD_UP: Duration = Duration::from_millis(150);
 /// A device that has waited this long is no longer passed over for a quicker one.
@@ -34,6 +40,8 @@ const DISTANCE: usize = 1000;
 const NOTICEABLE: usize = 100;
 /// The most sessions of one volunteer that are invited.
 const SESSIONS: usize = 4;
+/// After this many failed turns, a removal waits for this fraction of a lease before the next.
+const HASTE: u32 = 4;
 /// In a group this small no fold is slow or dear, so a crowd is collected at once.
 const SMALL_GROUP: usize = 100;
 
@@ -46,7 +54,7 @@ enum Phase {
     },
     /// A stretched lease yields to a removal from `due` on.
     Leased {
-        holder: DeviceId,
+        holder: Candidate,
         due: Instant,
         until: Instant,
     },
@@ -54,79 +62,119 @@ enum Phase {
     Committing,
 }
 
+/// What the next turn has to allow for.
+pub(super) struct Demand<'a> {
+    /// Whether any device is to be removed, and whether this one is.
+    pub(super) removing: bool,
+    pub(super) is_going: &'a dyn Fn(DeviceId) -> bool,
+    pub(super) is_asker: &'a dyn Fn(DeviceId) -> bool,
+    /// When the first removal that is waiting was asked for.
+    pub(super) asked_at: Option<Instant>,
+    /// Whether the group takes no messages, so that there are no senders to leave time for.
+    pub(super) halted: bool,
+    /// Whether a device may be invited to rejoin before the removals are committed.
+    pub(super) may_rejoin: bool,
+}
+
 pub(crate) struct Turns {
     phase: Phase,
     queue: Queue,
     /// Devices that want nothing, but are online and could commit a removal.
-    volunteers: Vec<Origin>,
+    volunteers: Vec<Candidate>,
     bench: Bench,
-    /// This epoch's turns. One that has lapsed can still win.
-    grants: Vec<(DeviceId, Grant)>,
+    attempts: Attempts,
+    /// Each person's latest turn in this epoch. One that has lapsed can still win.
+    grants: Vec<(Candidate, Grant)>,
     /// Whether this epoch has had a collection, and whether the last one had.
     collected: bool,
     just_folded: bool,
     /// When the latest turn began.
     leased_at: Instant,
-    /// No removal is granted before this, but for one that has been held up.
-    spaced_until: Instant,
-    /// The last removal was granted early, so the next must wait whatever its age.
-    crowded: bool,
+    spacing: Spacing,
 }
 
 impl Turns {
     pub(crate) fn new(now: Instant) -> Self {
-        let (queue, volunteers, bench, grants, collected, just_folded, crowded) =
+        let (queue, volunteers, bench, attempts, grants, collected, just_folded) =
             Default::default();
         Self {
             phase: Phase::Open,
             queue,
             volunteers,
             bench,
+            attempts,
             grants,
             collected,
             just_folded,
             leased_at: now,
-            crowded,
-            spaced_until: now,
+            spacing: Spacing::new(now),
         }
     }
 
     /// Notes what a device needs. It keeps its place in the queue if it has one.
-    pub(crate) fn ask(&mut self, origin: Origin, need: Need, now: Instant) {
-        self.queue.ask(origin, need, now);
+    pub(crate) fn ask(&mut self, member: Candidate, need: Need, now: Instant) {
+        self.queue.ask(member, need, now);
     }
 
-    /// Notes a device's proposals for the current epoch.
-    pub(crate) fn propose(&mut self, origin: Origin, proposals: Vec<Bytes>, now: Instant) {
-        self.queue.propose(origin, proposals, now);
+    /// Keeps a device's valid proposals for the current epoch, or says why not.
+    pub(crate) fn propose(
+        &mut self,
+        author: Candidate,
+        proposals: Vec<Bytes>,
+        adds: Vec<ForeignAdd>,
+        now: Instant,
+    ) -> Result<(), Denial> {
+        self.queue.propose(author, proposals, adds, now)
     }
 
-    pub(crate) fn volunteer(&mut self, origin: Origin) {
-        let oldest = self.other_sessions(origin).rev().nth(SESSIONS - 1);
-        self.volunteers.retain(|volunteer| *volunteer != origin && Some(*volunteer) != oldest);
-        self.volunteers.push(origin);
+    /// A device's proposal was refused, or had a commit refused.
+    pub(crate) fn blame(&mut self, device: DeviceId, owner: Owner, now: Instant) {
+        self.queue.retain(|other| other.device() != device);
+        self.bench.send(owner, now);
+    }
+
+    pub(super) fn volunteer(&mut self, member: Candidate) {
+        let oldest = self.other_sessions(member.origin).rev().nth(SESSIONS - 1);
+        self.volunteers.retain(|it| it.origin != member.origin && Some(it.origin) != oldest);
+        self.volunteers.push(member);
     }
 
     /// Where else a volunteer seems to be online. Only one of its links may really be alive.
     pub(crate) fn other_sessions(&self, origin: Origin) -> impl DoubleEndedIterator<Item = Origin> {
         let is_other = move |other: &Origin| other.device == origin.device && *other != origin;
-        self.volunteers.iter().copied().filter(is_other)
+        self.volunteers.iter().map(|volunteer| volunteer.origin).filter(is_other)
     }
 
     /// The device gives back its turn, if it has one.
-    pub(crate) fn pass(&mut self, device: DeviceId, now: Instant) {
-        self.volunteers.retain(|volunteer| volunteer.device != device);
-        if matches!(self.phase, Phase::Leased { holder, .. } if holder == device) {
+    pub(crate) fn pass(&mut self, member: Candidate, now: Instant) {
+        let device = member.device();
+        self.volunteers.retain(|volunteer| volunteer.device() != device);
+        if matches!(self.phase, Phase::Leased { holder, .. } if holder.device() == device) {
             self.phase = Phase::Open;
-            if !self.grants.iter().any(|(holder, grant)| *holder == device && grant.optional) {
-                self.bench.send(device, now);
+            if !self.grant(device).is_some_and(|grant| grant.optional) {
+                self.bench.send(member.owner, now);
             }
         }
     }
 
+    /// Ends the turns of these devices at once, and forgets what they have asked for.
+    pub(super) fn dismiss(&mut self, is_dismissed: impl Fn(Candidate) -> bool) {
+        if matches!(self.phase, Phase::Leased { holder, .. } if is_dismissed(holder)) {
+            self.phase = Phase::Open;
+        }
+        self.queue.retain(|member| !is_dismissed(member));
+        self.volunteers.retain(|member| !is_dismissed(*member));
+        self.grants.retain(|(holder, _)| !is_dismissed(*holder));
+    }
+
     /// Whether a device is in the queue.
     pub(crate) fn is_waiting(&self, device: DeviceId) -> bool {
-        self.queue.iter().any(|waiter| waiter.origin.device == device)
+        self.queue.iter().any(|waiter| waiter.member.device() == device)
+    }
+
+    /// The terms of a device's turn in this epoch, if it has had one.
+    pub(super) fn grant(&self, device: DeviceId) -> Option<&Grant> {
+        self.grants.iter().find(|(holder, _)| holder.device() == device).map(|(_, grant)| grant)
     }
 
     /// Whether somebody has been invited to reseat the group in this epoch.
@@ -134,9 +182,25 @@ impl Turns {
         self.grants.iter().any(|(_, grant)| grant.reseat)
     }
 
-    /// Whether a device has lately wasted a turn.
-    pub(crate) fn is_benched(&self, device: DeviceId, now: Instant) -> bool {
-        self.bench.holds(device, now)
+    /// When the present lease began, if it is for a reseat.
+    pub(super) fn reseating_since(&self) -> Option<Instant> {
+        let Phase::Leased { holder, .. } = self.phase else { return None };
+        self.grant(holder.device())?.reseat.then_some(self.leased_at)
+    }
+
+    /// Whether a person has lately wasted a turn.
+    pub(super) fn is_benched(&self, owner: Owner, now: Instant) -> bool {
+        self.bench.holds(owner, now)
+    }
+
+    /// This epoch's turns that carried removals.
+    pub(super) fn attempts(&self) -> &Attempts {
+        &self.attempts
+    }
+
+    /// Sorts first those who are most likely to commit a removal.
+    pub(super) fn suspicion(&self, member: Candidate, now: Instant) -> (bool, u32) {
+        (!self.is_fresh(member, now), self.attempts.turns_of(member.device()))
     }
 
     /// The wait for what is under way, if anything is. It is `urgent` if a removal is waiting.
@@ -145,7 +209,7 @@ impl Turns {
             Phase::Open => return None,
             Phase::Committing => return Some(Move::Wait(None)),
             Phase::Leased { holder, .. }
-                if self.bench.holds(holder, now) && self.is_wanted(urgent, now) =>
+                if self.bench.holds(holder.owner, now) && self.is_wanted(urgent, now) =>
             {
                 return None;
             }
@@ -160,78 +224,95 @@ impl Turns {
         (now < until).then_some(Move::Wait(Some(until)))
     }
 
-    /// Decides what to start, given the devices (in order) that the next commit should remove
-    /// and when the first was asked for.
-    /// `None` means that no known device could or would commit, but for those on the bench.
-    pub(crate) fn next(
-        &mut self,
-        going: &[DeviceId],
-        asked_at: Option<Instant>,
-        tree: &Tree,
-        now: Instant,
-    ) -> Option<Move> {
+    /// Ends a lease or a collection that has run out.
+    pub(super) fn expire(&mut self, now: Instant) {
         if let Phase::Leased { holder, .. } = std::mem::replace(&mut self.phase, Phase::Open) {
-            self.bench.send(holder, now);
+            self.bench.send(holder.owner, now);
         }
         self.queue.drop_silent();
-        let stays = |device: DeviceId| going.binary_search(&device).is_err();
-        self.queue.retain(stays);
-        self.volunteers.retain(|volunteer| stays(volunteer.device));
+    }
 
-        let held_up = asked_at.is_some_and(|at| now >= at + HELD_UP);
+    /// Decides what to start. `None` means that no known device could or would commit, but for
+    /// those that have lately failed to.
+    pub(super) fn next(&mut self, demand: &Demand, tree: &Tree, now: Instant) -> Option<Move> {
+        self.dismiss(|member| (demand.is_going)(member.device()));
+        let held_up = demand.asked_at.is_some_and(|at| now >= at + HELD_UP);
         if self.is_time_to_collect(held_up, tree, now) {
             let crowd =
                 self.queue.invite_crowd(|device| tree.leaf(device).map_or(0, |leaf| leaf.0));
             self.phase = Phase::Collecting { since: now, invited: crowd.len() };
             self.collected = true;
             Some(Move::Collect(crowd))
-        } else if going.is_empty() {
+        } else if !demand.removing {
             self.next_holder(now)
-        } else if now < self.spaced_until && (self.crowded || !held_up) {
-            self.rejoiner(now).or(Some(Move::Wait(Some(self.spaced_until))))
+        } else if let Some(until) = self.spacing.until(held_up, now).filter(|_| !demand.halted) {
+            self.rejoiner(demand, now).or(Some(Move::Wait(Some(until))))
         } else {
-            self.next_remover(tree, now).or_else(|| self.rejoiner(now))
+            self.next_remover(demand, tree, now).or_else(|| self.rejoiner(demand, now))
         }
     }
 
-    /// A turn for a device on the bench, when [`Self::next`] has found no other.
-    pub(crate) fn spare(&self, removing: bool) -> Option<Move> {
-        let volunteer = self.volunteers.last().filter(|_| removing);
-        (volunteer.map(|origin| Move::Invite(*origin, Task::Change)))
-            .or_else(|| self.queue.iter().next().map(invite))
+    /// A turn for a device that has lately failed, when [`Self::next`] has found no other.
+    pub(super) fn spare(&self, demand: &Demand, now: Instant) -> Option<Move> {
+        let volunteers = self.volunteers.iter().rev().filter(|_| demand.removing);
+        let volunteer = volunteers.min_by_key(|member| self.suspicion(**member, now));
+        let waiter = || self.queue.iter().find(|it| demand.may_rejoin || !it.is_rejoining());
+        (volunteer.map(|member| Move::Invite(member.origin, Task::Change)))
+            .or_else(|| waiter().map(invite))
     }
 
     /// Starts a turn that should take this long, and returns how long it may take.
-    pub(crate) fn lease(
+    pub(super) fn lease(
         &mut self,
-        holder: DeviceId,
-        grant: Grant,
+        holder: Candidate,
+        mut grant: Grant,
         usual: Duration,
         now: Instant,
     ) -> Duration {
-        let lease = usual * self.bench.stretch(holder);
-        self.phase = Phase::Leased { holder, due: now + usual, until: now + lease };
+        let lease = usual * self.bench.stretch(holder.owner);
+        let due = now + usual / self.attempts.count().clamp(1, HASTE);
+        self.phase = Phase::Leased { holder, due, until: now + lease };
         self.leased_at = now;
+        if !grant.remove.is_empty() {
+            self.attempts.note(holder);
+        }
+        if grant.removals_only {
+            self.queue.take_back_proposals();
+        }
+        if let Some(earlier) = self.grant(holder.device()) {
+            grant.allow_for(earlier);
+        }
         self.forget(holder);
+        self.queue.send_back(holder.owner, now);
         self.grants.push((holder, grant));
         lease
     }
 
-    /// The others' proposals, for this device to fold in.
-    pub(crate) fn hand_proposals(&mut self, holder: DeviceId) -> Vec<Bytes> {
-        self.queue.hand_proposals(holder)
+    /// As many of the others' proposals as this device can fold in, and the additions among them.
+    pub(super) fn hand_proposals(
+        &mut self,
+        holder: DeviceId,
+        room: &mut Room,
+    ) -> (Vec<Bytes>, Vec<ForeignAdd>) {
+        self.queue.hand_proposals(holder, room)
     }
 
-    /// A commit has come. Returns what it must do, or `None` if its sender has to wait.
-    pub(crate) fn offer(&mut self, origin: Origin, quiet: bool, now: Instant) -> Option<Grant> {
-        let granted = self.grants.iter().find(|(holder, _)| *holder == origin.device);
-        let grant = match (granted, self.phase) {
-            (Some(_), Phase::Committing) => return None,
-            (Some((_, grant)), _) => grant.clone(),
+    /// A commit has come. Returns what it must do, or `None` if its sender has to wait. Without a
+    /// turn it is taken only if the group is `quiet` and nobody is waiting.
+    pub(super) fn offer(&mut self, member: Candidate, quiet: bool, now: Instant) -> Option<Grant> {
+        let grant = match (self.grant(member.device()), self.phase) {
+            (Some(grant), Phase::Committing) => {
+                // If the other commit is refused, the removals still need a committer.
+                if !grant.remove.is_empty() && !grant.restricted {
+                    self.volunteer(member);
+                }
+                return None;
+            }
+            (Some(grant), _) => grant.clone(),
             (None, Phase::Open) if quiet && self.queue.iter().next().is_none() => Grant::default(),
             (None, _) => {
-                if !self.is_waiting(origin.device) {
-                    self.ask(origin, Need::Turn, now);
+                if !self.is_waiting(member.device()) {
+                    self.ask(member, Need::Turn, now);
                 }
                 return None;
             }
@@ -245,26 +326,35 @@ impl Turns {
         self.phase = Phase::Committing;
     }
 
-    /// The commit was refused, and its sender's turn is over.
-    pub(crate) fn refused(&mut self, committer: DeviceId, now: Instant) {
+    /// The commit was refused through its sender's fault, and its turn is over.
+    pub(super) fn refused(&mut self, committer: Candidate, denial: &Denial, now: Instant) {
         self.phase = Phase::Open;
-        self.bench.send(committer, now);
+        self.bench.send(committer.owner, now);
+        self.attempts.note_refusal(committer.device(), &denial.detail);
+        self.forget(committer);
+    }
+
+    /// The commit was refused through no fault of its sender's, who may try again at once.
+    pub(super) fn excused(&mut self, committer: Candidate) {
+        self.phase = Phase::Open;
+        self.attempts.excuse(committer.owner);
         self.forget(committer);
     }
 
     /// The commit is in the log, and the next epoch is open. Only some devices still wait, and
     /// only some are still known to be online.
-    pub(crate) fn committed(
+    pub(super) fn committed(
         &mut self,
-        committer: Option<DeviceId>,
-        still_waits: impl Fn(DeviceId) -> bool,
+        committer: Option<Owner>,
+        still_waits: impl Fn(Candidate) -> bool,
         still_volunteers: impl Fn(DeviceId) -> bool,
         now: Instant,
     ) {
         self.phase = Phase::Open;
         self.just_folded = std::mem::take(&mut self.collected);
         self.grants.clear();
-        self.volunteers.retain(|volunteer| still_volunteers(volunteer.device));
+        self.attempts = Attempts::default();
+        self.volunteers.retain(|volunteer| still_volunteers(volunteer.device()));
         self.queue.retain(still_waits);
         match (committer, self.queue.end_epoch()) {
             (Some(committer), true) => self.bench.send(committer, now),
@@ -274,9 +364,8 @@ impl Turns {
     }
 
     /// A commit has just shut out the messages in flight. Leaves time to send them again.
-    pub(crate) fn space(&mut self, now: Instant) {
-        self.crowded = self.leased_at < self.spaced_until;
-        self.spaced_until = now + SPACING;
+    pub(super) fn space(&mut self, now: Instant) {
+        self.spacing.start(self.leased_at, now);
     }
 
     fn is_time_to_collect(&self, held_up: bool, tree: &Tree, now: Instant) -> bool {
@@ -284,37 +373,35 @@ impl Turns {
         let removal_first = self.just_folded && held_up;
         let gathered = self.just_folded || self.queue.has_gathered(now);
         let small = tree.public.member_count() <= SMALL_GROUP;
-        !self.collected && self.queue.has_crowd() && (small || (gathered && !removal_first))
+        let may_fold = !self.collected && self.attempts.count() == 0;
+        may_fold && self.queue.has_crowd() && (small || (gathered && !removal_first))
     }
 
     /// The first in the queue, unless a crowd's changes depend on this turn.
     fn next_holder(&self, now: Instant) -> Option<Move> {
         let first = self.waiters(now).next()?;
-        Some(invite(self.folder(now).filter(|_| !is_overdue(first, now)).unwrap_or(first)))
+        Some(invite(folder(self.waiters(now)).filter(|_| !is_overdue(first, now)).unwrap_or(first)))
     }
 
-    /// Whoever will be the quickest, unless somebody has waited too long.
-    fn next_remover(&self, tree: &Tree, now: Instant) -> Option<Move> {
-        let waiters = self.waiters(now).filter(|waiter| !waiter.is_rejoining());
+    /// Whoever will be the quickest, unless somebody has waited too long or a turn has failed.
+    fn next_remover(&self, demand: &Demand, tree: &Tree, now: Instant) -> Option<Move> {
+        let is_first = self.attempts.count() == 0;
+        let waiters =
+            self.queue.iter().filter(|it| !it.is_rejoining() && self.is_fresh(it.member, now));
         let overdue = waiters.clone().next().filter(|first| is_overdue(first, now));
-        let able = waiters.map(|waiter| waiter.origin).chain(self.willing(now));
-        let delay = |origin: &Origin| {
+        let owed = overdue.or_else(|| folder(waiters.clone())).filter(|_| is_first);
+        let able = waiters.map(|waiter| waiter.member).chain(self.willing(now));
+        let rank = |Candidate { origin, .. }: &Candidate| {
             let path = tree.path_cost(origin.device) + if origin.near { 0 } else { DISTANCE };
-            path / NOTICEABLE
+            (!is_first && !(demand.is_asker)(origin.device), path / NOTICEABLE)
         };
-        let holder = overdue.or_else(|| self.folder(now)).map(|waiter| waiter.origin);
-        Some(Move::Invite(holder.or_else(|| able.min_by_key(delay))?, Task::Change))
-    }
-
-    /// One of those whose proposals have been collected, and a near one if it can be.
-    fn folder(&self, now: Instant) -> Option<&Waiter> {
-        let proposers = self.waiters(now).filter(|waiter| waiter.has_proposed());
-        proposers.min_by_key(|waiter| !waiter.origin.near)
+        let holder = owed.map(|waiter| waiter.member).or_else(|| able.min_by_key(rank))?;
+        Some(Move::Invite(holder.origin, Task::Change))
     }
 
     /// An external commit can remove nobody else, so it goes between removals.
-    fn rejoiner(&self, now: Instant) -> Option<Move> {
-        self.waiters(now).find(|waiter| waiter.is_rejoining()).map(invite)
+    fn rejoiner(&self, demand: &Demand, now: Instant) -> Option<Move> {
+        self.waiters(now).find(|waiter| demand.may_rejoin && waiter.is_rejoining()).map(invite)
     }
 
     /// Whether a device that is not on the bench could use the epoch.
@@ -322,22 +409,32 @@ impl Turns {
         self.waiters(now).next().is_some() || (urgent && self.willing(now).next().is_some())
     }
 
+    /// Whether a person is not on the bench, and has not yet had a turn at this epoch's removals.
+    fn is_fresh(&self, member: Candidate, now: Instant) -> bool {
+        !self.bench.holds(member.owner, now) && !self.attempts.includes(member.owner)
+    }
+
     /// The waiters that are not on the bench.
     fn waiters(&self, now: Instant) -> impl Iterator<Item = &Waiter> + Clone {
-        self.queue.iter().filter(move |waiter| !self.bench.holds(waiter.origin.device, now))
+        self.queue.iter().filter(move |waiter| !self.bench.holds(waiter.member.owner, now))
     }
 
-    /// The volunteers that are not on the bench, the latest first.
-    fn willing(&self, now: Instant) -> impl Iterator<Item = Origin> + Clone {
-        let volunteers = self.volunteers.iter().rev().copied();
-        volunteers.filter(move |origin| !self.bench.holds(origin.device, now))
+    /// The volunteers that are fresh, the latest first.
+    fn willing(&self, now: Instant) -> impl Iterator<Item = Candidate> + Clone {
+        self.volunteers.iter().rev().copied().filter(move |member| self.is_fresh(*member, now))
     }
 
-    fn forget(&mut self, device: DeviceId) {
-        self.queue.retain(|other| other != device);
-        self.volunteers.retain(|volunteer| volunteer.device != device);
-        self.grants.retain(|(holder, _)| *holder != device);
+    /// Forgets a device's requests, and its owner's turn.
+    fn forget(&mut self, member: Candidate) {
+        self.queue.retain(|other| other.device() != member.device());
+        self.volunteers.retain(|volunteer| volunteer.device() != member.device());
+        self.grants.retain(|(holder, _)| holder.owner != member.owner);
     }
+}
+
+/// One of those whose proposals have been collected, and a near one if it can be.
+fn folder<'a>(waiters: impl Iterator<Item = &'a Waiter>) -> Option<&'a Waiter> {
+    waiters.filter(|waiter| waiter.has_proposed()).min_by_key(|waiter| !waiter.member.origin.near)
 }
 
 fn is_overdue(waiter: &Waiter, now: Instant) -> bool {
@@ -345,5 +442,8 @@ fn is_overdue(waiter: &Waiter, now: Instant) -> bool {
 }
 
 fn invite(waiter: &Waiter) -> Move {
-    Move::Invite(waiter.origin, if waiter.is_rejoining() { Task::Rejoin } else { Task::Change })
+    Move::Invite(
+        waiter.member.origin,
+        if waiter.is_rejoining() { Task::Rejoin } else { Task::Change },
+    )
 }

@@ -3,20 +3,17 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use hawser_mls::{Extension, GroupInfo, KeyPackage, Member, PublicGroup, ValidatedCommit, Welcome};
-use hawser_protocol::limits::{
-    GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, LEAF_OVERHEAD_BYTES, TREE_BYTES,
-};
+use hawser_protocol::limits::{GROUP_INFO_BYTES, TREE_BYTES};
 use hawser_protocol::rules::{Change, Judged, judge_commit, judge_group};
 use hawser_protocol::wire::{Commit, Create, Policy, Reason};
 use hawser_protocol::{About, Denial, DeviceId, Trust};
 
+use super::bounds;
 use crate::format;
 use crate::grant::Grant;
 use crate::history::Welcomes;
 use crate::origin::Origin;
-
-/// A member's share of a tree's parents: one node, and a place in the unmerged leaves of each level.
-const PARENT_BYTES: usize = 160;
+use crate::room;
 
 /// A commit that may be the next.
 pub(crate) struct Offer {
@@ -55,13 +52,15 @@ pub(super) fn commit(
     group: &PublicGroup,
     offer: &mut Offer,
 ) -> Result<Verdict, Denial> {
-    let Commit { commit, proposals, welcome, group_info, .. } = &mut offer.commit;
-    let Judged { commit, change } = judge_commit(trust, group, commit, proposals, offer.time_ms)?;
+    let Commit { commit: encoded, proposals, welcome, group_info, .. } = &mut offer.commit;
+    let Judged { commit, change } = judge_commit(trust, group, encoded, proposals, offer.time_ms)?;
     if change.committer != offer.origin.device {
         return Err(Reason::Invalid.because("the commit is another device's"));
     }
     *proposals = commit.cited().iter().map(|place| proposals[*place].clone()).collect();
+    bounds::check_commit(encoded, proposals, &commit)?;
     let public = commit.next().clone();
+    bounds::check_context(&public)?;
     if !change.added.is_empty() {
         check_room(&public)?;
     }
@@ -108,6 +107,7 @@ pub(super) fn creation(
     let public = PublicGroup::new(&info, Some(&create.tree), trust)?;
     let (id, policy) = judge_group(&public)?;
     check_room(&public)?;
+    bounds::check_context(&public)?;
     if id != create.group || public.verify_group_info(&info)?.id() != creator.into() {
         return Err(
             Reason::Invalid.because("the group info is another group's, or another device's")
@@ -121,12 +121,8 @@ pub(super) fn creation(
     Ok(Founded { public, group_info: create.group_info, policy, certificates, exported })
 }
 
-/// Checks that the tree will fit a frame and a log entry, whatever its members do to their leaves.
 fn check_room(group: &PublicGroup) -> Result<(), Denial> {
-    let most = |member: &Member| member.credential().len() + LEAF_OVERHEAD_BYTES + PARENT_BYTES;
-    let small = group.member_count() * (KEY_PACKAGE_BYTES + PARENT_BYTES) <= TREE_BYTES;
-    let fits = small || group.members().map(most).sum::<usize>() <= TREE_BYTES;
-    if fits { Ok(()) } else { Err(too_large()) }
+    if room::fits(group) { Ok(()) } else { Err(too_large()) }
 }
 
 fn too_large() -> Denial {
@@ -151,7 +147,9 @@ fn welcomes(commit: &ValidatedCommit, welcome: &Bytes) -> Result<Option<Bytes>, 
     if commit.added().is_empty() {
         return Ok(None);
     }
-    let welcomed: HashSet<_> = Welcome::from_bytes(welcome)?.key_package_refs().collect();
+    let parsed = Welcome::from_bytes(welcome)?;
+    bounds::check_welcome(&parsed, commit.added().len())?;
+    let welcomed: HashSet<_> = parsed.key_package_refs().collect();
     if !commit.added().iter().all(|added| welcomed.contains(&added.key_package)) {
         return Err(Reason::Invalid.because("the Welcome leaves out an added device"));
     }

@@ -1,7 +1,9 @@
 //! Slow work, done off the node's thread. A job needs nothing but itself, and changes nothing.
 
+mod bounds;
 mod directory;
 mod judge;
+mod proposals;
 mod replay;
 
 use std::sync::Arc;
@@ -12,7 +14,9 @@ use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
 
 pub(crate) use self::directory::DeviceRequest;
 pub(crate) use self::judge::{Founded, Offer, Verdict};
+pub(crate) use self::proposals::Proposals;
 pub(crate) use self::replay::Base;
+use crate::grant::ForeignAdd;
 use crate::history::EpochDigest;
 use crate::origin::Origin;
 use crate::trees::Tree;
@@ -51,6 +55,7 @@ pub(crate) enum Work {
         tree: Arc<Tree>,
         welcomes: Option<Bytes>,
     },
+    Proposals(Box<Proposals>, Arc<Tree>),
     Export(GroupId, Arc<Tree>),
     /// Checks a tree that a member has sent in place of a lost one.
     Supplied {
@@ -73,6 +78,7 @@ pub(crate) enum Outcome {
     },
     Founded(Origin, About, Box<Founded>),
     Judged(Box<Offer>, Result<Box<Verdict>, Denial>),
+    Proposals(Box<Proposals>, Result<Vec<ForeignAdd>, Denial>),
     Replayed {
         group: GroupId,
         epoch: u64,
@@ -102,6 +108,7 @@ impl Work {
                 Some((origin.device, create.encoded_len()))
             }
             Self::Judge(offer, _) => Some((offer.origin.device, offer.commit.encoded_len())),
+            Self::Proposals(it, _) => Some((it.origin.device, it.propose.encoded_len())),
             Self::Replay { .. } | Self::Export(..) | Self::Discard(_) => None,
         }
     }
@@ -114,7 +121,7 @@ impl Job {
 
     /// Whether a group's next epoch may be waiting for this, so that it should go first.
     pub fn is_urgent(&self) -> bool {
-        matches!(*self.work, Work::Judge(..) | Work::Replay { .. })
+        matches!(*self.work, Work::Judge(..) | Work::Proposals(..) | Work::Replay { .. })
     }
 
     /// Whether nothing at all waits for this.
@@ -142,6 +149,10 @@ impl Job {
             Work::Judge(mut offer, tree) => {
                 let verdict = judge::commit(&self.trust, &tree.public, &mut offer);
                 Outcome::Judged(offer, verdict.map(Box::new))
+            }
+            Work::Proposals(proposals, tree) => {
+                let verdict = proposals::check(&self.trust, &tree.public, &proposals);
+                Outcome::Proposals(proposals, verdict)
             }
             Work::Replay { group, epoch, base, commits } => {
                 Outcome::Replayed { group, epoch, tree: replay::tree(base, &commits).map(Arc::new) }

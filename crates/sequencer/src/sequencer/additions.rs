@@ -1,11 +1,13 @@
 //! Getting the additions whose askers have gone quiet ready for another member's turn.
 
 use bytes::Bytes;
+use hawser_mls::KeyPackage;
 use hawser_protocol::rules::judge_addition;
 use hawser_protocol::wire::Addition;
 use hawser_protocol::{Denial, GroupId};
 
 use super::Sequencer;
+use crate::grant::ForeignAdd;
 use crate::history::Stream;
 use crate::output::{Output, Purpose, Ticket};
 use crate::trees::Tree;
@@ -44,11 +46,17 @@ impl Sequencer {
         addition: &Addition,
         one_time: Option<Bytes>,
     ) {
-        let Ok((desk, state)) = self.desk_and_state(group) else { return };
-        let device = state.active(addition.device).ok();
+        let device = self.state.active(addition.device).ok();
         let package = device.map(|device| one_time.unwrap_or_else(|| device.last_resort.clone()));
-        match package.filter(|package| !package.is_empty()) {
-            Some(package) => desk.additions.supply(addition, package),
+        let until_ms = self.now.wall_ms + ForeignAdd::MARGIN_MS;
+        let checked = package.and_then(|package| {
+            let parsed = KeyPackage::from_bytes(&package).ok()?;
+            let add = ForeignAdd::new(addition.asker, addition.device, &parsed);
+            self.check_foreign_add(&add, until_ms).ok().map(|()| (package, add))
+        });
+        let Ok(desk) = self.desk(group) else { return };
+        match checked {
+            Some((package, add)) => desk.additions.supply(addition, package, add),
             None => desk.additions.forget(addition),
         }
     }

@@ -13,6 +13,7 @@ use super::Sequencer;
 use super::loading::Errand;
 use crate::desk::{Desk, Proposed};
 use crate::entry::{Action, Transition};
+use crate::grant::{ForeignAdd, Grant};
 use crate::history::Start;
 use crate::job::{Founded, Offer, Verdict, Work};
 use crate::origin::Origin;
@@ -33,21 +34,21 @@ impl Sequencer {
         if bytes > COMMIT_BYTES {
             return Err(Reason::TooLarge.because(format!("the limit is {COMMIT_BYTES} bytes")));
         }
-        let (group, epoch, now) = (commit.group, commit.epoch, self.now.instant);
+        let (group, epoch, now) = (commit.group, commit.epoch, self.now);
         let shard = self.state.layout.group_shard(group);
         let (reign, time_ms) = (self.reign(shard)?.number, self.log_time_ms(shard));
-        let desk = self.desk(group)?;
+        let (desk, state) = self.desk_and_state(group)?;
         desk.tip.check_epoch(epoch)?;
         desk.tip.seat(origin.device)?;
         if desk.tip.is_departing(origin.device) {
             return Err(Reason::NotAMember.because("this device is leaving the group"));
         }
-        if !desk.removals.is_asker(origin.device) {
-            desk.check_may_commit(origin.device, time_ms)?;
-        }
-        let Some(grant) = desk.turns.offer(origin, desk.removals.is_empty(), now) else {
-            self.schedule(group);
-            return Err(Reason::Queued.because("others are committing; wait for a turn"));
+        let grant = match desk.offer(origin, state, now) {
+            Ok(grant) => grant,
+            Err(denial) => {
+                self.schedule(group);
+                return Err(denial);
+            }
         };
         // A large commit leaves the checkpoint to the next, so that the entry fits the log.
         let checkpoint = bytes <= CHECKPOINTED_COMMIT_BYTES && desk.tip.checkpoints.is_due(time_ms);
@@ -57,18 +58,28 @@ impl Sequencer {
     }
 
     pub(super) fn judged(&mut self, offer: Box<Offer>, verdict: Result<Verdict, Denial>) {
-        let Offer { origin, about, reign, .. } = *offer;
+        let (Offer { origin, about, reign, .. }, grant) = (&*offer, offer.grant.clone());
+        let (origin, about, reign, now) = (*origin, *about, *reign, self.now);
         let shard = self.state.layout.group_shard(about.group);
-        if self.reign(shard).is_ok_and(|current| current.number == reign)
-            && let Err(denial) = verdict.and_then(|verdict| self.accept(*offer, verdict))
-        {
-            let now = self.now.instant;
-            if let Ok(desk) = self.desk(about.group) {
-                desk.turns.refused(origin.device, now);
-            }
-            self.refuse(origin, about, denial);
-            self.schedule(about.group);
+        if !self.reign(shard).is_ok_and(|current| current.number == reign) {
+            return;
         }
+        let Err(mut denial) = verdict.and_then(|verdict| self.accept(*offer, verdict)) else {
+            return;
+        };
+        let time_ms = self.log_time_ms(shard);
+        let unfit = |add: &&ForeignAdd| self.check_foreign_add(add, time_ms).is_err();
+        let culprits: Vec<_> =
+            grant.foreign_adds.iter().filter(unfit).map(|it| it.author).collect();
+        if let Ok((desk, state)) = self.desk_and_state(about.group) {
+            desk.refused(origin, &grant, &denial, &culprits, state, now);
+        }
+        if !culprits.is_empty() {
+            // "Not now", so that the committer does not give up any change of its own.
+            denial = Reason::Unavailable.because(format!("another member's addition: {denial}"));
+        }
+        self.refuse(origin, about, denial);
+        self.schedule(about.group);
     }
 
     fn accept(&mut self, offer: Offer, verdict: Verdict) -> Result<(), Denial> {
@@ -117,7 +128,8 @@ impl Sequencer {
         };
         self.append(group, Body::Commit(body), Some(Box::new(transition)))?;
         let tree = Arc::new(Tree::new(public, start));
-        self.desk(group)?.proposed = Some(Proposed { tree, change: Some(change), repair_bytes });
+        self.desk(group)?.proposed =
+            Some(Proposed { tree, change: Some(change), grant, repair_bytes });
         Ok(())
     }
 
@@ -186,7 +198,8 @@ impl Sequencer {
         let record = Record { group, number: 0, time_ms, time_tag, body: Some(body) };
         let mut desk = Desk::new(Group::found(&record, &transition)?, self.now.instant);
         desk.turns.hold();
-        desk.proposed = Some(Proposed { tree, change: None, repair_bytes: None });
+        desk.proposed =
+            Some(Proposed { tree, change: None, grant: Grant::default(), repair_bytes: None });
         self.reign(shard)?.desks.insert(group, Box::new(desk));
         let record = record.encode_to_vec().into();
         self.propose(shard, Action::Record(record, Some(Box::new(transition))));

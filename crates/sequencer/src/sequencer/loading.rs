@@ -8,7 +8,7 @@ use hawser_protocol::{About, Denial, GroupId};
 
 use super::Sequencer;
 use crate::history::Stream;
-use crate::job::{Base, Offer, Work};
+use crate::job::{Base, Offer, Proposals, Work};
 use crate::origin::Origin;
 use crate::output::{Output, Purpose, Ticket};
 use crate::trees::Tree;
@@ -17,6 +17,7 @@ use crate::trees::Tree;
 pub(super) enum Errand {
     Schedule,
     Judge(Box<Offer>),
+    Proposals(Box<Proposals>),
     Enter {
         to: Origin,
         about: About,
@@ -127,6 +128,10 @@ impl Sequencer {
             (Errand::Schedule, Err(_)) => self.tree_failed(group),
             (Errand::Judge(offer), Ok(tree)) => self.start(Work::Judge(offer, tree)),
             (Errand::Judge(offer), Err(denial)) => self.judged(offer, Err(denial)),
+            (Errand::Proposals(proposals), Ok(tree)) => {
+                self.start(Work::Proposals(proposals, tree))
+            }
+            (Errand::Proposals(it), Err(denial)) => self.refuse(it.origin, it.about, denial),
             (Errand::Enter { to, about, welcomed }, Ok(tree)) => {
                 self.admit(to, about, welcomed, tree)
             }

@@ -8,6 +8,7 @@ mod inspection;
 mod loading;
 mod lost_trees;
 mod posts;
+mod proposals;
 mod quota;
 mod rations;
 mod reign;
@@ -144,8 +145,8 @@ impl Sequencer {
 
     /// A Revocation is never rationed, or a thief could use up the share of the phone's owner.
     fn is_over_ration(&self, device: DeviceId, request: &Request) -> bool {
-        use Kind::{Commit, Create, Enter, Stock};
-        matches!(request.kind, Some(Commit(_) | Create(_) | Enter(_) | Stock(_)))
+        use Kind::{Commit, Create, Enter, Propose, Stock};
+        matches!(request.kind, Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Stock(_)))
             && self.state.person(device).is_some_and(|person| self.rations.is_spent(&person))
     }
 
@@ -164,7 +165,7 @@ impl Sequencer {
             Some(Kind::Post(post)) => self.post(origin, post),
             Some(Kind::DatedPost(dated)) => self.post_by(origin, dated),
             Some(Kind::Ask(ask)) => self.ask(origin, ask),
-            Some(Kind::Propose(propose)) => self.take_proposals(origin, propose),
+            Some(Kind::Propose(propose)) => self.take_proposals(origin, about, propose),
             Some(Kind::Commit(commit)) => self.offer(origin, about, commit),
             Some(Kind::Create(create)) => self.create(origin, about, create),
             Some(Kind::Enter(enter)) => self.enter(origin, about, enter),
@@ -269,6 +270,7 @@ impl Sequencer {
             Outcome::Checked { origin, about, request } => self.checked(origin, about, request),
             Outcome::Founded(origin, about, founded) => self.founded(origin, about, *founded),
             Outcome::Judged(offer, verdict) => self.judged(offer, verdict.map(|boxed| *boxed)),
+            Outcome::Proposals(proposals, verdict) => self.proposals_checked(*proposals, verdict),
             Outcome::Replayed { group, epoch, tree } => self.loaded(group, epoch, tree),
             Outcome::Supplied { group, tree, checkpoint } => {
                 self.tree_supplied(group, tree, checkpoint)

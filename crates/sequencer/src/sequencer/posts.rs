@@ -1,14 +1,15 @@
 //! A message's way into the log.
 
-use hawser_protocol::limits::MESSAGE_BYTES;
+use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
 use hawser_protocol::wire::{
     DatedPost, Message, MessageBody, Post, Reason, Record, Who, record::Body,
 };
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::{Denial, DeviceId, GroupId, planted};
 
 use super::Sequencer;
 use crate::entry::{Action, Transition};
 use crate::origin::Origin;
+use crate::owner::Candidate;
 use crate::state::stranger;
 
 impl Sequencer {
@@ -40,8 +41,8 @@ impl Sequencer {
         let malformed =
             || Reason::Malformed.because("not a numbered private message for this group");
         let header = post.header().ok_or_else(malformed)?;
-        let (group, sender, now) = (post.group, origin.device, self.now.instant);
-        let desk = self.desk(group)?;
+        let (group, sender, now) = (post.group, origin.device, self.now);
+        let (desk, state) = self.desk_and_state(group)?;
         if header.sequence < desk.tip.seat(sender)?.sequence {
             // A repeat. Its answer is the record that the first one made.
             return Ok(());
@@ -49,9 +50,9 @@ impl Sequencer {
         if desk.tip.is_over() {
             return self.restate_end(group);
         }
-        desk.repair.note_activity(now);
-        if !desk.tip.departure.devices.is_empty() {
-            desk.turns.volunteer(origin);
+        desk.repair.note_activity(now.instant);
+        if desk.tip.is_halted() {
+            desk.volunteer(Candidate::new(state, origin), state, now.wall_ms);
             self.schedule(group);
         } else if desk.tip.policy.post() == Who::Admins {
             let person = self.owner(sender)?;
@@ -76,8 +77,13 @@ impl Sequencer {
         let time_tag = self.time_tag(shard, time_ms);
         let tip = &mut self.desk(group)?.tip;
         let record = Record { group, number: tip.next_record, time_ms, time_tag, body: Some(body) };
+        let encoded = record.encode_to_vec();
+        // The limits on each kind of record imply this one. It is here so that none can be missed.
+        if encoded.len() > RECORD_BYTES && !planted("padded_removal") {
+            return Err(Reason::TooLarge.because(format!("a record may have {RECORD_BYTES} bytes")));
+        }
         tip.apply(&record, transition.as_deref())?;
-        self.propose(shard, Action::Record(record.encode_to_vec().into(), transition));
+        self.propose(shard, Action::Record(encoded.into(), transition));
         Ok(())
     }
 }

@@ -2,21 +2,23 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_protocol::limits::{ASK_ADDITIONS, ASK_REMOVALS, DEVICE_PROPOSALS, KEY_PACKAGE_BYTES};
+use hawser_protocol::limits::{ASK_ADDITIONS, ASK_REMOVALS};
 use hawser_protocol::wire::{
-    Addition, Ask, Collect, Need, Propose, Reason, Removal, Warrants, record::Body,
+    Addition, Ask, Collect, Message, Need, Reason, Removal, Warrants, record::Body,
 };
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use super::loading::Errand;
-use crate::desk::{Move, Task, check_removal};
+use crate::desk::{Move, Task, check_removal, check_targets, split};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
+use crate::owner::Candidate;
 use crate::trees::Tree;
 
-/// The least time before the end of a group is logged again.
+/// The least time before the end of a group is logged again, and how much more for each byte of it.
 const RESTATE: Duration = Duration::from_secs(5);
+const RESTATE_PER_BYTE: Duration = Duration::from_millis(1);
 const SIGNATURE_BYTES: usize = 64;
 
 impl Sequencer {
@@ -25,8 +27,8 @@ impl Sequencer {
         self.now = now;
         let can_spare = |origin: &Origin| self.can_spare(origin.device);
         let helpers: Vec<Origin> = present.iter().copied().filter(can_spare).collect();
-        if let Ok(desk) = self.desk(group) {
-            desk.note_present(present, now.instant);
+        if let Ok((desk, state)) = self.desk_and_state(group) {
+            desk.note_present(present, state, now);
             desk.additions.note_present(&helpers);
             self.ask_for_tree(group, &helpers);
             self.schedule(group);
@@ -46,10 +48,11 @@ impl Sequencer {
         if ask.additions.len() > ASK_ADDITIONS {
             return Err(Reason::TooLarge.because(format!("the limit is {ASK_ADDITIONS} additions")));
         }
-        let (group, need, Now { instant: now, wall_ms }) = (ask.group, ask.need(), self.now);
+        let (group, need, time, now) = (ask.group, ask.need(), self.now, self.now.instant);
         let reporter = self.state.device(origin.device).filter(|_| ask.unreadable > 0);
         let reporter = reporter.map(|device| device.parsed().grant.person);
-        let desk = self.desk(group)?;
+        let (desk, state) = self.desk_and_state(group)?;
+        let member = Candidate::new(state, origin);
         desk.tip.seat(origin.device)?;
         if let Some(person) = reporter {
             desk.recovery.report(origin, person, ask.unreadable);
@@ -57,26 +60,31 @@ impl Sequencer {
         if desk.tip.is_over() {
             return self.restate_end(group);
         }
-        // A suspended device can still have others removed.
-        let mut outcome = desk.check_may_commit(origin.device, wall_ms);
+        // A person who may not commit can still have others removed.
+        let wants_more = need != Need::Nothing || !ask.additions.is_empty();
+        let mut outcome =
+            if wants_more { desk.check_may_commit(member.owner, state, time) } else { Ok(()) };
         let need = if outcome.is_ok() { need } else { Need::Nothing };
-        desk.turns.ask(origin, need, now);
+        desk.turns.ask(member, need, now);
         match (ask.removals.is_empty(), need) {
-            (true, Need::Nothing) if ask.additions.is_empty() => {
-                desk.turns.pass(origin.device, now)
-            }
+            (true, Need::Nothing) if !wants_more => desk.turns.pass(member, now),
             (true, _) | (false, Need::Rejoin) => {}
-            (false, _) => desk.turns.volunteer(origin),
+            (false, _) => desk.volunteer(member, state, time.wall_ms),
         }
         // They are judged only if they come to be needed, but their size must be bounded now.
         let own =
             |it: &Addition| it.asker == origin.device && it.signature.len() == SIGNATURE_BYTES;
-        for addition in ask.additions.into_iter().filter(own) {
+        for addition in ask.additions.into_iter().filter(own).filter(|_| outcome.is_ok()) {
             desk.additions.add(addition, now);
         }
-        // One bad removal must not hold up the rest.
+        // A stale removal must not hold up the rest. A forged one ends the work on them.
         for removal in ask.removals {
-            outcome = outcome.and(self.take_removal(group, origin.device, removal));
+            let taken = self.take_removal(group, origin.device, removal);
+            let is_forged = taken.as_ref().is_err_and(|denial| denial.reason == Reason::Invalid);
+            outcome = outcome.and(taken);
+            if is_forged {
+                break;
+            }
         }
         self.schedule(group);
         outcome
@@ -91,41 +99,19 @@ impl Sequencer {
         let now = self.now.instant;
         let (desk, state) = self.desk_and_state(id)?;
         // A device that is on its way out removes nobody: of two that name each other, one stays.
-        if desk.removals.covers(&removal, &desk.tip)
-            || desk.removals.targets(&desk.tip).contains(&asker)
-        {
+        if desk.removals.covers(&removal, &desk.tip) || desk.removals.is_going(asker, &desk.tip) {
             return Ok(());
         }
-        if removal.asker != asker || !removal.is_signed_by(id, &state.vouched(asker)?.parsed()) {
-            return Err(Reason::Invalid.because("the removal is not signed by this device"));
+        let forged = || Reason::Invalid.because("the removal is not signed by this device");
+        if removal.asker != asker {
+            return Err(forged());
         }
+        check_targets(&removal, &desk.tip)?;
         check_removal(&removal, &desk.tip, state)?;
-        desk.removals.add(removal, now);
-        Ok(())
-    }
-
-    /// Proposals are passed on unread: the device that folds them in must judge them anyway.
-    pub(super) fn take_proposals(
-        &mut self,
-        origin: Origin,
-        propose: Propose,
-    ) -> Result<(), Denial> {
-        let Propose { group, epoch, proposals } = propose;
-        let oversized = proposals.iter().any(|proposal| proposal.len() > 2 * KEY_PACKAGE_BYTES);
-        if oversized || proposals.len() > DEVICE_PROPOSALS {
-            return Err(Reason::TooLarge.because("too many proposals, or too large a one"));
+        if !removal.is_signed_by(id, &state.vouched(asker)?.parsed()) {
+            return Err(forged());
         }
-        let Now { instant: now, wall_ms } = self.now;
-        let desk = self.desk(group)?;
-        desk.tip.seat(origin.device)?;
-        desk.check_may_commit(origin.device, wall_ms)?;
-        if epoch == desk.tip.epoch() {
-            desk.turns.propose(origin, proposals, now);
-        } else if !proposals.is_empty() {
-            desk.turns.ask(origin, Need::Proposal, now);
-        }
-        self.schedule(group);
-        Ok(())
+        desk.take_removal(removal, state, now)
     }
 
     /// Halts each of a revoked device's groups that this node leads, until it is removed.
@@ -139,7 +125,9 @@ impl Sequencer {
     pub(super) fn expel_from(&mut self, group: GroupId, device: DeviceId) {
         let Some(revocation) = self.state.revocation(device).cloned() else { return };
         let Ok(desk) = self.desk(group) else { return };
-        if desk.tip.seat(device).is_ok() && !desk.tip.is_departing(device) {
+        // It is logged even for a device that is departing, in case members doubt that warrant.
+        let needless = desk.tip.has_revocation(device) || desk.tip.is_over();
+        if desk.tip.seat(device).is_ok() && !needless {
             self.depart(group, Warrants { removals: vec![], revocations: vec![revocation] });
             self.schedule(group);
         }
@@ -149,7 +137,9 @@ impl Sequencer {
     pub(super) fn restate_end(&mut self, group: GroupId) -> Result<(), Denial> {
         let now = self.now.instant;
         let desk = self.desk(group)?;
-        if desk.departed.is_none_or(|at| at + RESTATE <= now) {
+        let interval =
+            RESTATE + RESTATE_PER_BYTE * desk.tip.departure.warrants.encoded_len() as u32;
+        if desk.departed.is_none_or(|at| at + interval <= now) {
             let warrants = desk.tip.departure.warrants.clone();
             self.depart(group, warrants);
         }
@@ -158,9 +148,14 @@ impl Sequencer {
 
     fn depart(&mut self, group: GroupId, warrants: Warrants) {
         let now = self.now.instant;
-        self.desk(group).into_iter().for_each(|desk| desk.departed = Some(now));
-        let logged = self.append(group, Body::Departure(warrants), None);
-        debug_assert!(logged.is_ok(), "the gate takes any departure");
+        for warrants in split(warrants) {
+            let logged = self.append(group, Body::Departure(warrants), None);
+            debug_assert!(logged.is_ok(), "the gate takes any departure that fits a frame");
+        }
+        if let Ok(desk) = self.desk(group) {
+            desk.departed = Some(now);
+            desk.dismiss_the_going();
+        }
     }
 
     /// Moves a group on, if this node leads it and it is not waiting for something.
@@ -182,7 +177,7 @@ impl Sequencer {
 
     /// The rest of [`Self::schedule`], once the tree is at hand.
     pub(super) fn make_move(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
-        let now = self.now.instant;
+        let (time, now) = (self.now, self.now.instant);
         let desk = self.desk(group)?;
         let epoch = desk.tip.epoch();
         if epoch != tree.epoch() || desk.under_way(now).is_some() {
@@ -190,8 +185,8 @@ impl Sequencer {
         }
         self.log_overdue_removals(group);
         self.adopt_additions(group, tree)?;
-        let desk = self.desk(group)?;
-        match desk.next(tree, now) {
+        let (desk, state) = self.desk_and_state(group)?;
+        match desk.next(tree, state, time) {
             Move::Wait(until) => self.set_alarm(group, until),
             Move::Collect(crowd) => {
                 crowd.into_iter().for_each(|to| self.notify(to, Collect { group, epoch }));
@@ -206,7 +201,7 @@ impl Sequencer {
                 let task = if spent { Task::Own } else { task };
                 let (desk, state) = self.desk_and_state(group)?;
                 let others = Vec::from_iter(desk.turns.other_sessions(holder));
-                let turn = desk.invite(group, holder.device, task, tree, state, now);
+                let turn = desk.invite(group, holder, task, tree, state, time);
                 others.into_iter().for_each(|other| self.notify(other, turn.clone()));
                 self.notify(holder, turn);
                 self.schedule(group);

@@ -3,6 +3,8 @@
 //! The leader applies each record to its own copy before proposing it, so that a stale message
 //! never reaches a disk. Every replica applies it again once committed, with the same checks.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use hawser_protocol::wire::{
     CommitBody, MessageBody, Policy, Reason, Record, Removal, Warrants, record::Body,
@@ -30,7 +32,8 @@ pub(crate) struct Seat {
 pub(crate) struct Departure {
     pub(crate) warrants: Warrants,
     pub(crate) devices: Vec<DeviceId>,
-    /// The time of its latest record.
+    /// The times of its first record and its latest.
+    pub(crate) since_ms: u64,
     time_ms: u64,
 }
 
@@ -122,10 +125,7 @@ impl Group {
         for device in &commit.removed {
             self.seats.remove(device);
         }
-        self.departure.devices.retain(|device| self.seats.contains_key(device));
-        if self.departure.devices.is_empty() {
-            self.departure = Departure::default();
-        }
+        self.prune_departure();
         let seat = Seat { record: record.number, epoch: commit.epoch, sequence: 1 };
         self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
         if let Some(policy) = &transition.policy {
@@ -143,19 +143,58 @@ impl Group {
         Ok(())
     }
 
+    /// Keeps only the warrants that add something, so that logging one again changes nothing.
     fn take_departure(&mut self, warrants: &Warrants, time_ms: u64) {
-        let mut departure = Departure { time_ms, ..std::mem::take(&mut self.departure) };
-        let asked = warrants.removals.iter().flat_map(|removal| self.targets(removal));
-        let revoked = warrants.revocations.iter().map(|revocation| revocation.device);
-        departure.devices.extend(asked.chain(revoked.filter(|id| self.seats.contains_key(id))));
-        departure.devices.sort_unstable();
-        departure.devices.dedup();
-        // The end of a group is logged again for those who missed it.
-        if departure.warrants != *warrants {
-            departure.warrants.removals.extend_from_slice(&warrants.removals);
-            departure.warrants.revocations.extend_from_slice(&warrants.revocations);
+        let mut named = BTreeSet::new();
+        for removal in &warrants.removals {
+            let is_new = |device| !self.is_departing(device) && !named.contains(&device);
+            if self.targets(removal).any(is_new) {
+                named.extend(self.targets(removal));
+                self.departure.warrants.removals.push(removal.clone());
+            }
         }
-        self.departure = departure;
+        let mut revoked = BTreeSet::new();
+        for revocation in &warrants.revocations {
+            let device = revocation.device;
+            if self.seat(device).is_ok() && !self.has_revocation(device) && revoked.insert(device) {
+                self.departure.warrants.revocations.push(revocation.clone());
+            }
+        }
+        let departure = &mut self.departure;
+        if departure.devices.is_empty() {
+            departure.since_ms = time_ms;
+        }
+        departure.time_ms = time_ms;
+        departure.devices.extend(named.into_iter().chain(revoked));
+        // A stable sort merges the sorted runs in linear time.
+        departure.devices.sort();
+        departure.devices.dedup();
+    }
+
+    /// Whether the departure holds a revocation of this device.
+    pub(crate) fn has_revocation(&self, device: DeviceId) -> bool {
+        self.is_departing(device)
+            && self.departure.warrants.revocations.iter().any(|it| it.device == device)
+    }
+
+    /// Forgets the part of the departure that a commit has carried out.
+    fn prune_departure(&mut self) {
+        let mut departure = std::mem::take(&mut self.departure);
+        departure.devices.retain(|device| self.seat(*device).is_ok());
+        if !departure.devices.is_empty() {
+            departure.warrants.removals.retain(|removal| self.targets(removal).next().is_some());
+            departure.warrants.revocations.retain(|it| self.seat(it.device).is_ok());
+            self.departure = departure;
+        }
+    }
+
+    /// Whether a departure is outstanding, so that the gate takes no message.
+    pub(crate) fn is_halted(&self) -> bool {
+        !self.departure.devices.is_empty()
+    }
+
+    pub(crate) fn member_count(&self) -> usize {
+        self.seats.len()
     }
 
     pub(crate) fn epoch(&self) -> u64 {

@@ -13,7 +13,11 @@ fn add_an_absentee(dock: &mut Dock) -> usize {
     dock.node.skip_days(0.4);
     let add = dock.add(absent);
     dock.commit(0, vec![add]);
-    (0..200).for_each(|_| dock.commit(1, vec![]));
+    for _ in 0..200 {
+        dock.commit(1, vec![]);
+        // One person may commit twice a second.
+        dock.node.wait(std::time::Duration::from_millis(500));
+    }
     assert!(dock.node.host.history[&Stream::Checkpoints(GROUP)].len() > 1);
     absent
 }

@@ -1,0 +1,119 @@
+//! Rate limits on commits, which leave senders time to get their messages in.
+//!
+//! A sender needs a round trip between learning of an epoch and its message reaching the gate. The
+//! message is refused if a commit closes the [`Window`] meanwhile, or if more than
+//! [`Window::EPOCHS`] commits of any kind do. Three token buckets bound how often that can happen:
+//!
+//! | Bucket | Limits | Once it is empty |
+//! |---|---|---|
+//! | The group's | Commits that carry no requested removal | Turns wait: 1 s after a commit that closes the window, else 125 ms |
+//! | The group's removals | Commits that close the window | Removals are 600 ms apart instead of 200 ms |
+//! | Each person's | What that person asks for | The person can have others removed, and nothing else |
+//!
+//! The first two hold however many members collude. The third keeps one person from using up the
+//! first. A removal is never refused, and never waits for a token.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use hawser_protocol::{Window, planted};
+
+use crate::owner::Owner;
+
+/// The time that the group's bucket guarantees to a sender.
+const SENDER_TIME: Duration = Duration::from_secs(1);
+const GROUP_BURST: Duration = Duration::from_secs(4);
+
+/// What a person is charged for a commit, and for closing the window.
+const PERSON_COMMIT: Duration = Duration::from_millis(500);
+const PERSON_CLOSING: Duration = Duration::from_secs(4);
+const PERSON_BURST: Duration = Duration::from_secs(16);
+/// Removals are charged even to an empty bucket. This caps the debt that a thief can leave.
+const PERSON_DEBT: Duration = Duration::from_secs(5 * 60);
+
+/// After a removal, the time that a distant sender needs to encrypt again and be heard.
+const SPACING: Duration = Duration::from_millis(200);
+/// The same in a long stream of removals. With a commit's own time, it stays under a second.
+const STREAM_SPACING: Duration = Duration::from_millis(600);
+/// Removals are a long stream once they are this far ahead of one a second.
+const STREAM_BURST: Duration = Duration::from_secs(8);
+
+/// A token bucket whose tokens are time, kept as the instant at which it will be full again.
+#[derive(Clone, Copy)]
+struct Bucket {
+    full_at: Instant,
+}
+
+impl Bucket {
+    fn charge(&mut self, cost: Duration, most_debt: Duration, now: Instant) {
+        if !planted("unpaced_commits") {
+            self.full_at = (self.full_at.max(now) + cost).min(now + most_debt);
+        }
+    }
+
+    /// When a bucket of this size next has a token, if it has none now.
+    fn empty_until(self, burst: Duration, now: Instant) -> Option<Instant> {
+        (self.full_at > now + burst).then(|| self.full_at - burst)
+    }
+}
+
+/// The group's bucket, and each person's.
+pub(super) struct Pacing {
+    group: Bucket,
+    people: HashMap<Owner, Bucket>,
+}
+
+impl Pacing {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { group: Bucket { full_at: now }, people: HashMap::default() }
+    }
+
+    /// Until when only removals may be committed, if that is so now.
+    pub(super) fn paused_until(&self, now: Instant) -> Option<Instant> {
+        self.group.empty_until(GROUP_BURST, now)
+    }
+
+    /// For how long a person is over the rate limit, if at all.
+    pub(super) fn wait(&self, owner: Owner, now: Instant) -> Option<Duration> {
+        Some(self.people.get(&owner)?.empty_until(PERSON_BURST, now)? - now)
+    }
+
+    pub(super) fn charge_group(&mut self, closes_window: bool, now: Instant) {
+        let cost = if closes_window { SENDER_TIME } else { SENDER_TIME / Window::EPOCHS as u32 };
+        self.group.charge(cost, GROUP_BURST + SENDER_TIME, now);
+    }
+
+    pub(super) fn charge_person(&mut self, owner: Owner, closes_window: bool, now: Instant) {
+        self.people.retain(|_, bucket| now < bucket.full_at);
+        let cost = if closes_window { PERSON_CLOSING } else { PERSON_COMMIT };
+        self.people.entry(owner).or_insert(Bucket { full_at: now }).charge(cost, PERSON_DEBT, now);
+    }
+}
+
+/// The gap between a commit that closes the window and the next turn that carries a removal.
+pub(super) struct Spacing {
+    until: Instant,
+    /// Whether even a removal that another commit has held up must wait for the gap to end.
+    firm: bool,
+    stream: Bucket,
+}
+
+impl Spacing {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { until: now, firm: false, stream: Bucket { full_at: now } }
+    }
+
+    /// Starts a gap, after a commit whose turn began at `leased_at`.
+    pub(super) fn start(&mut self, leased_at: Instant, now: Instant) {
+        self.stream.charge(SENDER_TIME, STREAM_BURST + SENDER_TIME, now);
+        let in_stream = self.stream.empty_until(STREAM_BURST, now).is_some();
+        // Two gaps in a row are never skipped.
+        self.firm = in_stream || leased_at < self.until;
+        self.until = now + if in_stream { STREAM_SPACING } else { SPACING };
+    }
+
+    /// Until when a removal must wait, if it must.
+    pub(super) fn until(&self, held_up: bool, now: Instant) -> Option<Instant> {
+        (now < self.until && (self.firm || !held_up)).then_some(self.until)
+    }
+}

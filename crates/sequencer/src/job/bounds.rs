@@ -1,0 +1,72 @@
+//! Holding a commit's size to what it does, so that padding makes nothing costly or undeliverable.
+
+use bytes::Bytes;
+use hawser_mls::{PublicGroup, ValidatedCommit, Welcome};
+use hawser_protocol::Denial;
+use hawser_protocol::limits::{
+    COMMIT_DATA_BYTES, CONTEXT_BYTES, GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, PROPOSAL_BYTES,
+    WARRANT_BYTES,
+};
+use hawser_protocol::wire::Reason;
+
+/// More than the framing of a commit, its author's leaf and the public keys of its path.
+const FIXED_BYTES: usize = 2 * KEY_PACKAGE_BYTES;
+/// More than one encrypted path secret, which has 82 bytes, or one Remove or reference.
+const ITEM_BYTES: usize = 96;
+/// More than one joiner's encrypted group secrets in a Welcome, which have 115 bytes.
+const SECRETS_BYTES: usize = 256;
+/// The most in an extension's type and length.
+const HEADER_BYTES: usize = 6;
+
+pub(super) fn check_commit(
+    encoded: &[u8],
+    cited: &[Bytes],
+    commit: &ValidatedCommit,
+) -> Result<(), Denial> {
+    // A committer may add a Removal of its own to those of its Turn.
+    let data_limit =
+        if commit.removed().is_empty() { COMMIT_DATA_BYTES } else { 2 * WARRANT_BYTES };
+    let data = commit.authenticated_data().len();
+    if data > data_limit {
+        return Err(too_large("this commit's authenticated data", data_limit));
+    }
+    if cited.iter().any(|proposal| proposal.len() > PROPOSAL_BYTES) {
+        return Err(too_large("a proposal", PROPOSAL_BYTES));
+    }
+    let items = commit.path_encryptions() + commit.removed().len() + commit.cited().len();
+    let limit = FIXED_BYTES
+        + data
+        + items * ITEM_BYTES
+        + commit.added().len() * PROPOSAL_BYTES
+        + commit.extension_change().map_or(0, |_| CONTEXT_BYTES);
+    if encoded.len() > limit { Err(too_large("this commit", limit)) } else { Ok(()) }
+}
+
+/// With larger extensions, their author's GroupInfo could just fit and an honest member's not.
+pub(super) fn check_context(group: &PublicGroup) -> Result<(), Denial> {
+    let bytes: usize = group.extensions().iter().map(|it| HEADER_BYTES + it.data.len()).sum();
+    if bytes > CONTEXT_BYTES {
+        return Err(too_large("a group's extensions", CONTEXT_BYTES));
+    }
+    Ok(())
+}
+
+/// Each joiner is sent its own secrets and the whole group info, in one frame with the tree.
+pub(super) fn check_welcome(welcome: &Welcome, joiners: usize) -> Result<(), Denial> {
+    if welcome.encrypted_group_info.len() > GROUP_INFO_BYTES {
+        return Err(too_large("the group info in a Welcome", GROUP_INFO_BYTES));
+    }
+    let padded = welcome
+        .secrets
+        .iter()
+        .map(|entry| &entry.encrypted_group_secrets)
+        .any(|secrets| secrets.kem_output.len() + secrets.ciphertext.len() > SECRETS_BYTES);
+    if padded || welcome.secrets.len() > joiners {
+        return Err(Reason::TooLarge.because("the Welcome holds more than its joiners' secrets"));
+    }
+    Ok(())
+}
+
+fn too_large(what: &str, limit: usize) -> Denial {
+    Reason::TooLarge.because(format!("{what} may have {limit} bytes"))
+}
