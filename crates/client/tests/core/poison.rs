@@ -320,6 +320,47 @@ fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
     assert!(commits(&world, group).len() > recovered);
 }
 
+/// Phone 7 has been suspended. Returns another phone of its owner's, which is a member.
+fn with_suspect() -> (World, GroupId, usize) {
+    let (mut world, group) = World::with_group(8);
+    let sibling = world.enrol_sibling(7);
+    world.grant(7, group, Wish::Add(vec![world.id(sibling)]));
+    poison(&mut world, 7, group);
+    world.run(5_000);
+    assert_eq!(reseats(&world, group), 1);
+    (world, group, sibling)
+}
+
+#[test]
+fn a_suspended_person_commits_nothing_from_any_device_even_with_a_removal_waiting() {
+    let (mut world, group, sibling) = with_suspect();
+    let outsider = world.enrol("outsider");
+    world.settle();
+    let recovered = commits(&world, group).len();
+    world.wish(sibling, group, Wish::Rotate);
+    world.wish(7, group, Wish::Add(vec![world.id(outsider)]));
+    world.run(1_000);
+    world.wish(7, group, Wish::Remove(vec![world.id(6)]));
+    world.run(30_000);
+    let [commit] = &commits(&world, group)[recovered..] else { panic!("not one commit") };
+    assert_eq!((&commit.removed[..], &commit.added[..]), (&[world.id(6)][..], &[][..]));
+    assert!(![world.id(7), world.id(sibling)].contains(&commit.committer));
+}
+
+#[test]
+fn a_suspended_device_that_is_alone_commits_a_departure_and_nothing_more() {
+    let (mut world, group, sibling) = with_suspect();
+    let outsider = world.enrol("outsider");
+    world.settle();
+    (0..7).chain([sibling]).for_each(|phone| world.go_offline(phone));
+    world.wish(7, group, Wish::Add(vec![world.id(outsider)]));
+    world.run(1_000);
+    world.wish(7, group, Wish::Remove(vec![world.id(6)]));
+    world.run(5_000);
+    let member = |phone| world.view(7, group).member(world.id(phone));
+    assert_eq!((member(6), member(outsider)), (None, None));
+}
+
 #[test]
 fn lone_reports_cause_one_reseat_and_cost_the_others_nothing() {
     let (mut world, group) = World::with_group(8);

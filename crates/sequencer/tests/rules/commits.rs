@@ -103,7 +103,7 @@ fn a_member_can_rejoin_and_a_removed_device_cannot() {
     assert_eq!(dock.node.host.sequencer.seats(dock.id(1)).len(), 1, "the seat carries on");
 }
 
-fn external_commit(dock: &mut Dock, phone: usize, entry: &Entry) -> Commit {
+pub(crate) fn external_commit(dock: &mut Dock, phone: usize, entry: &Entry) -> Commit {
     let now = unix_time(dock.node.host.now.wall_ms);
     let Phone { identity, trust, rng, .. } = &mut dock.phones[phone];
     let info = GroupInfo::from_bytes(&entry.group_info).unwrap();

@@ -1,5 +1,7 @@
 //! A federation with one group in it. Phone 0 founded it, and is its admin.
 
+use std::ops::Range;
+
 use hawser_mls::rand_core::SeedableRng;
 use hawser_mls::{Group, Proposal, SigningKey};
 use hawser_protocol::wire::{
@@ -72,6 +74,31 @@ impl Dock {
         let phone = self.unbox(&invitation);
         assert!(matches!(self.send(phone, self.hello(phone))[..], [Kind::Ready(_)]));
         phone
+    }
+
+    /// Another device of a phone's owner, which has not said Hello.
+    pub(crate) fn unbox_sibling(&mut self, phone: usize) -> usize {
+        let federation = self.invite().federation;
+        let Phone { identity, rng, .. } = &mut self.phones[phone];
+        let invitation = identity.sponsor(federation, u64::MAX, rng).unwrap();
+        self.unbox(&invitation)
+    }
+
+    /// Enrols another device of a phone's owner.
+    pub(crate) fn sponsor(&mut self, phone: usize) -> usize {
+        let new = self.unbox_sibling(phone);
+        assert_eq!(self.refusal(new, self.hello(new)), None);
+        new
+    }
+
+    /// Enrols more devices for each of these phones' owners, and has the admin add them all.
+    pub(crate) fn add_siblings(&mut self, of: Range<usize>, each: usize) -> Range<usize> {
+        let first = self.phones.len();
+        of.for_each(|phone| (0..each).for_each(|_| _ = self.sponsor(phone)));
+        let siblings = first..self.phones.len();
+        let adds = siblings.clone().map(|phone| self.add(phone)).collect();
+        self.commit(0, adds);
+        siblings
     }
 
     pub(crate) fn id(&self, phone: usize) -> DeviceId {
@@ -171,6 +198,13 @@ impl Dock {
             [Kind::Entry(entry)] => entry.clone(),
             other => panic!("no entry: {other:?}"),
         }
+    }
+
+    /// What a rejoin needs, whatever else the phone has been told.
+    pub(crate) fn public_entry(&mut self, phone: usize) -> Entry {
+        let notices = self.send(phone, Enter { group: GROUP, epoch: 0, rejoin: true });
+        let entry = |it| if let Kind::Entry(entry) = it { Some(entry) } else { None };
+        notices.into_iter().find_map(entry).expect("an entry")
     }
 
     /// Takes up the phone's latest seat.

@@ -17,16 +17,6 @@ use hawser_protocol::{GroupId, Identity, Terms, sequence_data};
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone};
 
-/// Enrols another device of a phone's owner.
-fn sponsor(dock: &mut Dock, phone: usize) -> usize {
-    let federation = dock.invite().federation;
-    let Phone { identity, rng, .. } = &mut dock.phones[phone];
-    let invitation = identity.sponsor(federation, u64::MAX, rng).unwrap();
-    let new = dock.unbox(&invitation);
-    assert_eq!(dock.refusal(new, dock.hello(new)), None);
-    new
-}
-
 fn new_group(dock: &mut Dock, phone: usize, number: usize) -> (GroupId, Group) {
     let id = GroupId::from_bytes((number as u128).to_be_bytes());
     let (Phone { identity, trust, rng, .. }, policy) = (&mut dock.phones[phone], Policy::default());
@@ -44,7 +34,7 @@ fn creation((group, keys): &(GroupId, Group)) -> Create {
 #[test]
 fn a_person_gets_half_of_the_packages_that_are_left_whatever_their_devices() {
     let mut dock = Dock::open(3);
-    let (twin, time_ms) = (sponsor(&mut dock, 1), dock.node.host.now.wall_ms);
+    let (twin, time_ms) = (dock.sponsor(1), dock.node.host.now.wall_ms);
     let mut id = 0;
     for batch in 1..=2 {
         let mut package = || dock.phones[0].key_package(time_ms).key_package().to_bytes().into();
@@ -84,7 +74,7 @@ fn post_until_refused(dock: &mut Dock, phone: usize, bytes: usize) -> (u64, Dura
 #[test]
 fn a_person_who_has_stored_a_days_quota_must_wait_and_nobody_else() {
     let mut dock = Dock::open(4);
-    let twin = sponsor(&mut dock, 1);
+    let twin = dock.sponsor(1);
     dock.node.host.sequencer.set_quota(1 << 20);
     let (taken, wait) = post_until_refused(&mut dock, 1, 100_000);
     assert_eq!(taken, 11);
@@ -119,7 +109,7 @@ fn a_node_that_starts_from_a_snapshot_renews_no_quota() {
 #[test]
 fn a_person_founds_only_so_many_groups_whatever_their_devices() {
     let mut dock = Dock::open(2);
-    let twin = sponsor(&mut dock, 1);
+    let twin = dock.sponsor(1);
     let mut found = |phone, number| {
         let group = new_group(&mut dock, phone, number);
         dock.refusal(phone, creation(&group))

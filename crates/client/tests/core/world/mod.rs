@@ -127,6 +127,15 @@ impl World {
         phone
     }
 
+    /// Enrols another device of a phone's owner.
+    pub(crate) fn enrol_sibling(&mut self, phone: usize) -> usize {
+        let invitation = self.phones[phone].device.sponsor(DAY_MS, self.now_ms).unwrap();
+        let sibling = self.unbox(invitation);
+        self.go_online(sibling);
+        self.settle();
+        sibling
+    }
+
     /// A new phone, which has not been switched on.
     pub(crate) fn unbox(&mut self, invitation: Invitation) -> usize {
         let device = Device::enrol(&invitation, self.config.clone(), self.seed()).unwrap();

@@ -1,0 +1,64 @@
+//! Real devices keep talking while another member commits as fast as it can.
+
+use hawser_client::Wish;
+use hawser_mls::{Group, NO_PROPOSALS};
+use hawser_protocol::Trust;
+use hawser_protocol::rules::unix_time;
+use hawser_protocol::wire::{Commit, Policy, Who};
+use hawser_sequencer::Origin;
+
+use crate::world::World;
+
+/// A member that is no admin sends valid external commits, and repeats each until it is taken.
+#[test]
+fn a_stream_of_rejoins_does_not_starve_senders() {
+    for period_ms in [100, 30] {
+        let mut world = World::new(1);
+        world.config.region = 1;
+        let admins = Who::Admins.into();
+        let policy =
+            Policy { add: admins, remove: admins, admins: vec!["p0".into()], ..Policy::default() };
+        let group = world.form_group(6, policy);
+        let mallory = world.enrol_sibling(5);
+        world.grant(5, group, Wish::Add(vec![world.id(mallory)]));
+        world.run(10_000);
+        let mut keys = world.view(mallory, group).keys().unwrap().clone();
+        world.go_offline(mallory);
+        let (trust, key) = (Trust::from(&world.federation), world.key(mallory));
+        let credential = keys.own_member().credential().to_vec();
+        let me = hawser_protocol::Identity::new(key.clone(), credential.into()).unwrap();
+        let origin = Origin { node: 0, session: 999, device: me.device(), near: true };
+
+        let first_epoch = keys.epoch().0;
+        for step in 0..20_000 / period_ms {
+            let (now, public, info) = (unix_time(world.now_ms), keys.public(), keys.group_info());
+            let rng = &mut world.rng;
+            let built = Group::external_commit(public, &info, &me.mls(), &[], now, &trust, rng);
+            let built = built.unwrap();
+            let valid = public.validate_commit(&built.commit, NO_PROPOSALS, now, &trust).unwrap();
+            let commit = Commit {
+                group,
+                epoch: keys.epoch().0,
+                commit: built.commit.into(),
+                group_info: built.group_info.into(),
+                ..Commit::default()
+            };
+            let host = &mut world.relay.host;
+            host.sequencer.handle_request(host.now, origin, commit.signed(&key).into());
+            if step % (4_000 / period_ms) == 3 {
+                (0..5).for_each(|phone| _ = world.send(phone, group, "hello"));
+            }
+            world.run(period_ms);
+            let report = world.relay.host.sequencer.inspect_group(world.relay.host.now, group);
+            if report.unwrap().epoch > keys.epoch().0 {
+                keys = Group::join_by_commit(&valid, &built.pending, key.clone()).unwrap();
+            }
+            if step % (4_000 / period_ms) == 3 + 2_000 / period_ms {
+                let sent = 4 * (1 + step / (4_000 / period_ms)) as usize;
+                assert_eq!(world.phones[0].heard(group).len(), sent, "2 s after they were sent");
+            }
+        }
+        assert!(keys.epoch().0 >= first_epoch + 8, "the attack stopped");
+        assert_eq!(world.phones[5].heard(group).len(), 25);
+    }
+}

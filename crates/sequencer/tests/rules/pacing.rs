@@ -1,0 +1,182 @@
+//! No pattern of valid commits keeps a distant sender out of the window, or delays a removal.
+//!
+//! The attackers here are next to the leader, and commit in no time at all. The sender needs half a
+//! second between reading an epoch and its message reaching the gate.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_mls::Proposal;
+use hawser_protocol::wire::{Ask, Need, Policy, Reason, Turn, Who};
+
+use crate::commits::external_commit;
+use crate::dock::Dock;
+use crate::phone::GROUP;
+
+const STEP: Duration = Duration::from_millis(50);
+const SENDER_STEPS: u32 = 10;
+const SENDER: usize = 1;
+
+/// One attempt by one attacker. It is given a turn if it has one.
+type Attack = fn(&mut Dock, usize, Option<Turn>);
+
+/// Has all but the first three phones attack for 20 s, while the sender posts and posts again.
+/// Then the admin removes phone 2. The attackers are admins too.
+#[track_caller]
+fn assert_harmless(mut dock: Dock, attackers: Range<usize>, attack: Attack) {
+    let (first_epoch, mut sequence, mut waited) = (dock.phones[0].mls().epoch().0, 1, 0);
+    let step = |dock: &mut Dock| {
+        let mut turns = dock.turns();
+        for phone in attackers.clone() {
+            let turn = turns.extract_if(.., |it| it.0 == phone).last().map(|it| it.1);
+            attack(dock, phone, turn);
+            dock.follow();
+        }
+        dock.node.wait(STEP);
+        turns.into_iter().filter(|it| it.0 == 0).for_each(|turn| dock.take(turn));
+    };
+    // As a real sender does, it encrypts again for each new epoch without waiting to be refused.
+    let (mut in_flight, mut posted) = (VecDeque::new(), None);
+    for now in 0..400 {
+        let state = Some((sequence, dock.phones[SENDER].mls().epoch()));
+        if std::mem::replace(&mut posted, state) != state || in_flight.is_empty() {
+            in_flight.push_back((now + SENDER_STEPS, dock.phones[SENDER].post(sequence)));
+        }
+        step(&mut dock);
+        waited += 1;
+        if let Some((_, post)) = in_flight.pop_front_if(|(due, _)| *due == now + 1) {
+            dock.node.request(dock.id(SENDER), post);
+        }
+        if dock.messages().last() == Some(&sequence) {
+            (sequence, waited) = (sequence + 1, 0);
+        }
+        assert!(waited * STEP < Duration::from_secs(4), "message {sequence} starved");
+    }
+    assert!(sequence > 15, "only {sequence} messages were taken");
+    assert!(dock.phones[0].mls().epoch().0 > first_epoch + 5, "the attack made no commits");
+
+    dock.ask_to_remove(0, 2);
+    (0..20).for_each(|_| step(&mut dock));
+    assert!(dock.phones[2].group.is_none(), "the removal took over a second");
+}
+
+fn policy(dock: &Dock) -> Policy {
+    let admins = dock.phones.iter().map(|phone| phone.identity.person().into()).collect();
+    Policy { admins, remove: Who::Admins.into(), ..Policy::default() }
+}
+
+fn with_attackers(people: usize) -> (Dock, Range<usize>) {
+    let mut dock = Dock::open(3 + people);
+    dock.commit(0, vec![Proposal::GroupContextExtensions(policy(&dock).to_extensions())]);
+    (dock, 3..3 + people)
+}
+
+/// Commits in or out of turn, with whatever the turn requires.
+fn commit(dock: &mut Dock, phone: usize, proposals: Vec<Proposal>, turn: Option<Turn>) {
+    let turn = turn.filter(|turn| turn.epoch == dock.phones[phone].mls().epoch().0);
+    let time_ms = dock.node.host.now.wall_ms;
+    let commit = dock.phones[phone].commit(proposals, &turn.unwrap_or_default(), time_ms);
+    dock.node.request(dock.id(phone), commit);
+}
+
+#[test]
+fn rotations_do_not_starve_a_sender() {
+    for people in [1, 8] {
+        let (dock, attackers) = with_attackers(people);
+        assert_harmless(dock, attackers, |dock, phone, turn| commit(dock, phone, vec![], turn));
+    }
+}
+
+#[test]
+fn changes_of_policy_do_not_starve_a_sender() {
+    for people in [1, 8] {
+        let (dock, attackers) = with_attackers(people);
+        assert_harmless(dock, attackers, |dock, phone, turn| {
+            let change = Proposal::GroupContextExtensions(policy(dock).to_extensions());
+            commit(dock, phone, vec![change], turn);
+        });
+    }
+}
+
+#[test]
+fn rejoins_do_not_starve_a_sender() {
+    for people in [1, 8] {
+        let (mut dock, attackers) = with_attackers(people);
+        attackers.clone().for_each(|phone| dock.phones[phone].group = None);
+        assert_harmless(dock, attackers, |dock, phone, _| {
+            let entry = dock.public_entry(phone);
+            let commit = external_commit(dock, phone, &entry);
+            dock.node.request(dock.id(phone), commit);
+            dock.ask(phone, Need::Rejoin);
+        });
+    }
+}
+
+/// An attacker's spare devices, which are in the group if `seated`.
+fn spares(dock: &Dock, phone: usize, seated: bool) -> Vec<usize> {
+    let (person, public) =
+        (dock.phones[phone].identity.person(), dock.phones[phone].mls().public());
+    let is_spare = |it: &usize| *it != phone && dock.phones[*it].identity.person() == person;
+    let is_seated = |it: &usize| public.member_by_id(dock.id(*it).into()).is_some();
+    (0..dock.phones.len()).filter(is_spare).filter(|it| is_seated(it) == seated).collect()
+}
+
+/// Puts back the spare devices that are out, in a commit that may also remove one.
+fn refill(dock: &mut Dock, phone: usize) -> Vec<Proposal> {
+    spares(dock, phone, false).into_iter().map(|spare| dock.add(spare)).collect()
+}
+
+#[test]
+fn adding_and_removing_ones_own_devices_does_not_starve_a_sender() {
+    let by_commit: Attack = |dock, phone, turn| {
+        let mut proposals = refill(dock, phone);
+        let spare = spares(dock, phone, true).pop();
+        proposals.extend(spare.map(|spare| dock.phones[phone].remove(dock.id(spare))));
+        commit(dock, phone, proposals, turn);
+    };
+    let by_request: Attack = |dock, phone, turn| match (spares(dock, phone, true).pop(), turn) {
+        (Some(spare), None) => {
+            let removals = vec![dock.phones[phone].removal(dock.id(spare))];
+            dock.node.request(dock.id(phone), Ask { group: GROUP, removals, ..Ask::default() });
+        }
+        (_, turn) => {
+            let is_limited = turn.as_ref().is_some_and(|turn| turn.removals_only);
+            let proposals = if is_limited { Vec::new() } else { refill(dock, phone) };
+            commit(dock, phone, proposals, turn);
+        }
+    };
+    for (people, devices, attack) in
+        [(1, 2, by_commit), (8, 2, by_commit), (1, 63, by_request), (4, 20, by_request)]
+    {
+        let (mut dock, attackers) = with_attackers(people);
+        dock.add_siblings(attackers.clone(), devices);
+        assert_harmless(dock, attackers, attack);
+    }
+}
+
+#[test]
+fn a_person_over_the_rate_limit_can_still_have_others_removed_and_nobody_else_waits() {
+    let mut dock = Dock::open(4);
+    let sibling = dock.add_siblings(1..2, 1).start;
+    dock.join(sibling);
+    for _ in 0..5 {
+        dock.node.wait(Duration::from_millis(700));
+        let entry = dock.entry(sibling, 0, true);
+        dock.phones[sibling].group = None;
+        let commit = external_commit(&mut dock, sibling, &entry);
+        assert_eq!(dock.refusal(sibling, commit), None);
+        dock.follow();
+    }
+    let commit = dock.build(1, vec![]);
+    assert_eq!(dock.refusal(1, commit), Some(Reason::Overloaded));
+    dock.commit(2, vec![]);
+
+    dock.ask_to_remove(1, 3);
+    dock.node.wait(Duration::from_millis(250));
+    let turn = dock.only_turn();
+    assert!(turn.1.removals_only);
+    dock.take(turn);
+    dock.node.wait(Duration::from_secs(2));
+    dock.commit(1, vec![]);
+}

@@ -1,0 +1,123 @@
+//! Members that waste their turns, on any number of devices, do not hold up a removal.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_protocol::wire::{Ask, Need, Reason, Stock, Who, notice::Kind};
+
+use crate::commits::external_commit;
+use crate::dock::Dock;
+use crate::phone::GROUP;
+
+const STEP: Duration = Duration::from_millis(10);
+
+/// How long it takes until this phone is given a removal, while those ask for turn after turn.
+fn wait_for_removal(dock: &mut Dock, honest: usize, stallers: &[Range<usize>]) -> Duration {
+    for step in 0..3000 {
+        let turns = dock.turns();
+        if let Some(turn) = turns.into_iter().find(|it| it.0 == honest && !it.1.remove.is_empty()) {
+            dock.take(turn);
+            return step * STEP;
+        }
+        stallers.iter().cloned().flatten().for_each(|phone| dock.ask(phone, Need::Turn));
+        dock.node.wait(STEP);
+    }
+    panic!("the removal starved");
+}
+
+#[test]
+fn one_person_costs_a_removal_one_lease_whatever_their_devices() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let siblings = dock.add_siblings(2..3, 63);
+    siblings.clone().for_each(|phone| dock.ask(phone, Need::Turn));
+    dock.ask_to_remove(0, 1);
+    assert!(wait_for_removal(&mut dock, 0, &[siblings]) < Duration::from_millis(500));
+    assert_eq!(dock.members(), [0, 2]);
+}
+
+#[test]
+fn people_who_stall_together_cost_a_removal_two_leases_if_its_asker_is_online() {
+    let mut dock = Dock::new(50, Who::Admins);
+    (2..50).for_each(|phone| dock.ask(phone, Need::Turn));
+    dock.ask_to_remove(0, 1);
+    assert!(wait_for_removal(&mut dock, 0, &[2..26, 26..50]) < Duration::from_millis(900));
+}
+
+#[test]
+fn ten_people_who_stall_together_do_not_keep_a_leave_from_a_member_that_never_asked() {
+    let mut dock = Dock::new(12, Who::Admins);
+    let siblings = dock.add_siblings(2..12, 5);
+    dock.node.online = (2..12).chain(siblings.clone()).chain([0]).map(|it| dock.id(it)).collect();
+    (2..12).for_each(|phone| dock.ask(phone, Need::Turn));
+    dock.ask_to_remove(1, 1);
+    assert!(wait_for_removal(&mut dock, 0, &[2..12, siblings]) < Duration::from_millis(2500));
+}
+
+#[test]
+fn a_device_that_is_to_be_removed_loses_its_turn_at_once() {
+    let mut dock = Dock::new(3, Who::Admins);
+    dock.ask(2, Need::Turn);
+    dock.only_turn();
+    dock.ask_to_remove(0, 2);
+    let turn = dock.only_turn();
+    let commit = dock.build(2, vec![]);
+    assert_eq!(dock.refusal(2, commit), Some(Reason::Queued));
+    dock.take(turn);
+}
+
+#[test]
+fn a_reseat_that_one_member_asks_for_and_never_makes_holds_a_removal_for_a_second() {
+    let mut dock = Dock::new(600, Who::Admins);
+    for phone in 0..600 {
+        let package = dock.phones[phone].key_package(dock.node.host.now.wall_ms).key_package();
+        let last_resort = package.to_bytes().into();
+        dock.send(phone, Stock { batch: 1, last_resort, ..Stock::default() });
+    }
+    let report = Ask { group: GROUP, need: Need::Rejoin.into(), unreadable: 1, ..Ask::default() };
+    dock.node.request(dock.id(2), report);
+    let entry = dock.public_entry(2);
+    let commit = external_commit(&mut dock, 2, &entry);
+    dock.node.request(dock.id(2), commit);
+    dock.phones.iter_mut().skip(1).for_each(|phone| phone.group = None);
+    dock.follow();
+    assert!(dock.only_turn().1.lease_ms > 1400);
+    dock.ask_to_remove(0, 1);
+    assert!(wait_for_removal(&mut dock, 0, &[]) < Duration::from_millis(1100));
+}
+
+#[test]
+fn revocations_that_come_faster_than_turns_do_not_keep_a_commit_out() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let mut siblings = dock.add_siblings(2..3, 4);
+    dock.node.online = vec![dock.id(1)];
+    let mut revoke = |dock: &mut Dock| {
+        let revocation = dock.phones[2].identity.revoke(dock.id(siblings.next().unwrap()));
+        assert_eq!(dock.refusal(2, revocation), None);
+    };
+    revoke(&mut dock);
+    for _ in 0..3 {
+        let turn = dock.only_turn();
+        revoke(&mut dock);
+        dock.take(turn);
+        assert!(dock.node.host.sequencer.seats(dock.id(6))[0].last_record.is_none());
+    }
+    let turn = dock.only_turn();
+    assert_eq!(dock.post(0, 1), Some(Reason::Halted), "until the last of them is out");
+    dock.take(turn);
+    assert_eq!(dock.post(0, 1), None);
+}
+
+#[test]
+fn a_commit_that_leaves_a_departure_behind_may_change_nothing_else() {
+    let mut dock = Dock::open(4);
+    let newcomer = dock.enrol();
+    dock.ask_to_remove(0, 3);
+    let (_, turn) = dock.only_turn();
+    dock.node.request(dock.id(1), dock.authority.revoke(dock.id(2)));
+    let add = dock.add(newcomer);
+    let commit = dock.phones[0].commit(vec![add], &turn, dock.node.host.now.wall_ms);
+    let [Kind::Refusal(refusal), Kind::Turn(turn)] = &dock.send(0, commit)[..] else { panic!() };
+    assert_eq!((refusal.reason(), turn.removals_only), (Reason::Halted, true));
+    dock.take((0, turn.clone()));
+    assert_eq!(dock.members(), [0, 1]);
+}
