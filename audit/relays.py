@@ -15,6 +15,8 @@ from clock import Clock
 REGIONS = ["east", "east", "west", "west", "south"]
 # Small enough that, within a minute, history leaves the log and is read from the archive.
 SETTINGS = """
+[disk]
+reserve_mib = 64
 [threads]
 gateways = 1
 workers = 1

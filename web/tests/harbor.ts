@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { appendFileSync, mkdtempSync, openSync, rmSync } from "node:fs";
+import { appendFileSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
@@ -28,6 +28,7 @@ export class Harbor {
     await harbor.run(["init", `${harbor.dir}/harbor`, "--name=Harborline", ...nodes]);
     for (const name of RELAYS) {
       appendFileSync(harbor.config(name), `[web]\nroot = "${resolve("dist")}"\n${web}\n`);
+      appendFileSync(harbor.config(name), "[disk]\nreserve_mib = 64\n");
       harbor.launch(name);
     }
     for (const name of RELAYS) await harbor.ready(name);
@@ -48,6 +49,17 @@ export class Harbor {
   async kill(name: string) {
     const relay = this.relays.get(name)!;
     if (relay.kill("SIGKILL")) await once(relay, "exit");
+  }
+
+  /** Restarts each relay in turn, with this much of its disk kept from messages. */
+  async reserve(mib: number) {
+    for (const name of RELAYS) {
+      const rest = readFileSync(this.config(name), "utf8").split("\n[disk]")[0];
+      writeFileSync(this.config(name), `${rest}\n[disk]\nreserve_mib = ${Math.round(mib)}\n`);
+      await this.kill(name);
+      this.launch(name);
+      await this.ready(name);
+    }
   }
 
   async stop() {

@@ -127,7 +127,7 @@ fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_his
     await_status(&fleet, "files are refused");
     ada.ok(&["send", "Quay", "texts still go"]);
 
-    // The reserve is 6 MiB. With few texts before it, trimming the log gives little back.
+    // The fleet's reserve is 6 MiB. With few texts before it, trimming the log gives little back.
     volumes.iter().for_each(|volume| volume.leave_free(13 * MIB / 2));
     let mut sent = Vec::new();
     let (code, error) = loop {
@@ -215,7 +215,7 @@ fn every_disk_that_something_else_fills_delays_messages_and_loses_none() {
 
 #[test]
 fn a_new_relay_waits_for_room_to_start() {
-    let mut fleet = Fleet::init(1, "");
+    let mut fleet = Fleet::init(1, "[disk]");
     let Some(volumes) = volumes(&fleet, 16) else { return };
     volumes[0].fill();
     fleet.launch(0);

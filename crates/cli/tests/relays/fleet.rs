@@ -69,6 +69,10 @@ impl Fleet {
     fn configure(&mut self, node: usize) {
         let mut config = File::options().append(true).open(self.path(node, "relay.toml")).unwrap();
         writeln!(config, "[threads]\ngateways = 2\nworkers = 1\n{}", self.tables).unwrap();
+        // The usual reserve, a share of the whole disk, may be more than a workstation has free.
+        if !self.tables.contains("[disk]") {
+            writeln!(config, "[disk]\nreserve_mib = 6").unwrap();
+        }
         self.processes.push(None);
     }
 

@@ -48,7 +48,11 @@ impl StageOptions {
     /// What is added to each relay's configuration. A relay takes the whole machine to be its own,
     /// so unless told otherwise it is given the gateways that its share of the cores would have.
     fn settings(&self, nodes: usize) -> String {
-        let lines = self.relay_toml.join("\n");
+        let mut lines = self.relay_toml.join("\n");
+        // The usual reserve, a share of the whole disk, may be more than a workstation has free.
+        if !lines.contains("[disk]") {
+            lines += "\n[disk]\nreserve_mib = 64";
+        }
         let cores = self.relay_cores.clone().unwrap_or_default().count();
         let gateways = cores.div_ceil(2 * nodes).min(4);
         match lines.contains("[threads]") {
