@@ -192,6 +192,25 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="HawserArchivingStalled", severity="page"}' }
 
+  - name: one relay of three refuses messages for want of room, and then all do for a minute
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x60 }
+      - { series: 'hawser_refusing_messages{job="hawser", instance="a"}', values: 1x20 0x39 }
+      - { series: 'hawser_refusing_messages{job="hawser", instance="b"}', values: 0x19 1 0x39 }
+      - { series: 'hawser_refusing_messages{job="hawser", instance="c"}', values: 0x19 1 0x39 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserDisksFull", severity="page"}' }
+      - expr: *firing
+        eval_time: 40m
+        exp_samples: []
+
   - name: with 1,500 GB of room, one disk loses 1.2 GB a minute and another 0.9
     interval: 1m
     input_series:

@@ -54,6 +54,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Sends are being refused because history cannot be archived"
+      - alert: HawserDisksFull
+        # Each hour's expiry lets some messages through, so this looks back a while.
+        expr: avg(max_over_time(hawser_refusing_messages[10m])) > 0.5
+        labels: { severity: page }
+        annotations:
+          summary: "Messages are being refused because the disks are full"
       - alert: HawserDiskFullSoon
         # A node that is rebuilding an empty disk is not ready, and stops filling at its share.
         expr: predict_linear(hawser_disk_room_bytes[1h], 86400) <= 0 and avg_over_time(hawser_ready[1h]) > 0.9
