@@ -3,9 +3,12 @@
 use prost_types::field_descriptor_proto::Label;
 
 const FILES: [&str; 5] = ["identity", "group", "request", "notice", "payload"];
-const IDS: [&str; 2] = [".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
+const IDS: [&str; 3] = [".hawser.v1.AccountId", ".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
-const NEVER_OPTIONAL: [&str; 9] = [
+const NEVER_OPTIONAL: &[&str] = &[
+    ".hawser.v1.AccountId",
+    ".hawser.v1.ListHead",
+    ".hawser.v1.DeviceList",
     ".hawser.v1.Stamp",
     ".hawser.v1.DeviceId",
     ".hawser.v1.GroupId",
@@ -17,17 +20,24 @@ const NEVER_OPTIONAL: [&str; 9] = [
     ".hawser.v1.Addition",
 ];
 /// These are also kept in relays' snapshots and devices' databases.
-const STORED: [&str; 10] = [
-    "GroupName",
+const STORED: &[&str] = &[
+    "AccountId",
+    "Amendment",
+    "Close",
+    "Countersignature",
     "Stamp",
     "DeviceId",
-    "GroupId",
-    "Policy",
-    "Warrants",
-    "Removal",
-    "Revocation",
     "Federation",
+    "Grant",
+    "GroupId",
+    "GroupName",
+    "ListHead",
+    "Policy",
     "Relay",
+    "Removal",
+    "Renew",
+    "Revocation",
+    "Warrants",
 ];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -42,15 +52,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let mut config = prost_build::Config::new();
-    config.bytes(["."]).skip_debug([
-        IDS[0],
-        IDS[1],
-        ".hawser.v1.Invitation",
-        ".hawser.v1.Attachment",
-    ]);
+    config
+        .bytes(["."])
+        .skip_debug(IDS.iter().chain(&[".hawser.v1.Invitation", ".hawser.v1.Attachment"]));
+    // Every Request is as large as the largest kind.
+    config.boxed(".hawser.v1.Hello.link").boxed(".hawser.v1.Enrolment.link");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }
+    config.type_attribute(".hawser.v1.Policy", "#[derive(Eq)]");
     for name in STORED {
         let derive = "#[derive(serde::Serialize, serde::Deserialize)]";
         config.type_attribute(format!(".hawser.v1.{name}"), derive);

@@ -26,6 +26,7 @@ listed = true
 const RELAY: &str = r#"name = "a"
 federation = "f"
 certificate = "c"
+directory_key = "d"
 key = "k"
 data_dir = "d"
 listen = { devices = "127.0.0.1:1", peers = "[::]:2", admin = "0.0.0.0:3" }

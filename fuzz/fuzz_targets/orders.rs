@@ -3,9 +3,8 @@
 #![no_main]
 
 use hawser_fuzz::{cast, sow};
-use hawser_protocol::wire::Revocation;
 use hawser_protocol::{DeviceId, GroupId, Trust};
-use hawser_relay::admin::Order;
+use hawser_relay::admin::{AccountQuery, Order};
 use hawser_relay::federation::Member;
 
 const STATUS: &str = r#"{"name":"a","uid":"0123456789abcdef",
@@ -31,9 +30,9 @@ fn seed() {
         Order::DeclareDead(uid),
         Order::Group(GroupId::default()),
         Order::Device(DeviceId::default()),
-        Order::Person("ana".into()),
-        Order::Revoke(Revocation { signature: vec![7; 64].into(), ..Revocation::default() }),
-        Order::Revoke(cast::device().0.revoke(DeviceId::default())),
+        Order::Accounts(AccountQuery::Handle("ana".into())),
+        Order::Register(cast::device().0.certificate().grant.clone()),
+        Order::Amend(cast::device().0.revoke(DeviceId::default())),
     ];
     for (at, order) in orders.iter().enumerate() {
         let body = serde_json::to_string(order).unwrap();

@@ -9,7 +9,7 @@ use hawser_fuzz::cast;
 use hawser_protocol::wire::{
     Certificate, DeviceFrame, Hello, Message, Ready, RelayFrame, notice::Kind,
 };
-use hawser_protocol::{Identity, Trust, VERSION};
+use hawser_protocol::{Account, AccountId, Identity, Trust, VERSION};
 use hawser_relay::Now;
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
 use hawser_relay::link::{Command, SessionId, Update};
@@ -87,5 +87,6 @@ impl Rig {
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     hawser_relay::fuzzing::decode(data);
     drop(Certificate::parse(data.to_vec().into()));
+    drop(Account::replay(AccountId::default(), &[data.to_vec().into()]));
     RIG.with_borrow_mut(|rig| rig.feed(data));
 });

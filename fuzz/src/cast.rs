@@ -3,7 +3,7 @@
 use hawser_client::{Config, Device};
 use hawser_mls::{Group, SigningKey};
 use hawser_protocol::wire::{Federation, Policy, Relay};
-use hawser_protocol::{Authority, GroupId, Identity, Terms, Trust};
+use hawser_protocol::{AccountId, Authority, GroupId, Identity, Terms, Trust};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
@@ -17,7 +17,7 @@ fn cast() -> (Identity, Federation, Group) {
     let authority = Authority::new(SigningKey::generate(rng));
     let relays = vec![Relay { name: NODE.into(), ..Relay::default() }];
     let federation = Federation { authority_key: authority.public_key(), relays, ..<_>::default() };
-    let terms = Terms { person: "ana".into(), enrol_by_ms: u64::MAX, valid_until_ms: u64::MAX };
+    let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", 0);
     let invitation = authority.invite(federation.clone(), terms, rng).unwrap();
     let identity = Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap();
     let (id, policy) = (GroupId::default().to_bytes(), Policy::default().to_extensions());

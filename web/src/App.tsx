@@ -78,7 +78,8 @@ function Enrolled() {
     if (!code || !me?.enrolled || me.rejection) return;
     invitation.set(null);
     const other = `This browser is already ${me.person}’s. Open that invitation in another.`;
-    call("describe", { code }).then((it) => it.device !== me.device && toast(other), console.warn);
+    const used = me.devices.find((it) => it.device === me.device)?.invitation;
+    call("describe", { code }).then((it) => it.invitation !== used && toast(other), console.warn);
   }, [code, me]);
 
   if (!me) return <Splash busy title="Hawser" />;

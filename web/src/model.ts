@@ -13,8 +13,11 @@ export interface Overview {
   rejection: string | null;
   /** Whether something is waiting for room on the relays' disks. */
   relaysFull: boolean;
-  /** The device that it is waiting to add to its groups. */
-  linking: string | null;
+  displayName: string;
+  /** The person's valid devices, each with the invitation that it used. */
+  devices: { device: string; invitation: string }[];
+  /** Each is a device that has joined the account, or null if the relays rewrote its list. */
+  announcements: { device: string | null }[];
   groups: Summary[];
 }
 
@@ -137,13 +140,13 @@ export interface Member {
 }
 
 export interface Listing {
-  people: { person: string; devices: string[] }[];
+  people: { person: string; displayName: string | null; devices: string[] }[];
   more: boolean;
 }
 
 export interface Invitation {
   person: string;
-  device: string;
+  invitation: string;
   federation: string;
   regions: string[];
 }
@@ -204,7 +207,9 @@ export interface Commands {
   read(_: In<{ position: number }>): void;
   mute(_: In<{ muted: boolean }>): void;
   lifetime(_: In<{ seconds: number }>): void;
-  link(_: object): { code: string; device: string };
+  link(_: object): { code: string; invitation: string };
+  dismiss(_: { device: string | null }): void;
+  name(_: { name: string }): void;
   share(_: { device: string }): void;
   revoke(_: { device: string }): void;
 }

@@ -187,7 +187,7 @@ impl Attacker {
             Kind::Turn(turn) => return self.handle_turn(index, turn),
             Kind::Claimed(claimed) => {
                 let package = KeyPackage::from_bytes(&claimed.key_package).ok()?;
-                let owner = Certificate::decode(package.leaf_node.credential()).ok()?.device();
+                let owner = Certificate::in_leaf(&package.leaf_node).device();
                 *self.shared.victims.get_mut(&owner)? = Some(package);
             }
             Kind::Refusal(refusal) => match (refusal.subject(), refusal.reason().is_final()) {

@@ -12,7 +12,7 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{
     Challenge, CommitBody, Enter, Entry, Follow, Hello, Record, Request, Seat, Stock, record::Body,
 };
-use hawser_protocol::{DeviceId, GroupId, Identity, Trust, VERSION};
+use hawser_protocol::{DeviceId, GroupId, Identity, Trust};
 use rand_chacha::ChaCha20Rng;
 
 use crate::membership::Membership;
@@ -90,12 +90,9 @@ impl Device {
         let cursor =
             |(&group, it): (_, &Membership)| Follow { group, next: it.cursor, ..Follow::default() };
         Request::from(Hello {
-            version: VERSION,
-            certificate: self.identity.encoded().clone(),
-            proof: self.identity.prove(challenge),
             cursors: self.groups.iter().map(cursor).collect(),
             credit: 1 << 40,
-            ..Hello::default()
+            ..self.identity.hello(challenge)
         })
     }
 

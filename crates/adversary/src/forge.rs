@@ -359,7 +359,7 @@ fn asked_of(turn: &Turn, public: &PublicGroup) -> Vec<Proposal> {
     let mut proposals = removes(&turn.remove, public);
     let newcomers = turn.newcomers.iter().map(|newcomer| &newcomer.key_package);
     for package in turn.reseat.iter().chain(newcomers).flat_map(|it| KeyPackage::from_bytes(it)) {
-        let certificate = Certificate::decode(package.leaf_node.credential()).unwrap_or_default();
+        let certificate = Certificate::in_leaf(&package.leaf_node);
         proposals.extend(removes(&[certificate.device()], public));
         proposals.push(Proposal::Add(package));
     }

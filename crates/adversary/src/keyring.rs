@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::CryptoRng;
-use hawser_protocol::wire::{Federation, Invitation, Policy, Who};
+use hawser_protocol::wire::{Federation, Invitation, ListHead, Policy, Who};
 use hawser_protocol::{DeviceId, Identity};
 
 /// How many certificates an attacker keeps that it never enrols.
@@ -67,9 +67,9 @@ impl Keyring {
 /// A policy whose only admin owns this device. If `restricted`, nobody else may do anything.
 pub(crate) fn policy_of(admin: &Identity, restricted: bool) -> Policy {
     let who = if restricted { Who::Admins } else { Who::Anyone }.into();
-    Policy { add: who, remove: who, post: who, admins: vec![admin.person().into()] }
+    Policy { add: who, remove: who, post: who, admins: vec![admin.account()] }
 }
 
 fn sponsor(by: &Identity, rng: &mut impl CryptoRng) -> Invitation {
-    by.sponsor(Federation::default(), u64::MAX, rng).expect("the sponsor's certificate is sound")
+    by.sponsor(Federation::default(), u64::MAX, ListHead::default(), rng)
 }

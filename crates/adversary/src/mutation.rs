@@ -129,7 +129,7 @@ mod tests {
         let asks =
             mutants.filter_map(|it| if let Kind::Ask(ask) = it.kind? { Some(ask) } else { None });
         let removals = Vec::from_iter(asks.filter_map(|ask| ask.removals.into_iter().next()));
-        assert!(removals.len() > 500);
+        assert!(removals.len() > 500, "{}", removals.len());
         assert!(removals.iter().any(|it| it.epoch == u64::MAX));
         assert!(removals.iter().any(|it| it.targets.len() > 1000));
     }

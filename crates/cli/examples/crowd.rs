@@ -16,7 +16,7 @@ use hawser_client::{Action, Config, Device, Event, GroupEvent, LinkId, Outcome, 
 use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::{Epoch, LeafIndex, SigningKey};
 use hawser_protocol::wire::{Payload, Policy};
-use hawser_protocol::{GroupId, Identity, PATH, Terms};
+use hawser_protocol::{AccountId, GroupId, Identity, PATH, Terms};
 use hawser_relay::federation::{self, Federation};
 use tungstenite::{Error, Message, WebSocket};
 
@@ -55,10 +55,9 @@ impl Crowd {
         let (file, rng) = (Federation::load(&dir.join(federation::FILE))?, &mut rand::rng());
         let (authority, federation) =
             (federation::load_authority(&dir, &file)?, file.for_devices());
-        let until_ms = now_ms() + 86_400_000;
         let enrol = |n| {
             let person = format!("docker-{n:04}");
-            let terms = Terms { person, enrol_by_ms: until_ms, valid_until_ms: until_ms };
+            let terms = Terms::new(AccountId::random(&person, rng), &person, now_ms());
             let invitation = authority.invite(federation.clone(), terms, rng)?;
             Ok(Identity::enrol(&invitation, SigningKey::generate(rng))?)
         };

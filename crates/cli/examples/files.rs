@@ -12,7 +12,7 @@ use hawser_client::Wish;
 use hawser_client::native::{Client, Secret};
 use hawser_protocol::limits::FILE_BYTES;
 use hawser_protocol::wire::{Payload, Policy, Text};
-use hawser_protocol::{GroupId, Terms};
+use hawser_protocol::{AccountId, GroupId, Terms};
 use hawser_relay::federation::{self, Federation};
 use tokio::task::JoinSet;
 
@@ -47,9 +47,9 @@ async fn main() -> Result<()> {
 async fn enrol(dir: &Path, homes: &Path, region: u32) -> Result<Client> {
     let federation = Federation::load(&dir.join(federation::FILE))?;
     let person = format!("porter{}", rand::random::<u32>());
-    let until_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 + 86_400_000;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let (home, region) = (homes.join(&person), region % federation.regions.len() as u32);
-    let terms = Terms { person, enrol_by_ms: until_ms, valid_until_ms: until_ms };
+    let terms = Terms::new(AccountId::random(&person, &mut rand::rng()), &person, now_ms);
     let authority = federation::load_authority(dir, &federation)?;
     let invitation = authority.invite(federation.for_devices(), terms, &mut rand::rng())?;
     Ok(Client::enrol(home, Secret::KeyFile(homes.join("key")), &invitation, region).await?)

@@ -1,5 +1,6 @@
 //! `hawser admin`.
 
+mod accounts;
 mod addresses;
 mod certificates;
 mod console;
@@ -11,13 +12,14 @@ mod rollback;
 mod status;
 mod warnings;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_protocol::{DeviceId, GroupId};
-use hawser_relay::federation::Directory;
+use hawser_relay::federation::{Directory, load_authority};
 
+pub(crate) use self::accounts::{Accounts, Invitee, invitation_id};
 use self::console::Console;
 use self::nodes::Goal;
 
@@ -98,8 +100,26 @@ enum Command {
     Group { group: GroupId },
     /// Show a device: whose it is, whether it is revoked, and its groups
     Device { device: DeviceId },
-    /// List a person's devices
-    Person { person: String },
+    /// List everyone who has an account
+    People,
+    /// Show a person's account, devices and open invitations
+    Person {
+        /// Their handle, or their account's id
+        person: String,
+    },
+    /// List the invitations that can still be used
+    Invitations,
+    /// Cancel an invitation that has not been used
+    Cancel {
+        /// Its id, as `hawser admin invitations` lists it
+        invitation: String,
+    },
+    /// Close a person's account for good: its devices, its invitations and its admin rights
+    #[command(alias = "off-board")]
+    Offboard {
+        /// Their handle, or their account's id
+        person: String,
+    },
     /// End a device for good: it is cut off, and removed from all its groups
     Revoke { device: DeviceId },
 }
@@ -111,9 +131,22 @@ struct Lifetime {
     valid_for: Duration,
 }
 
+/// The accounts of the federation in this directory, which must hold the authority's key.
+pub(crate) fn accounts(federation: &Path) -> Result<Accounts> {
+    let directory = open(federation)?;
+    // A folder without the key is the likelier mistake, so it is reported first.
+    load_authority(&directory.path, &directory.federation)?;
+    Accounts::new(Console::new(directory, false)?)
+}
+
+fn open(federation: &Path) -> Result<Directory> {
+    Directory::open(federation)
+        .context("--federation must name the directory that `hawser init` made")
+}
+
 pub(crate) fn run(args: Args, json: bool) -> Result<()> {
-    let directory = Directory::open(&args.federation)
-        .context("--federation must name the directory that `hawser init` made")?;
+    let directory = open(&args.federation)?;
+    let accounts = |directory| Accounts::new(Console::new(directory, json)?);
     let console = |directory| Console::new(directory, json);
     let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
     match args.command {
@@ -138,9 +171,13 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes))
         }
         Command::Group { group } => inspect::group(&console(directory)?, group),
-        Command::Device { device } => inspect::device(&console(directory)?, device),
-        Command::Person { person } => inspect::person(&console(directory)?, person),
-        Command::Revoke { device } => inspect::revoke(&console(directory)?, device),
+        Command::Device { device } => accounts(directory)?.device(device),
+        Command::People => accounts(directory)?.people(),
+        Command::Person { person } => accounts(directory)?.person(&person),
+        Command::Invitations => accounts(directory)?.invitations(),
+        Command::Cancel { invitation } => accounts(directory)?.cancel(&invitation),
+        Command::Offboard { person } => accounts(directory)?.offboard(&person),
+        Command::Revoke { device } => accounts(directory)?.revoke(device),
     }
 }
 

@@ -2,22 +2,26 @@
 
 use std::io::{IsTerminal, stdout};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anstyle::AnsiColor;
-use anyhow::{Context, Result};
-use hawser_protocol::Terms;
-use hawser_relay::federation::{self, Federation};
+use anyhow::Result;
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 
-/// Invite one of a person's devices, as the federation's authority
+use crate::admin::{self, Invitee, invitation_id};
+
+/// Invite a new person, as the federation's authority
 ///
-/// Prints a code that works once. Whoever holds it can enrol as that person, so pass it privately.
+/// Makes an account in the running cluster, and prints a code that works once. Whoever holds it can
+/// enrol as that person, so pass it privately.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The person's name, by which others will find them
+    /// Their handle, by which others will find them. It must not look like anybody else's
     person: String,
+    /// Invite another device for the person who has this handle already
+    #[arg(long)]
+    another_device: bool,
     /// The directory that `hawser init` made
     #[arg(long, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
     federation: PathBuf,
@@ -27,24 +31,19 @@ pub(crate) struct Args {
     /// How soon the invitation must be used
     #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
     expires_in: Duration,
-    /// How long the device may belong to the federation
-    #[arg(long, value_name = "TIME", default_value = "5years", value_parser = humantime::parse_duration)]
+    /// The device expires if it is unused for too long. It renews for this time whenever it connects with less than half left
+    #[arg(long, value_name = "TIME", default_value = "2years", value_parser = humantime::parse_duration)]
     valid_for: Duration,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let federation = Federation::load(&args.federation.join(federation::FILE))
-        .context("--federation must name the directory that `hawser init` made")?;
-    let authority = federation::load_authority(&args.federation, &federation)?;
-    let now = SystemTime::UNIX_EPOCH.elapsed()?;
-    let after = |span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX);
-    let terms = Terms {
-        person: args.person,
-        enrol_by_ms: after(args.expires_in),
-        valid_until_ms: after(args.valid_for),
-    };
-    let code = authority.invite(federation.for_devices(), terms, &mut rand::rng())?.to_code();
-    println!("{}", present(&code, args.app.as_deref()));
+    let Args { expires_in, valid_for, another_device: is_another_device, .. } = args;
+    let invitee = Invitee { name: &args.person, is_another_device, expires_in, valid_for };
+    let invitation = admin::accounts(&args.federation)?.invite(&invitee)?;
+    println!("{}", present(&invitation.to_code(), args.app.as_deref()));
+    if stdout().is_terminal() {
+        eprintln!("To take it back: hawser admin cancel {}", invitation_id(invitation.key()));
+    }
     Ok(())
 }
 

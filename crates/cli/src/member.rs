@@ -35,6 +35,7 @@ pub(crate) enum Enrolled {
     /// Connect, send whatever is queued, and say how this device stands
     Status,
     People(devices::People),
+    Name(devices::Name),
     Create(groups::Create),
     /// List your groups
     Groups,
@@ -90,6 +91,8 @@ pub(crate) fn run(command: Command, options: Options) -> Result<()> {
             Command::Enrolled(command) => {
                 let session = Session::open(options).await?;
                 let outcome = dispatch(command, &session).await;
+                // What is not told now is kept for the next command.
+                drop(devices::announce(&session.client, devices::warn).await);
                 session.client.close().await;
                 outcome
             }
@@ -104,6 +107,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
     match command {
         Enrolled::Status => devices::status(session).await,
         Enrolled::People(args) => devices::people(args, session).await,
+        Enrolled::Name(args) => devices::name(args, session).await,
         Enrolled::Create(args) => groups::create(args, session).await,
         Enrolled::Groups => groups::list(session).await,
         Enrolled::Show(which) => groups::show(which.find(session).await?, session).await,

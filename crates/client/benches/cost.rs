@@ -12,7 +12,7 @@ use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_mls::rand_core::SeedableRng;
 use hawser_mls::{CommitRequest, Epoch, Group, Held, LeafIndex, Padding, SigningKey};
 use hawser_protocol::wire::{record::Body, *};
-use hawser_protocol::{Authority, Identity, Terms, Trust, rules, sequence_data};
+use hawser_protocol::{AccountId, Authority, Identity, Terms, Trust, rules, sequence_data};
 use rand_chacha::ChaCha20Rng;
 
 const MEMBERS: u32 = 2000;
@@ -73,8 +73,8 @@ impl Stage {
         let (authority_key, relays) = (authority.public_key(), vec![Relay::default()]);
         let federation = Federation { authority_key, relays, ..Federation::default() };
         let mut enrol = |n| {
-            let terms =
-                Terms { person: format!("p{n}"), enrol_by_ms: NOW_MS, valid_until_ms: NOW_MS };
+            let handle = format!("p{n}");
+            let terms = Terms::new(AccountId::from_seed(&handle, &[]), &handle, NOW_MS);
             let invitation = authority.invite(federation.clone(), terms, rng).unwrap();
             Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap()
         };

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Payload, payload};
 
+use crate::event::Peer;
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
 use said::Source;
 pub use said::{Said, Words, mentions};
@@ -150,7 +151,7 @@ impl Conversation {
                 said.words = Words::Deleted;
             }
             Some(change) => {
-                self.amend(source, &message.sender.person, change);
+                self.amend(source, &message.sender, change);
                 return None;
             }
         }
@@ -159,30 +160,30 @@ impl Conversation {
         Some(said)
     }
 
-    fn amend(&mut self, source: Source, person: &str, change: payload::Kind) {
+    fn amend(&mut self, source: Source, by: &Peer, change: payload::Kind) {
         match change {
             payload::Kind::Text(_) => {}
             payload::Kind::Reaction(reaction) => match self.text_in(reaction.record) {
-                Some(said) if reaction.emoji.is_empty() => drop(said.reactions.remove(person)),
+                Some(said) if reaction.emoji.is_empty() => drop(said.reactions.remove(&by.person)),
                 Some(said) if reaction.emoji.len() <= EMOJI_BYTES => {
-                    said.reactions.insert(person.into(), reaction.emoji);
+                    said.reactions.insert(by.person.clone(), reaction.emoji);
                 }
                 _ => {}
             },
             payload::Kind::Edit(edit) => match self.text_in(edit.record) {
-                Some(said) if said.sender.person == person => {
+                Some(said) if said.sender.account == by.account => {
                     said.words = Words::Text(edit.body);
                     said.sources.push(source);
                 }
                 // Nobody will be shown it, and it may be of a message that has disappeared.
                 _ => self.erase(source, BLANK),
             },
-            payload::Kind::Deletion(deletion) => self.delete(deletion.record, person),
+            payload::Kind::Deletion(deletion) => self.delete(deletion.record, by),
         }
     }
 
-    fn delete(&mut self, record: u64, person: &str) {
-        let Some(said) = self.text_in(record).filter(|it| it.sender.person == person) else {
+    fn delete(&mut self, record: u64, by: &Peer) {
+        let Some(said) = self.text_in(record).filter(|it| it.sender.account == by.account) else {
             return;
         };
         let (first, edits) = (said.sources[0], said.sources.split_off(1));

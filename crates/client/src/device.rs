@@ -12,6 +12,7 @@ use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Credit, Federation, Invitation};
 use hawser_protocol::{BadCredential, GroupId, Identity, Trust};
 
+use crate::account::OwnAccount;
 use crate::chance::Chance;
 use crate::config::Config;
 use crate::connection::{Action, Connection, LinkId, Wait};
@@ -55,6 +56,7 @@ pub struct Device {
     connection: Connection,
     groups: BTreeMap<GroupId, Box<Group>>,
     shelf: Shelf,
+    account: OwnAccount,
     directory: Directory,
     downloads: Downloads,
     /// The groups that the current call has changed.
@@ -121,6 +123,7 @@ impl Device {
         chance: Chance,
     ) -> Self {
         Self {
+            account: OwnAccount::new(identity.account()),
             connection: Connection::new(
                 Arc::clone(&federation),
                 config.region,
@@ -243,6 +246,9 @@ impl Device {
         if self.shelf.repeat.expire(now_ms) {
             self.shelf.rewind();
         }
+        if self.account.repeat.expire(now_ms) {
+            self.account.rewind();
+        }
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
@@ -272,9 +278,12 @@ impl Device {
         }
         if self.cx.connected {
             self.shelf.advance(&mut self.cx);
+            self.account.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);
             self.advance_files();
             self.repeat_by(self.shelf.repeat.deadline());
+            self.repeat_by(self.account.repeat.deadline());
+            self.wake_by(self.account.renewal_ms(&self.cx));
             self.repeat_by(self.directory.repeat.deadline());
             // Credit waits for the disk like any request, so a slow disk slows the relay.
             if self.debt_bytes > self.cx.config.credit_bytes / 4 {
@@ -317,7 +326,8 @@ impl Device {
     }
 
     fn wait(&self) -> Wait {
-        if self.expectant || !self.errands.is_empty() || self.directory.is_waiting() {
+        let is_asking = self.directory.is_waiting() || self.account.has_errands();
+        if self.expectant || !self.errands.is_empty() || is_asking {
             Wait::Errand
         } else if self.cx.connected && !(self.unsettled.is_empty() && self.downloads.is_empty()) {
             Wait::Download

@@ -1,55 +1,41 @@
-//! The requests that belong to no group: looking people up, and revoking devices.
+//! Looking people up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use hawser_protocol::limits::FOUND_DEVICES;
-use hawser_protocol::wire::{Found, Lookup, Refusal, Subject};
-use hawser_protocol::{Denial, DeviceId, Trust};
+use hawser_protocol::Account;
+use hawser_protocol::limits::FOUND_ACCOUNTS;
+use hawser_protocol::wire::{Found, Lookup, Refusal};
 
 use crate::context::Context;
 use crate::event::{Event, Listing, LookupId, Peer};
 use crate::repeat::Repeat;
-use crate::store::Key;
 
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
     /// Each with whether it has been sent on this connection.
     lookups: BTreeMap<LookupId, (Lookup, bool)>,
-    /// A refusal does not say which device it is about, so these are sent one at a time.
-    pub(crate) revocations: BTreeSet<DeviceId>,
-    revoking: Option<DeviceId>,
     pub(crate) repeat: Repeat,
 }
 
 impl Directory {
     pub(crate) fn is_waiting(&self) -> bool {
-        !self.lookups.is_empty() || !self.revocations.is_empty()
+        !self.lookups.is_empty()
     }
 
-    pub(crate) fn look_up(&mut self, person: &str, prefix: bool, cx: &mut Context) -> LookupId {
+    pub(crate) fn look_up(&mut self, handle: &str, prefix: bool, cx: &mut Context) -> LookupId {
         let id = cx.chance.number();
-        self.lookups.insert(id, (Lookup { id, person: person.into(), prefix }, false));
+        self.lookups.insert(id, (Lookup { id, handle: handle.into(), prefix }, false));
         id
-    }
-
-    pub(crate) fn revoke(&mut self, device: DeviceId, cx: &mut Context) {
-        self.revocations.insert(device);
-        cx.outlet.touch(Key::Revocations);
     }
 
     pub(crate) fn rewind(&mut self) {
         self.lookups.values_mut().for_each(|(_, sent)| *sent = false);
-        self.revoking = None;
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         for (lookup, sent) in self.lookups.values_mut().filter(|(_, sent)| !sent) {
             *sent = true;
             cx.outlet.request(lookup.clone().into());
-        }
-        if let (None, Some(device)) = (self.revoking, self.revocations.first()) {
-            self.revoking = Some(*device);
-            cx.outlet.request(cx.identity.revoke(*device).into());
         }
         if self.is_waiting() {
             cx.arm(&mut self.repeat);
@@ -58,23 +44,8 @@ impl Directory {
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
         if let Some((lookup, _)) = self.lookups.remove(&found.id) {
-            let devices = peers(found, &lookup.person, lookup.prefix, &cx.trust);
-            let result = Ok(Listing { devices, more: found.more });
+            let result = Ok(listing(found, &lookup.handle, lookup.prefix, cx));
             self.answered(Event::Found { id: found.id, result }, cx);
-        }
-    }
-
-    pub(crate) fn handle_revoked(
-        &mut self,
-        device: DeviceId,
-        result: Result<(), Denial>,
-        cx: &mut Context,
-    ) {
-        if self.revocations.remove(&device) {
-            self.revoking.take_if(|revoking| *revoking == device);
-            cx.outlet.touch(Key::Revocations);
-            cx.revoked.extend(result.is_ok().then_some(device));
-            self.answered(Event::Revoked { device, result }, cx);
         }
     }
 
@@ -82,8 +53,6 @@ impl Directory {
         let (id, denial) = (refusal.number, refusal.reason().because(&refusal.detail));
         if !denial.reason.is_final() {
             cx.put_off(refusal, &mut self.repeat);
-        } else if let (Subject::Revoke, Some(device)) = (refusal.subject(), self.revoking) {
-            self.handle_revoked(device, Err(denial), cx);
         } else if self.lookups.remove(&id).is_some() {
             self.answered(Event::Found { id, result: Err(denial) }, cx);
         }
@@ -95,12 +64,22 @@ impl Directory {
     }
 }
 
-/// The devices in an answer whose certificates are sound, and name someone who was asked for.
-pub(crate) fn peers(found: &Found, person: &str, prefix: bool, trust: &Trust) -> Vec<Peer> {
-    let sound = found.certificates.iter().take(FOUND_DEVICES);
-    let sound = sound.filter_map(|encoded| trust.verify(encoded.clone()).ok());
-    sound
-        .map(|certificate| Peer { device: certificate.device(), person: certificate.grant.person })
-        .filter(|peer| peer.person == person || (prefix && peer.person.starts_with(person)))
-        .collect()
+/// The valid devices of the accounts in an answer that were asked for, and whose lists are sound.
+///
+/// A list is not sound if it lacks a revocation that this device knows of: its revoked device could
+/// have signed anything from there on.
+pub(crate) fn listing(found: &Found, handle: &str, prefix: bool, cx: &Context) -> Listing {
+    let lists = found.lists.iter().take(if prefix { FOUND_ACCOUNTS } else { 1 });
+    let mut accounts =
+        Vec::from_iter(lists.filter_map(|list| Account::verify(list, &cx.trust).ok()));
+    accounts.retain(|it| it.handle() == handle || (prefix && it.handle().starts_with(handle)));
+    accounts.retain(|it| !it.valid_devices().any(|device| cx.revoked.contains(&device.id)));
+    accounts.sort_by(|one, two| one.handle().cmp(two.handle()));
+    let devices = accounts.iter().flat_map(Account::valid_devices);
+    let named = accounts.iter().filter(|account| !account.display_name().is_empty());
+    Listing {
+        devices: devices.map(|device| Peer::from(device.certificate.clone())).collect(),
+        display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
+        more: found.more,
+    }
 }

@@ -5,11 +5,12 @@
 mod lie;
 mod transfer;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::Policy;
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{Certificate, Policy};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 pub use self::lie::Lie;
 pub use self::transfer::{FetchError, Task, Transfer};
@@ -59,6 +60,13 @@ pub enum Event {
         /// Which.
         device: DeviceId,
         /// `Ok` once the revocation is saved.
+        result: Result<(), Denial>,
+    },
+    /// The end of an attempt to set the account's display name.
+    Named {
+        /// The name.
+        name: String,
+        /// `Ok` once it is saved.
         result: Result<(), Denial>,
     },
     /// A file has come further.
@@ -306,15 +314,26 @@ pub enum GapCause {
 pub struct Peer {
     /// The device.
     pub device: DeviceId,
-    /// Whose it is.
+    /// Whose it is. Every right goes by this.
+    pub account: AccountId,
+    /// That account's handle.
     pub person: String,
+}
+
+impl From<Certificate> for Peer {
+    fn from(certificate: Certificate) -> Self {
+        let (device, account) = (certificate.device(), certificate.account());
+        Self { device, account, person: certificate.grant.handle }
+    }
 }
 
 /// What the directory holds for a search.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Listing {
-    /// In order of person.
+    /// The valid devices, in order of handle.
     pub devices: Vec<Peer>,
+    /// What their owners call themselves, if they have said. Anyone may take any such name.
+    pub display_names: BTreeMap<AccountId, String>,
     /// Whether there were too many to list.
     pub more: bool,
 }

@@ -13,6 +13,7 @@
 //! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
 //! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
 
+mod account;
 mod agreement;
 mod chance;
 mod config;
@@ -40,6 +41,7 @@ pub mod timeline;
 mod uploads;
 mod wish;
 
+pub use account::Announcement;
 pub use agreement::agreement_code;
 pub use config::Config;
 pub use connection::{Action, LinkId};

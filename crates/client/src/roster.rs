@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hawser_mls::{GroupInfo, Member, PublicGroup, ValidatedCommit};
 use hawser_protocol::rules::{self, Judged};
-use hawser_protocol::wire::{Certificate, CommitBody, Entry, Policy, Reason};
+use hawser_protocol::wire::{Certificate, CommitBody, Entry, Grant, Policy, Reason};
 use hawser_protocol::{Denial, DeviceId, Trust};
 
 use crate::event::{Change, Peer};
@@ -128,7 +128,7 @@ impl Roster {
     /// Admins name a group, or anyone if it has none.
     pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
         self.policy.admins.is_empty()
-            || self.peer(device).is_some_and(|peer| self.policy.is_admin(&peer.person))
+            || self.peer(device).is_some_and(|peer| self.policy.is_admin(peer.account))
     }
 
     pub(crate) fn peers(&self) -> impl Iterator<Item = Peer> {
@@ -137,5 +137,6 @@ impl Roster {
 }
 
 fn peer(member: &Member) -> Peer {
-    Peer { device: member.id().into(), person: Certificate::of(member).grant.person }
+    let Grant { account, handle, .. } = Certificate::of(member).grant;
+    Peer { device: member.id().into(), account, person: handle }
 }

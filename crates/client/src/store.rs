@@ -12,7 +12,7 @@ use crate::wish::WishId;
 
 /// Changes whenever the layout or meaning of a stored value does. A store of this format is kept
 /// with the tests, which fail if it no longer reads as it did.
-pub(crate) const FORMAT: u32 = 7;
+pub(crate) const FORMAT: u32 = 8;
 
 /// Changes to save in one transaction.
 #[derive(Default)]
@@ -56,6 +56,8 @@ pub(crate) enum Key {
     Group(GroupId, Part),
     /// A sealed part of a queued message's file.
     FilePart(GroupId, MessageId, usize),
+    /// The account's device list, and the changes to it that are wanted.
+    Account,
 }
 
 /// Names a part of one group's state. New variants go last.

@@ -150,6 +150,8 @@ pub enum Cause {
         staying: Vec<String>,
         /// The new policy, if it set one.
         policy: Option<Policy>,
+        /// The handles of that policy's admins, as far as they are members.
+        admins: Vec<String>,
     },
 }
 

@@ -15,11 +15,12 @@ pub type WishId = u64;
 pub enum Wish {
     /// Add these devices. If some cannot be added the rest still are, and the wish ends refused.
     Add(Vec<DeviceId>),
-    /// Add every device that the directory lists for these people.
+    /// Add every device that the directory lists for these handles.
     AddPeople(Vec<String>),
     /// Remove these devices. They cannot read what is sent after this wish, unless it is refused.
     Remove(Vec<DeviceId>),
-    /// Remove every device of these people, other than this one.
+    /// Remove every device of the accounts with these handles, other than this one. That includes
+    /// any that is added before the last has gone.
     RemovePeople(Vec<String>),
     /// Leave, once the messages sent so far are saved.
     Leave,

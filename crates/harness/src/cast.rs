@@ -15,8 +15,9 @@ use hawser_mls::rand_core::{Rng, SeedableRng};
 use hawser_mls::{
     CredentialCheck, Epoch, Group, LeafIndex, MemberId, SignaturePublicKey, SigningKey, UnixTime,
 };
-use hawser_protocol::wire::{Certificate, Federation, Policy};
-use hawser_protocol::{self as protocol, Authority, Identity, Terms};
+use hawser_protocol::wire::amendment::Action;
+use hawser_protocol::wire::{Certificate, Close, Federation, Policy};
+use hawser_protocol::{self as protocol, AccountId, Authority, Identity, Terms};
 use hawser_relay::federation;
 use hawser_workload::{Change, DeviceId, GroupId, Part, Plan, Tree};
 use rand_chacha::ChaCha20Rng;
@@ -30,7 +31,6 @@ const INDEPENDENT_ONE_IN: u32 = 100;
 const INDEPENDENT_FOUNDERS: usize = 3;
 /// Fewer than a phone keeps, as a run is short. Stocks are refilled as they are used.
 const KEY_PACKAGES: u32 = 2;
-const CERTIFICATE_MS: u64 = 365 * 24 * 60 * 60 * 1000;
 
 /// The source of all that a run deals.
 pub(crate) struct Keys {
@@ -51,7 +51,7 @@ impl Keys {
             relay.with_context(|| format!("no relay is named {name}"))?.address = address.into();
         }
         // Ed25519 is deterministic, so all who hold the key get the same bytes, and nobody else can.
-        let signature = authority.revoke(protocol::DeviceId::default()).signature;
+        let signature = authority.amend(AccountId::default(), Action::Close(Close {})).signature;
         let secret = hawser_mls::hash(&[&signature, &casting.run_id.to_le_bytes()]);
         Ok(Self { federation, authority, secret, run_id: casting.run_id })
     }
@@ -72,9 +72,10 @@ impl Keys {
 
     fn identity(&self, device: u32) -> anyhow::Result<Identity> {
         let rng = &mut self.stream("identity", device);
-        let until = self.run_id + CERTIFICATE_MS;
-        let terms =
-            Terms { person: format!("docker{device}"), enrol_by_ms: until, valid_until_ms: until };
+        // A handle is taken for good, and a cluster may serve several runs.
+        let handle = format!("d{device}.{}", self.run_id / 1000 % 1_000_000);
+        let terms = Terms::new(AccountId::from_seed(&handle, &self.secret), &handle, self.run_id);
+        let terms = Terms { enrol_within_ms: terms.term_ms, ..terms };
         let invitation = self.authority.invite(Federation::default(), terms, rng)?;
         Ok(Identity::enrol_unchecked(&invitation, SigningKey::generate(rng))?)
     }
@@ -227,9 +228,9 @@ impl CredentialCheck for OwnCertificates {
     fn identify(
         &self,
         encoded: &[u8],
-        _: &SignaturePublicKey,
+        key: &SignaturePublicKey,
         _: Option<UnixTime>,
     ) -> Option<MemberId> {
-        Some(Certificate::parse(encoded.to_vec().into()).ok()?.device().into())
+        Some(Certificate::from_credential(encoded, key.as_bytes()).ok()?.device().into())
     }
 }

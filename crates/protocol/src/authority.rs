@@ -1,23 +1,40 @@
-//! Inviting and revoking devices.
+//! What the federation's authority signs: invitations, changes to accounts, and relays' keys.
 
 use bytes::Bytes;
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::CryptoRng;
 
-use crate::certificate::{BadCredential, check_name};
-use crate::statement::Statement;
+use crate::certificate::BadCredential;
+use crate::directory_key::DirectoryKey;
+use crate::handle;
+use crate::limits::DAY_MS;
+use crate::statement::{Statement, public_key};
 use crate::trust::Trust;
-use crate::wire::{DeviceId, Federation, Grant, Invitation, Revocation};
+use crate::wire::amendment::Action;
+use crate::wire::{AccountId, Amendment, Federation, Grant, Invitation};
 
-/// Whom an invitation is for, and until when.
+/// Whom an invitation is for, and for how long.
 #[derive(Debug, Clone)]
 pub struct Terms {
-    /// The person's name, which is also how others find and address them.
-    pub person: String,
-    /// The invitation must be used by this time.
-    pub enrol_by_ms: u64,
-    /// The device's certificate lasts until this time.
-    pub valid_until_ms: u64,
+    /// A new account, or one that is to have another device.
+    pub account: AccountId,
+    /// That account's handle.
+    pub handle: String,
+    /// When the invitation is made.
+    pub issued_ms: u64,
+    /// It must be used within this time.
+    pub enrol_within_ms: u64,
+    /// The device expires unless it renews within this time, which it does whenever it connects
+    /// with less than half of it left.
+    pub term_ms: u64,
+}
+
+impl Terms {
+    /// A week in which to enrol, and a term of two years.
+    pub fn new(account: AccountId, handle: &str, issued_ms: u64) -> Self {
+        let (enrol_within_ms, term_ms) = (7 * DAY_MS, 730 * DAY_MS);
+        Self { account, handle: handle.into(), issued_ms, enrol_within_ms, term_ms }
+    }
 }
 
 /// The key that decides who belongs to a federation. No relay ever holds it.
@@ -49,40 +66,31 @@ impl Authority {
         terms: Terms,
         rng: &mut impl CryptoRng,
     ) -> Result<Invitation, BadCredential> {
-        invite(&self.key, Bytes::new(), federation, terms, rng)
+        let Terms { account, handle, issued_ms, enrol_within_ms, term_ms } = terms;
+        handle::check(&handle)?;
+        let mut seed = [0; 32];
+        rng.fill_bytes(&mut seed);
+        let mut grant = Grant {
+            account,
+            handle,
+            key: public_key(&SigningKey::from_seed(&seed)),
+            enrol_by_ms: issued_ms.saturating_add(enrol_within_ms.min(term_ms)),
+            valid_until_ms: issued_ms.saturating_add(term_ms),
+            term_ms,
+            signature: Bytes::new(),
+        };
+        grant.signature = Statement::grant(&grant).sign(&self.key);
+        let secret = Bytes::copy_from_slice(&seed);
+        Ok(Invitation { federation, grant, secret, ..Invitation::default() })
     }
 
-    /// The end of a device, or of an invitation that has not been used.
-    pub fn revoke(&self, device: DeviceId) -> Revocation {
-        revoke(&self.key, Bytes::new(), device)
+    /// A change to an account. It holds whatever the account's list has come to by then.
+    pub fn amend(&self, account: AccountId, action: Action) -> Amendment {
+        Amendment { account, action: Some(action), ..Amendment::default() }.signed(&self.key)
     }
-}
 
-pub(crate) fn public_key(key: &SigningKey) -> Bytes {
-    Bytes::copy_from_slice(key.public_key().as_bytes())
-}
-
-pub(crate) fn invite(
-    issuer: &SigningKey,
-    sponsor: Bytes,
-    federation: Federation,
-    terms: Terms,
-    rng: &mut impl CryptoRng,
-) -> Result<Invitation, BadCredential> {
-    let Terms { person, enrol_by_ms, valid_until_ms } = terms;
-    check_name(&person)?;
-    let mut seed = [0; 32];
-    rng.fill_bytes(&mut seed);
-    let invitation_key = public_key(&SigningKey::from_seed(&seed));
-    let signature = Bytes::new();
-    let mut grant =
-        Grant { person, invitation_key, enrol_by_ms, valid_until_ms, sponsor, signature };
-    grant.signature = Statement::grant(&grant).sign(issuer);
-    Ok(Invitation { federation, grant, secret: Bytes::copy_from_slice(&seed) })
-}
-
-pub(crate) fn revoke(key: &SigningKey, revoker: Bytes, device: DeviceId) -> Revocation {
-    let mut revocation = Revocation { device, revoker, signature: Bytes::new() };
-    revocation.signature = Statement::revocation(&revocation).sign(key);
-    revocation
+    /// Makes this a relay's directory key.
+    pub fn endorse(&self, key: SigningKey) -> DirectoryKey {
+        DirectoryKey::endorsed_by(&self.key, key)
+    }
 }

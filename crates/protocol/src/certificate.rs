@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use hawser_mls::Member;
+use hawser_mls::wire::LeafNode;
 
-use crate::limits::PERSON_BYTES;
+use crate::limits::HANDLE_BYTES;
 use crate::refusal::Denial;
 use crate::statement::Statement;
-use crate::wire::{Certificate, Challenge, DeviceId, Grant, GroupId, Message, Reason, Removal};
+use crate::wire::{
+    AccountId, Certificate, Challenge, DeviceId, Grant, GroupId, Message, Reason, Removal,
+};
 
 /// Why a certificate, or something signed under one, is refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -14,36 +17,35 @@ use crate::wire::{Certificate, Challenge, DeviceId, Grant, GroupId, Message, Rea
 pub enum BadCredential {
     #[error("the certificate is malformed")]
     Malformed,
-    #[error("a name is 1 to {PERSON_BYTES} bytes, with no control characters or outer spaces")]
-    BadName,
+    #[error(
+        "a handle is 1 to {HANDLE_BYTES} bytes of letters and digits, with single spaces or \
+         the marks . - _ ' between them"
+    )]
+    BadHandle,
     #[error("a signature does not lead back to this federation's authority")]
     Forged,
-    #[error("too many devices stand between this one and the authority")]
-    TooManySponsors,
-    #[error("a device may sponsor only its own person, and for no longer than itself")]
-    BeyondSponsor,
-    #[error("only the authority or the same person may revoke a device")]
+    #[error("only the authority or the same account may revoke a device")]
     NotOwner,
-    #[error("the invitation has expired")]
-    InvitationExpired,
-    #[error("the device's certificate has expired")]
-    Expired,
+    #[error("the device's first term is not over")]
+    NotExpired,
 }
 
 impl From<BadCredential> for Denial {
     fn from(error: BadCredential) -> Self {
-        match error {
-            BadCredential::InvitationExpired | BadCredential::Expired => Reason::Expired,
-            _ => Reason::BadCredential,
-        }
-        .because(error)
+        Reason::BadCredential.because(error)
     }
 }
 
 impl Grant {
-    /// The device that this will enrol.
-    pub fn device(&self) -> DeviceId {
-        DeviceId::from_bytes(self.invitation_key.first_chunk().copied().unwrap_or_default())
+    /// Checks all but the signature. The Unicode rules for handles are left to the authority and
+    /// the relay, so that members' verdicts do not depend on their version of its tables.
+    pub(crate) fn check_form(&self) -> Result<(), BadCredential> {
+        if self.key.len() != 32 {
+            return Err(BadCredential::Malformed);
+        }
+        let is_plain = (1..=HANDLE_BYTES).contains(&self.handle.len())
+            && !self.handle.chars().any(char::is_control);
+        if is_plain { Ok(()) } else { Err(BadCredential::BadHandle) }
     }
 }
 
@@ -51,46 +53,57 @@ impl Certificate {
     /// Checks its form, and no signature. Only the canonical encoding is taken, so that one device
     /// has one certificate and none carries unsigned bytes.
     pub fn parse(encoded: Bytes) -> Result<Self, BadCredential> {
-        let certificate = Self::decode(encoded.clone()).map_err(|_| BadCredential::Malformed)?;
-        let keys = [&certificate.device_key, &certificate.grant.invitation_key];
-        if keys.iter().any(|key| key.len() != 32) || certificate.encode_to_vec() != encoded {
+        let certificate = Self::decode_canonical(encoded)?;
+        let has_key = certificate.device_key.len() == 32;
+        if has_key { Ok(certificate) } else { Err(BadCredential::Malformed) }
+    }
+
+    /// The same for an MLS credential, which leaves out the key that its leaf already holds.
+    pub fn from_credential(credential: &[u8], key: &[u8]) -> Result<Self, BadCredential> {
+        let certificate = Self::decode_canonical(Bytes::copy_from_slice(credential))?;
+        if !certificate.device_key.is_empty() {
             return Err(BadCredential::Malformed);
         }
-        check_name(certificate.person())?;
-        Ok(certificate)
+        Ok(Self { device_key: Bytes::copy_from_slice(key), ..certificate })
+    }
+
+    /// The identity of the device's MLS credential.
+    pub fn to_credential(&self) -> Vec<u8> {
+        Self { device_key: Bytes::new(), ..self.clone() }.encode_to_vec()
+    }
+
+    fn decode_canonical(encoded: Bytes) -> Result<Self, BadCredential> {
+        let certificate = Self::decode(encoded.clone()).map_err(|_| BadCredential::Malformed)?;
+        if certificate.encode_to_vec() != encoded {
+            return Err(BadCredential::Malformed);
+        }
+        certificate.grant.check_form().map(|()| certificate)
+    }
+
+    /// The certificate that a leaf claims. No signature is checked.
+    pub fn in_leaf(leaf: &LeafNode) -> Self {
+        let device_key = Bytes::copy_from_slice(leaf.signature_key());
+        Self { device_key, ..Self::decode(leaf.credential()).unwrap_or_default() }
     }
 
     /// The certificate of a member of a validated group.
     pub fn of(member: &Member) -> Self {
-        Self::decode(member.credential()).unwrap_or_default()
+        Self::in_leaf(member.node())
     }
 
     /// The device that it names.
     pub fn device(&self) -> DeviceId {
-        self.grant.device()
+        DeviceId::of(self.account(), &self.device_key)
     }
 
-    /// Whose device that is.
-    pub fn person(&self) -> &str {
-        &self.grant.person
+    /// Whose device that is. Every right goes by this.
+    pub fn account(&self) -> AccountId {
+        self.grant.account
     }
 
-    /// The certificate of the device that invited this one, unless the authority did.
-    pub fn sponsor(&self) -> Option<Self> {
-        Self::parse(self.grant.sponsor.clone()).ok()
-    }
-
-    /// Whether the device may still connect, and be added to groups.
-    pub fn check_valid_at(&self, time_ms: u64) -> Result<(), BadCredential> {
-        if time_ms <= self.grant.valid_until_ms { Ok(()) } else { Err(BadCredential::Expired) }
-    }
-
-    /// Whether its invitation may still be used.
-    pub fn check_enrollable_at(&self, time_ms: u64) -> Result<(), BadCredential> {
-        if time_ms > self.grant.enrol_by_ms {
-            return Err(BadCredential::InvitationExpired);
-        }
-        self.check_valid_at(time_ms)
+    /// That account's handle.
+    pub fn handle(&self) -> &str {
+        &self.grant.handle
     }
 
     /// Whether `proof` is this device's answer to a challenge.
@@ -104,14 +117,5 @@ impl Removal {
     pub fn is_signed_by(&self, group: GroupId, asker: &Certificate) -> bool {
         self.asker == asker.device()
             && Statement::removal(group, self).is_signed_by(&asker.device_key, &self.signature)
-    }
-}
-
-pub(crate) fn check_name(person: &str) -> Result<(), BadCredential> {
-    let plain = person.trim() == person && !person.chars().any(char::is_control);
-    if plain && (1..=PERSON_BYTES).contains(&person.len()) {
-        Ok(())
-    } else {
-        Err(BadCredential::BadName)
     }
 }

@@ -21,9 +21,12 @@ const ITEM: Lists = Lists(&[]);
 const WARRANTS: Lists = Lists(&[(1, ITEM), (2, ITEM)]);
 const RECORD: Lists = Lists(&[(5, Lists(&[(4, ITEM)])), (6, WARRANTS)]);
 const TURN: Lists = Lists(&[(4, ITEM), (6, WARRANTS), (10, ITEM)]);
-const FOUND: Lists = Lists(&[(2, ITEM)]);
+const DEVICE_LIST: Lists = Lists(&[(3, ITEM)]);
+const FOUND: Lists = Lists(&[(2, DEVICE_LIST)]);
+const READY: Lists = Lists(&[(40, DEVICE_LIST)]);
 const RELAYS: Lists = Lists(&[(1, ITEM)]);
-const NOTICE: Lists = Lists(&[(1, RECORD), (10, TURN), (13, FOUND), (17, RELAYS)]);
+const NOTICE: Lists =
+    Lists(&[(1, RECORD), (10, TURN), (3, READY), (13, FOUND), (17, RELAYS), (40, DEVICE_LIST)]);
 
 impl Lists {
     fn check(&self, message: &[u8]) -> Result<(), Denial> {
@@ -39,7 +42,8 @@ impl Lists {
         if self.0.is_empty() {
             return Ok(1);
         }
-        fields(message).try_fold(0, |sum, field| {
+        // A message that holds lists may itself be an item of one, so it counts too.
+        fields(message).try_fold(1, |sum, field| {
             let (key, value) = field?;
             let lists = self.0.iter().find(|(number, _)| *number == key >> 3);
             Ok(sum + lists.map_or(Ok(0), |(_, lists)| lists.count(value))?)
@@ -96,17 +100,23 @@ fn take_number(bytes: &mut &[u8]) -> Option<u64> {
 mod tests {
     use super::*;
     use crate::wire::record::Body;
-    use crate::wire::{CommitBody, Found, Pong, Record, RelayFrame, Relays, Turn};
+    use crate::wire::{
+        CommitBody, DeviceList, Found, Pong, Ready, Record, RelayFrame, Relays, Turn,
+    };
 
     /// Every list of large items that a notice can have, with this many empty ones.
     fn swollen(items: usize) -> Vec<Notice> {
         let bytes = || vec![Bytes::new(); items];
+        let list = || DeviceList { entries: bytes(), ..DeviceList::default() };
         let record = |body| Record { body: Some(body), ..Record::default() }.into();
         let mut notices = vec![
             record(Body::Commit(CommitBody { proposals: bytes(), ..CommitBody::default() })),
             Turn { proposals: bytes(), ..Turn::default() }.into(),
             Turn { reseat: bytes(), ..Turn::default() }.into(),
-            Found { certificates: bytes(), ..Found::default() }.into(),
+            list().into(),
+            Ready { list: list(), ..Ready::default() }.into(),
+            Found { lists: vec![list()], ..Found::default() }.into(),
+            Found { lists: vec![<_>::default(); items], ..Found::default() }.into(),
             Relays { relays: vec![<_>::default(); items] }.into(),
         ];
         for warrants in [

@@ -1,12 +1,13 @@
-//! Device and group ids: sixteen bytes, written as 32 hex digits.
+//! Account, device and group ids: sixteen bytes, written as 32 hex digits.
 
 use std::fmt;
 use std::str::FromStr;
 
-use hawser_mls::MemberId;
 use hawser_mls::rand_core::CryptoRng;
+use hawser_mls::{MemberId, hash};
 
-use crate::wire::{DeviceId, GroupId};
+use crate::handle;
+use crate::wire::{AccountId, DeviceId, GroupId};
 
 /// Text or bytes that are not an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -62,8 +63,49 @@ macro_rules! id {
     };
 }
 
+id!(AccountId);
 id!(DeviceId);
 id!(GroupId);
+
+impl AccountId {
+    /// A new id for an account with this handle.
+    pub fn random(handle: &str, rng: &mut impl CryptoRng) -> Self {
+        let mut seed = [0; 16];
+        rng.fill_bytes(&mut seed);
+        Self::from_seed(handle, &seed)
+    }
+
+    /// The same from a seed, for those who must be able to make it again.
+    pub fn from_seed(handle: &str, seed: &[u8]) -> Self {
+        let parts = [b"hawser account", &hash(&[seed])[..], handle.as_bytes()];
+        Self::from_bytes(in_partition(&parts, handle::partition(&handle::skeleton(handle))))
+    }
+
+    /// The number that decides which shard holds the account.
+    pub const fn partition(self) -> u16 {
+        self.low as u16
+    }
+}
+
+impl DeviceId {
+    /// The id of the device that has this public key in this account. No other key can claim it.
+    pub fn of(account: AccountId, key: &[u8]) -> Self {
+        let parts = [b"hawser device", &account.to_bytes()[..], key];
+        Self::from_bytes(in_partition(&parts, account.partition()))
+    }
+
+    /// Its account's [partition](AccountId::partition).
+    pub const fn partition(self) -> u16 {
+        self.low as u16
+    }
+}
+
+fn in_partition(parts: &[&[u8]], partition: u16) -> [u8; 16] {
+    let (digest, mut id) = (hash(parts), [0; 16]);
+    id[..14].copy_from_slice(&digest[..14]);
+    id[14..].copy_from_slice(&partition.to_be_bytes());
+    id
+}
 
 impl From<MemberId> for DeviceId {
     fn from(id: MemberId) -> Self {

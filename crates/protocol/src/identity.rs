@@ -1,33 +1,48 @@
-//! A device's own key and certificate, and what it signs with them.
+//! A device's own keys and certificate, and what it signs with them.
 
 use bytes::Bytes;
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::CryptoRng;
 
-use crate::authority::{self, Terms};
+use crate::VERSION;
 use crate::certificate::BadCredential;
 use crate::policy::POLICY_EXTENSION;
-use crate::statement::Statement;
+use crate::statement::{Statement, public_key};
 use crate::trust::Trust;
+use crate::wire::amendment::Action;
+use crate::wire::list_entry::Event;
 use crate::wire::{
-    Addition, Certificate, Challenge, DeviceId, Federation, GroupId, Invitation, Message, Removal,
-    Revocation,
+    AccountId, Addition, Amendment, Certificate, Challenge, DeviceId, Enrolment, Federation,
+    GroupId, Hello, Invitation, Link, ListHead, Message, Removal,
 };
 
 /// One device, as it knows itself.
 #[derive(Debug, Clone)]
 pub struct Identity {
     key: SigningKey,
+    device: DeviceId,
     certificate: Certificate,
-    encoded: Bytes,
+    /// What it shows in order to enrol.
+    enrolment: Enrolment,
+    /// The seed of the grant key, which the devices that this one links will need.
+    grant_secret: GrantSecret,
+}
+
+#[derive(Clone, Default)]
+struct GrantSecret(Bytes);
+
+impl std::fmt::Debug for GrantSecret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("..")
+    }
 }
 
 impl Identity {
     /// Certifies a new key with an invitation. The device is enrolled by its first Hello.
     pub fn enrol(invitation: &Invitation, key: SigningKey) -> Result<Self, BadCredential> {
         let identity = Self::enrol_unchecked(invitation, key)?;
-        Trust::from(&invitation.federation).verify(identity.encoded.clone())?;
-        Ok(identity)
+        let event = Event::Enrolled(identity.enrolment.clone());
+        Trust::from(&invitation.federation).verify_event(&event).map(|()| identity)
     }
 
     /// The same in half the time, for an invitation that the caller has made itself. If that is
@@ -36,34 +51,55 @@ impl Identity {
         invitation: &Invitation,
         key: SigningKey,
     ) -> Result<Self, BadCredential> {
-        let seed = invitation.secret[..].try_into().map_err(|_| BadCredential::Malformed)?;
-        let mut certificate = Certificate {
-            grant: invitation.grant.clone(),
-            device_key: authority::public_key(&key),
-            signature: Bytes::new(),
+        let from_seed = |seed: &[u8]| {
+            seed.try_into().map(SigningKey::from_seed).map_err(|_| BadCredential::Malformed)
         };
+        let (grant, device_key) = (invitation.grant.clone(), public_key(&key));
+        let mut certificate = Certificate { grant, device_key, signature: Bytes::new() };
         certificate.signature =
-            Statement::certificate(&certificate).sign(&SigningKey::from_seed(seed));
-        Self::new(key, certificate.encode_to_vec().into())
+            Statement::certificate(&certificate).sign(&from_seed(&invitation.secret)?);
+        let mut link = invitation.link.clone().map(Box::new);
+        if let Some(link) = &mut link {
+            let one_time_key = from_seed(&invitation.link_secret)?;
+            link.proof = Statement::link_proof(certificate.device()).sign(&one_time_key);
+        }
+        let enrolment = Enrolment { certificate: certificate.encode_to_vec().into(), link };
+        Self::restore(key, enrolment, invitation.secret.clone())
     }
 
-    /// The device that saved this key and [encoded certificate](Self::encoded).
-    pub fn new(key: SigningKey, encoded: Bytes) -> Result<Self, BadCredential> {
-        let certificate = Certificate::parse(encoded.clone())?;
-        if certificate.device_key != authority::public_key(&key) {
+    /// A device with this key and [encoded certificate](Self::encoded), which can link no other.
+    pub fn new(key: SigningKey, certificate: Bytes) -> Result<Self, BadCredential> {
+        Self::restore(key, Enrolment { certificate, link: None }, Bytes::new())
+    }
+
+    /// The device that saved its [key](Self::key), [enrolment](Self::enrolment) and
+    /// [grant secret](Self::grant_secret).
+    pub fn restore(
+        key: SigningKey,
+        enrolment: Enrolment,
+        grant_secret: Bytes,
+    ) -> Result<Self, BadCredential> {
+        let certificate = Certificate::parse(enrolment.certificate.clone())?;
+        if certificate.device_key != public_key(&key) {
             return Err(BadCredential::Malformed);
         }
-        Ok(Self { key, certificate, encoded })
+        let (device, grant_secret) = (certificate.device(), GrantSecret(grant_secret));
+        Ok(Self { key, device, certificate, enrolment, grant_secret })
     }
 
     /// Its id.
     pub fn device(&self) -> DeviceId {
-        self.certificate.device()
+        self.device
     }
 
     /// Whose it is.
-    pub fn person(&self) -> &str {
-        self.certificate.person()
+    pub fn account(&self) -> AccountId {
+        self.certificate.account()
+    }
+
+    /// Its account's handle.
+    pub fn handle(&self) -> &str {
+        self.certificate.handle()
     }
 
     /// Its certificate.
@@ -73,7 +109,12 @@ impl Identity {
 
     /// Its certificate as it travels.
     pub fn encoded(&self) -> &Bytes {
-        &self.encoded
+        &self.enrolment.certificate
+    }
+
+    /// Its entry in its account's device list.
+    pub fn enrolment(&self) -> &Enrolment {
+        &self.enrolment
     }
 
     /// Its signing key.
@@ -81,13 +122,31 @@ impl Identity {
         &self.key
     }
 
+    /// The seed of the key that signed its certificate.
+    pub fn grant_secret(&self) -> &[u8] {
+        &self.grant_secret.0
+    }
+
+    /// Whether it was made from this invitation.
+    pub fn is_from(&self, invitation: &Invitation) -> bool {
+        let link = self.enrolment.link.as_ref();
+        link.map_or(&self.certificate.grant.key, |it| &it.invitation_key) == invitation.key()
+    }
+
     /// What it puts in its MLS leaves.
     pub fn mls(&self) -> hawser_mls::Identity {
         hawser_mls::Identity {
             signing_key: self.key.clone(),
-            credential: self.encoded.to_vec(),
+            credential: self.certificate.to_credential(),
             extension_types: vec![POLICY_EXTENSION],
         }
+    }
+
+    /// The fields of a Hello that say who the device is, and prove it.
+    pub fn hello(&self, challenge: &Challenge) -> Hello {
+        let Enrolment { certificate, link } = self.enrolment.clone();
+        let (version, proof) = (VERSION, self.prove(challenge));
+        Hello { version, certificate, link, proof, ..Hello::default() }
     }
 
     /// The proof for a Hello.
@@ -115,21 +174,43 @@ impl Identity {
         addition
     }
 
-    /// An invitation for another device of the same person.
+    /// An invitation for another device of the same account, from a device that has seen so much of
+    /// the account's list. It is worth nothing once this device has ended.
     pub fn sponsor(
         &self,
         federation: Federation,
         enrol_by_ms: u64,
+        seen: ListHead,
         rng: &mut impl CryptoRng,
-    ) -> Result<Invitation, BadCredential> {
-        let (person, valid_until_ms) =
-            (self.person().into(), self.certificate.grant.valid_until_ms);
-        let terms = Terms { person, enrol_by_ms, valid_until_ms };
-        authority::invite(&self.key, self.encoded.clone(), federation, terms, rng)
+    ) -> Invitation {
+        let mut seed = [0; 32];
+        rng.fill_bytes(&mut seed);
+        let mut link = Link {
+            sponsor_key: public_key(&self.key),
+            invitation_key: public_key(&SigningKey::from_seed(&seed)),
+            enrol_by_ms,
+            seen,
+            ..Link::default()
+        };
+        link.signature = Statement::link(self.account(), &link).sign(&self.key);
+        Invitation {
+            federation,
+            grant: self.certificate.grant.clone(),
+            link: Some(link),
+            link_secret: Bytes::copy_from_slice(&seed),
+            secret: self.grant_secret.0.clone(),
+        }
     }
 
-    /// The end of one of the same person's devices.
-    pub fn revoke(&self, device: DeviceId) -> Revocation {
-        authority::revoke(&self.key, self.encoded.clone(), device)
+    /// A change to the device's own account, made when it had seen so much of the list.
+    pub fn amend(&self, action: Action, seen: ListHead) -> Amendment {
+        let (account, signer_key) = (self.account(), public_key(&self.key));
+        Amendment { account, signer_key, seen, action: Some(action), signature: Bytes::new() }
+            .signed(&self.key)
+    }
+
+    /// The end of one of the same account's devices.
+    pub fn revoke(&self, device: DeviceId) -> Amendment {
+        self.amend(Action::Revoke(device), ListHead::default())
     }
 }

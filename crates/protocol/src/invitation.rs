@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bytes::Bytes;
 
 use crate::wire::{Invitation, Message};
 
@@ -16,6 +17,11 @@ const PREFIX: &str = "hawser1.";
 pub struct BadInvitation;
 
 impl Invitation {
+    /// The public key by which the account's device list knows this invitation.
+    pub fn key(&self) -> &Bytes {
+        self.link.as_ref().map_or(&self.grant.key, |link| &link.invitation_key)
+    }
+
     /// The invitation as text that is safe in a URL. It holds the secret.
     pub fn to_code(&self) -> String {
         format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(self.encode_to_vec()))
@@ -36,6 +42,6 @@ impl FromStr for Invitation {
 
 impl fmt::Debug for Invitation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Invitation").field("person", &self.grant.person).finish_non_exhaustive()
+        f.debug_struct("Invitation").field("handle", &self.grant.handle).finish_non_exhaustive()
     }
 }

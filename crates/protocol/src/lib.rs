@@ -5,14 +5,19 @@
 //! - [`wire`] is the schema.
 //! - An [`Authority`] invites devices, each of which becomes an [`Identity`]; anyone can check
 //!   one with the federation's [`Trust`].
+//! - A person is an [`Account`], whose device list says which of their devices are valid.
 //! - [`rules`] judges commits, and the [`Window`] says which epochs' messages are still taken.
 //!   The relay and every member run this same code, so they cannot disagree.
 
+mod account;
+mod amendment;
 mod attachment;
 mod authority;
 mod certificate;
 mod commit;
+mod directory_key;
 pub mod fields;
+pub mod handle;
 mod id;
 mod identity;
 mod invitation;
@@ -30,9 +35,11 @@ mod trust;
 mod window;
 pub mod wire;
 
+pub use account::{Account, Ending, InvitationState, ListedDevice, ListedInvitation};
 pub use attachment::{BadPart, digest_number};
 pub use authority::{Authority, Terms};
 pub use certificate::BadCredential;
+pub use directory_key::DirectoryKey;
 pub use id::BadId;
 pub use identity::Identity;
 pub use invitation::BadInvitation;
@@ -44,10 +51,10 @@ pub use refusal::{About, Denial};
 pub use relays::relays_digest;
 pub use trust::Trust;
 pub use window::Window;
-pub use wire::{DeviceId, GroupId};
+pub use wire::{AccountId, DeviceId, GroupId};
 
 /// The version of the protocol that this crate speaks.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// The path of the WebSocket endpoint.
 pub const PATH: &str = "/v1";

@@ -1,6 +1,6 @@
 //! Sizes and times that are part of the protocol: a client may rely on them.
 
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// How long a record is kept, from its time in the log.
 pub const RETENTION_MS: u64 = 30 * DAY_MS;
@@ -39,12 +39,21 @@ pub const GROUP_MEMBERS: usize = 16_384;
 /// The most bytes in a leaf besides its certificate. Hawser's own have about 200.
 pub const LEAF_OVERHEAD_BYTES: usize = 384;
 
-/// The largest that a tree may be able to grow without gaining a member. [`GROUP_MEMBERS`] devices
-/// fit, unless many were sponsored, which lengthens their certificates.
+/// No MLS credential is longer, however its device was invited.
+pub const CREDENTIAL_BYTES: usize = 320;
+
+/// The largest tree. [`GROUP_MEMBERS`] devices always fit.
 pub const TREE_BYTES: usize = 14 << 20;
 
-/// A person with this many devices, revoked ones included, can sponsor no more.
+/// The most valid devices in an account.
 pub const PERSON_DEVICES: usize = 64;
+
+/// An account's devices may link devices and change its display name this many times in all, and
+/// once more for each day of the account's age. So its list grows slowly, but without end.
+pub const FREE_LIST_ENTRIES: u64 = 256;
+
+/// The most bytes of device lists in one notice.
+pub const LIST_BYTES: usize = 4 << 20;
 
 /// A person whose devices hold this many seats, or did within retention, can create no more groups.
 pub const PERSON_SEATS: usize = 4096;
@@ -61,11 +70,11 @@ pub const GENERATION_GAP: u32 = 1000;
 /// The most admins in a policy.
 pub const ADMINS: usize = 256;
 
-/// The longest name of a person.
-pub const PERSON_BYTES: usize = 64;
+/// The longest handle.
+pub const HANDLE_BYTES: usize = 64;
 
-/// The most sponsors between a device and the authority.
-pub const SPONSORS: usize = 3;
+/// The longest display name.
+pub const DISPLAY_NAME_BYTES: usize = 128;
 
 /// The largest key package.
 pub const KEY_PACKAGE_BYTES: usize = 4 << 10;
@@ -88,8 +97,8 @@ pub const ASK_REMOVALS: usize = 64;
 /// The most additions in an Ask, and that a relay keeps for one member of a group.
 pub const ASK_ADDITIONS: usize = 16;
 
-/// The most certificates in a Found.
-pub const FOUND_DEVICES: usize = 200;
+/// The most accounts in a Found.
+pub const FOUND_ACCOUNTS: usize = 200;
 
 /// The most relays that a device remembers, the retired ones included.
 pub const RELAYS: usize = 256;

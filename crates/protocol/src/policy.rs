@@ -4,7 +4,7 @@ use hawser_mls::Extensions;
 
 use crate::limits::ADMINS;
 use crate::refusal::Denial;
-use crate::wire::{Message, Policy, Reason, Who};
+use crate::wire::{AccountId, Message, Policy, Reason, Who};
 
 /// The type of the group context extension that holds a [`Policy`].
 pub const POLICY_EXTENSION: u16 = 0xF0A1;
@@ -26,31 +26,36 @@ impl Policy {
     }
 
     /// Whether this person is an admin.
-    pub fn is_admin(&self, person: &str) -> bool {
-        self.admins.iter().any(|admin| admin == person)
+    pub fn is_admin(&self, person: AccountId) -> bool {
+        self.admins.contains(&person)
     }
 
     /// Whether this person may send messages.
-    pub fn may_post(&self, person: &str) -> bool {
+    pub fn may_post(&self, person: AccountId) -> bool {
         self.allows(self.post(), person)
     }
 
     /// Whether `person` may add a device of `owner`. Anyone may add their own.
-    pub fn may_add(&self, person: &str, owner: &str) -> bool {
+    pub fn may_add(&self, person: AccountId, owner: AccountId) -> bool {
         person == owner || self.may_add_others(person)
     }
 
     /// Whether this person may add anybody's device.
-    pub fn may_add_others(&self, person: &str) -> bool {
+    pub fn may_add_others(&self, person: AccountId) -> bool {
         self.allows(self.add(), person)
     }
 
     /// Whether `person` may remove a device of `owner`. Anyone may remove their own.
-    pub fn may_remove(&self, person: &str, owner: &str) -> bool {
-        person == owner || self.allows(self.remove(), person)
+    pub fn may_remove(&self, person: AccountId, owner: AccountId) -> bool {
+        person == owner || self.may_remove_others(person)
     }
 
-    fn allows(&self, who: Who, person: &str) -> bool {
+    /// Whether this person may remove anybody's device.
+    pub fn may_remove_others(&self, person: AccountId) -> bool {
+        self.allows(self.remove(), person)
+    }
+
+    fn allows(&self, who: Who, person: AccountId) -> bool {
         who == Who::Anyone || self.is_admin(person)
     }
 }

@@ -95,7 +95,8 @@ impl Request {
             Some(Kind::Stock(stock)) => (Subject::Stock, none, stock.batch),
             Some(Kind::Claim(claim)) => (Subject::Claim, none, claim.id),
             Some(Kind::Lookup(lookup)) => (Subject::Lookup, none, lookup.id),
-            Some(Kind::Revoke(_)) => (Subject::Revoke, none, 0),
+            Some(Kind::Amend(amendment)) => (Subject::Amend, none, amendment.number()),
+            Some(Kind::Register(_)) => (Subject::Amend, none, 0),
             Some(Kind::Upload(it)) => (Subject::Upload, it.group, digest_number(&it.digest)),
             Some(Kind::Fetch(it)) => (Subject::Fetch, it.group, digest_number(&it.digest)),
         };

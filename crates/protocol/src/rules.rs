@@ -12,7 +12,7 @@ use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::statement::Statement;
 use crate::trust::Trust;
-use crate::wire::{Addition, Certificate, DeviceId, GroupId, Message, Policy, Reason, Warrants};
+use crate::wire::{Addition, Certificate, DeviceId, GroupId, Policy, Reason, Warrants};
 
 /// What a commit does, in the product's terms. Each list is sorted.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,12 +33,27 @@ pub struct Change {
     pub served: Vec<DeviceId>,
     /// The devices that it may remove only by a Removal, each with the epoch of that request.
     pub warranted: Vec<(DeviceId, u64)>,
+    /// The same devices, each with the member that made the request.
+    pub askers: Vec<(DeviceId, DeviceId)>,
+    /// The devices that it may remove only because they have expired, which only the relay knows.
+    pub expired: Vec<DeviceId>,
     /// The new policy, if it sets one.
     pub policy: Option<Policy>,
     /// Whether it shuts every earlier epoch out of the [`Window`](crate::Window).
     pub closes_window: bool,
     /// It would be refused at any later time than this.
     pub valid_until_ms: u64,
+}
+
+/// What some removals rest on, where a signature alone does not settle it. Each list is sorted.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Grounds {
+    /// See [`Change::warranted`].
+    pub warranted: Vec<(DeviceId, u64)>,
+    /// See [`Change::askers`].
+    pub askers: Vec<(DeviceId, DeviceId)>,
+    /// See [`Change::expired`].
+    pub expired: Vec<DeviceId>,
 }
 
 /// A commit that the group accepts.
@@ -64,11 +79,12 @@ pub fn judge_commit(
     time_ms: u64,
 ) -> Result<Judged, Denial> {
     let commit = group.validate_commit(commit, proposals, unix_time(time_ms), trust)?;
-    let change = judge_change(trust, group, &commit)?;
+    let change = judge_change(trust, group, &commit, time_ms)?;
     Ok(Judged { commit, change })
 }
 
 /// Judges a proposal that a Turn asks a member to fold in: only an Update or a permitted Add.
+/// Returns its author.
 pub fn judge_proposal(
     trust: &Trust,
     group: &PublicGroup,
@@ -92,19 +108,16 @@ pub fn judge_proposal(
 
 /// Checks that warrants cover every member that the relay says is going. A Turn's holder must, even
 /// if it could remove them in its own name: otherwise the relay could.
-///
-/// Returns those that rest on a Removal, each with the epoch of the latest.
 pub fn judge_warrants(
     trust: &Trust,
     group: &PublicGroup,
     warrants: &Warrants,
     going: &[DeviceId],
-) -> Result<Vec<(DeviceId, u64)>, Denial> {
-    let owner = |id: &DeviceId| {
-        Some((*id, Certificate::of(group.member_by_id((*id).into())?).grant.person))
-    };
+    time_ms: u64,
+) -> Result<Grounds, Denial> {
+    let owner = |id: &DeviceId| Some((*id, Certificate::of(group.member_by_id((*id).into())?)));
     let (policy, going) = (Policy::of(group.extensions())?, going.iter().filter_map(owner));
-    check_warrants(trust, group, &policy, warrants.clone(), going.collect())
+    check_warrants(trust, group, &policy, warrants.clone(), going.collect(), time_ms)
 }
 
 /// Checks that a member which may add others asked for this under its present leaf, and that the
@@ -113,7 +126,7 @@ pub fn judge_addition(group: &PublicGroup, addition: &Addition) -> Result<(), De
     let (id, policy) = judge_group(group)?;
     let is_sound = |member: &Member| {
         let asker = Certificate::of(member);
-        policy.may_add_others(asker.person())
+        policy.may_add_others(asker.account())
             && Statement::addition(id, addition, member.encryption_key())
                 .is_signed_by(&asker.device_key, &addition.signature)
     };
@@ -136,6 +149,7 @@ fn judge_change(
     trust: &Trust,
     group: &PublicGroup,
     commit: &ValidatedCommit,
+    time_ms: u64,
 ) -> Result<Change, Denial> {
     let policy = Policy::of(group.extensions())?;
     let (_, next_policy) = judge_group(commit.next())?;
@@ -147,13 +161,13 @@ fn judge_change(
         return Err(Reason::Forbidden.because("only a member may rejoin by an external commit"));
     }
     if let Some(change) = commit.extension_change()
-        && !policy.is_admin(proposer(&change.proposer)?.person())
+        && !policy.is_admin(proposer(&change.proposer)?.account())
     {
         return Err(Reason::Forbidden.because("only admins may change the policy"));
     }
     let mut removed = sorted(commit.removed().iter().filter(|_| !rejoin).map(|gone| &gone.member));
     let mut added = sorted(commit.added().iter().map(|added| &added.member));
-    let (mut reseated, mut warranted) = (Vec::new(), Vec::new());
+    let (mut reseated, mut grounds) = (Vec::new(), Grounds::default());
     if added.iter().any(|device| removed.binary_search(device).is_ok()) {
         check_reseat(group, commit)?;
         (reseated, added, removed) = (added, Vec::new(), Vec::new());
@@ -161,7 +175,8 @@ fn judge_change(
         for added in commit.added() {
             check_addition(&policy, &added.proposer, added.member.node())?;
         }
-        warranted = check_removals(trust, group, &policy, commit)?;
+        check_proposers_stay(commit, &removed)?;
+        grounds = check_removals(trust, group, &policy, commit, time_ms)?;
     }
 
     let updaters = commit.updated().iter().map(|update| &update.after);
@@ -177,7 +192,9 @@ fn judge_change(
         updated: sorted(updaters.clone()),
         served: sorted(updaters.chain(adders).chain(returning).chain([commit.committer()])),
         reseated,
-        warranted,
+        warranted: grounds.warranted,
+        askers: grounds.askers,
+        expired: grounds.expired,
         policy: commit.extension_change().map(|_| next_policy),
         closes_window: !commit.removed().is_empty() || commit.extension_change().is_some(),
         valid_until_ms: entering
@@ -202,69 +219,87 @@ fn check_reseat(group: &PublicGroup, commit: &ValidatedCommit) -> Result<(), Den
 }
 
 fn check_addition(policy: &Policy, by: &Proposer, leaf: &LeafNode) -> Result<(), Denial> {
-    let newcomer = Certificate::decode(leaf.credential()).unwrap_or_default();
-    match policy.may_add(proposer(by)?.person(), newcomer.person()) {
+    let newcomer = Certificate::in_leaf(leaf);
+    match policy.may_add(proposer(by)?.account(), newcomer.account()) {
         true => Ok(()),
         false => Err(Reason::Forbidden.because("only admins may add other people")),
     }
 }
 
-/// Returns the removals that rest on another member's request, each with that request's epoch.
+/// A member that is being removed may have been revoked, so its proposals count for nothing.
+/// Otherwise it could add another device of its own in the very commit that removes it.
+fn check_proposers_stay(commit: &ValidatedCommit, removed: &[DeviceId]) -> Result<(), Denial> {
+    let adders = commit.added().iter().map(|added| &added.proposer);
+    let removers = commit.removed().iter().map(|gone| &gone.proposer);
+    let proposers = adders.chain(removers).chain(commit.extension_change().map(|it| &it.proposer));
+    let is_removed = |member: &Member| removed.binary_search(&member.id().into()).is_ok();
+    match proposers.filter_map(Proposer::member).any(is_removed) {
+        true => Err(Reason::Forbidden.because("it cites a proposal of a member that it removes")),
+        false => Ok(()),
+    }
+}
+
 fn check_removals(
     trust: &Trust,
     group: &PublicGroup,
     policy: &Policy,
     commit: &ValidatedCommit,
-) -> Result<Vec<(DeviceId, u64)>, Denial> {
+    time_ms: u64,
+) -> Result<Grounds, Denial> {
     let mut unjustified = BTreeMap::new();
     for gone in commit.removed() {
-        let owner = Certificate::of(&gone.member).grant.person;
-        if !policy.may_remove(proposer(&gone.proposer)?.person(), &owner) {
-            unjustified.insert(DeviceId::from(gone.member.id()), owner);
+        let target = Certificate::of(&gone.member);
+        if !policy.may_remove(proposer(&gone.proposer)?.account(), target.account()) {
+            unjustified.insert(DeviceId::from(gone.member.id()), target);
         }
     }
     if unjustified.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Grounds::default());
     }
     let warrants = Warrants::carried_by(commit);
-    check_warrants(trust, group, policy, warrants, unjustified)
+    check_warrants(trust, group, policy, warrants, unjustified, time_ms)
 }
 
-/// Checks that warrants cover each of these devices, given with its owner.
+/// Checks that warrants cover each of these devices, given with its certificate.
 fn check_warrants(
     trust: &Trust,
     group: &PublicGroup,
     policy: &Policy,
     mut warrants: Warrants,
-    mut unjustified: BTreeMap<DeviceId, String>,
-) -> Result<Vec<(DeviceId, u64)>, Denial> {
+    mut unjustified: BTreeMap<DeviceId, Certificate>,
+    time_ms: u64,
+) -> Result<Grounds, Denial> {
+    let mut grounds = Grounds::default();
     for revocation in &warrants.revocations {
-        if let Some(owner) = unjustified.get(&revocation.device)
-            && trust.verify_revocation(revocation, Some(owner)).is_ok()
+        if let Some(target) = unjustified.get(&revocation.device)
+            && trust.verify_revocation(revocation, target, time_ms).is_ok()
         {
             unjustified.remove(&revocation.device);
+            grounds.expired.extend(revocation.amendment.is_none().then_some(revocation.device));
         }
     }
     let (id, _) = judge_group(group)?;
-    let mut warranted = Vec::new();
     // The latest first, as the relay refuses a request that is older than its target's seat.
     warrants.removals.sort_by_key(|removal| std::cmp::Reverse(removal.epoch));
     for removal in warrants.removals.iter().filter(|removal| removal.epoch <= group.epoch().0) {
         let asker = group.member_by_id(removal.asker.into()).map(Certificate::of);
         let Some(asker) = asker.filter(|asker| removal.is_signed_by(id, asker)) else { continue };
         for target in &removal.targets {
-            if unjustified.get(target).is_some_and(|owner| policy.may_remove(asker.person(), owner))
-            {
+            let may_remove = |it: &Certificate| policy.may_remove(asker.account(), it.account());
+            if unjustified.get(target).is_some_and(may_remove) {
                 unjustified.remove(target);
-                warranted.push((*target, removal.epoch));
+                grounds.warranted.push((*target, removal.epoch));
+                grounds.askers.push((*target, removal.asker));
             }
         }
     }
     if !unjustified.is_empty() {
         return Err(Reason::Forbidden.because("only admins may remove other people"));
     }
-    warranted.sort_unstable();
-    Ok(warranted)
+    grounds.warranted.sort_unstable();
+    grounds.expired.sort_unstable();
+    grounds.askers.sort_unstable();
+    Ok(grounds)
 }
 
 fn proposer(proposer: &Proposer) -> Result<Certificate, Denial> {
@@ -274,15 +309,10 @@ fn proposer(proposer: &Proposer) -> Result<Certificate, Denial> {
 
 /// The last time at which a leaf may enter a group.
 pub fn valid_until_ms(leaf: &LeafNode) -> u64 {
-    let lifetime = match leaf.fields().source {
-        LeafSource::KeyPackage(lifetime) => lifetime.not_after.0,
+    match leaf.fields().source {
+        LeafSource::KeyPackage(lifetime) => lifetime.not_after.0.saturating_mul(1000),
         _ => u64::MAX,
-    };
-    Certificate::decode(leaf.credential())
-        .unwrap_or_default()
-        .grant
-        .valid_until_ms
-        .min(lifetime.saturating_mul(1000))
+    }
 }
 
 fn sorted<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<DeviceId> {

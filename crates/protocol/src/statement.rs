@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 
+use crate::wire::amendment::Action;
 use crate::wire::{
-    Addition, Certificate, Challenge, Grant, GroupId, GroupName, Removal, Revocation,
+    AccountId, Addition, Amendment, Certificate, Challenge, DeviceId, Grant, GroupId, GroupName,
+    Link, ListHead, Removal,
 };
 
 /// The bytes under a signature.
@@ -13,14 +15,20 @@ pub(crate) struct Statement {
     content: Vec<u8>,
 }
 
+/// A signing key's public half, as it travels.
+pub(crate) fn public_key(key: &SigningKey) -> Bytes {
+    Bytes::copy_from_slice(key.public_key().as_bytes())
+}
+
 impl Statement {
     pub(crate) fn grant(grant: &Grant) -> Self {
         Self::new("hawser grant")
-            .sized(grant.person.as_bytes())
-            .sized(&grant.invitation_key)
+            .fixed(&grant.account.to_bytes())
+            .sized(grant.handle.as_bytes())
+            .sized(&grant.key)
             .number(grant.enrol_by_ms)
             .number(grant.valid_until_ms)
-            .sized(&grant.sponsor)
+            .number(grant.term_ms)
     }
 
     pub(crate) fn certificate(certificate: &Certificate) -> Self {
@@ -62,10 +70,40 @@ impl Statement {
         Self::new("hawser name").fixed(&group.to_bytes()).sized(name.text.as_bytes())
     }
 
-    pub(crate) fn revocation(revocation: &Revocation) -> Self {
-        Self::new("hawser revocation")
-            .fixed(&revocation.device.to_bytes())
-            .sized(&revocation.revoker)
+    pub(crate) fn link(account: AccountId, link: &Link) -> Self {
+        Self::new("hawser link")
+            .fixed(&account.to_bytes())
+            .sized(&link.invitation_key)
+            .number(link.enrol_by_ms)
+            .head(&link.seen)
+    }
+
+    pub(crate) fn link_proof(device: DeviceId) -> Self {
+        Self::new("hawser link proof").fixed(&device.to_bytes())
+    }
+
+    pub(crate) fn amendment(amendment: &Amendment) -> Self {
+        let head = Self::new("hawser amendment")
+            .fixed(&amendment.account.to_bytes())
+            .sized(&amendment.signer_key)
+            .head(&amendment.seen);
+        // Each action is known by its field's number.
+        match &amendment.action {
+            None => head,
+            Some(Action::Revoke(device)) => head.number(4).fixed(&device.to_bytes()),
+            Some(Action::Renew(_)) => head.number(5),
+            Some(Action::DisplayName(name)) => head.number(6).sized(name.as_bytes()),
+            Some(Action::Cancel(key)) => head.number(7).sized(key),
+            Some(Action::Close(_)) => head.number(8),
+        }
+    }
+
+    pub(crate) fn endorsement(directory_key: &[u8]) -> Self {
+        Self::new("hawser directory key").sized(directory_key)
+    }
+
+    pub(crate) fn countersignature(amendment: &Amendment) -> Self {
+        Self { label: "hawser countersignature", ..Self::amendment(amendment) }
     }
 
     pub(crate) fn sign(self, key: &SigningKey) -> Bytes {
@@ -100,6 +138,10 @@ impl Statement {
 
     fn number(self, number: u64) -> Self {
         self.fixed(&number.to_be_bytes())
+    }
+
+    fn head(self, head: &ListHead) -> Self {
+        self.number(head.length).sized(&head.hash)
     }
 
     fn sized(self, bytes: &[u8]) -> Self {

@@ -1,12 +1,22 @@
-//! Checking that a device belongs to the federation.
+//! Checking signatures that lead back to the federation's authority.
+//!
+//! A signature says who made a statement. Whether that device was valid at the time is for its
+//! [`Account`](crate::Account) to say.
 
 use bytes::Bytes;
 use hawser_mls::{CredentialCheck, Deferred, MemberId, SignaturePublicKey, UnixTime};
 
 use crate::certificate::BadCredential;
-use crate::limits::{KEY_PACKAGE_LIFETIME_S, LEAF_OVERHEAD_BYTES, SPONSORS};
+use crate::limits::{KEY_PACKAGE_LIFETIME_S, LEAF_OVERHEAD_BYTES};
 use crate::statement::Statement;
-use crate::wire::{Certificate, Federation, Revocation};
+use crate::wire::amendment::Action;
+use crate::wire::list_entry::Event;
+use crate::wire::{
+    Amendment, Certificate, Countersignature, Enrolment, Federation, Grant, Revocation,
+};
+
+/// A committer knows the log's time only roughly, so an expiry is accepted this much too early.
+const EXPIRY_TOLERANCE_MS: u64 = 60_000;
 
 /// The authority's public key, to which every certificate must lead.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -20,78 +30,104 @@ impl Trust {
         Self { authority_key }
     }
 
-    /// Parses a certificate and checks its whole chain, but none of its times.
+    /// Parses a certificate, and checks both of its signatures.
     pub fn verify(&self, encoded: Bytes) -> Result<Certificate, BadCredential> {
-        self.verify_within(encoded, SPONSORS, None)
+        let certificate = Certificate::parse(encoded)?;
+        require(self.is_sound(&certificate, None)).map(|()| certificate)
     }
 
-    fn verify_within(
-        &self,
-        encoded: Bytes,
-        sponsors: usize,
-        mut deferred: Option<&mut Deferred>,
-    ) -> Result<Certificate, BadCredential> {
-        let certificate = Certificate::parse(encoded)?;
-        let grant = &certificate.grant;
-        let issuer_key = if grant.sponsor.is_empty() {
-            self.authority_key.clone()
-        } else {
-            let sponsors = sponsors.checked_sub(1).ok_or(BadCredential::TooManySponsors)?;
-            let sponsor =
-                self.verify_within(grant.sponsor.clone(), sponsors, deferred.as_deref_mut())?;
-            if sponsor.person() != grant.person
-                || sponsor.grant.valid_until_ms < grant.valid_until_ms
-            {
-                return Err(BadCredential::BeyondSponsor);
+    /// Checks every signature in an event of a device list.
+    pub fn verify_event(&self, event: &Event) -> Result<(), BadCredential> {
+        match event {
+            Event::Invited(grant) => {
+                grant.check_form()?;
+                require(self.has_signed(grant, None))
             }
-            sponsor.device_key
+            Event::Enrolled(Enrolment { certificate, link }) => {
+                let certificate = self.verify(certificate.clone())?;
+                require(link.as_ref().is_none_or(|link| {
+                    Statement::link(certificate.account(), link)
+                        .is_signed_by(&link.sponsor_key, &link.signature)
+                        && Statement::link_proof(certificate.device())
+                            .is_signed_by(&link.invitation_key, &link.proof)
+                }))
+            }
+            Event::Amended(amendment) => self.verify_amendment(amendment),
+            Event::Expired(_) => Ok(()),
+        }
+    }
+
+    /// Checks the evidence that the device with this certificate had ended by this time.
+    ///
+    /// An expiry is the relay's word, as renewals are not in any group's log. It is believed only
+    /// once the first term, which the authority signed, is over.
+    pub fn verify_revocation(
+        &self,
+        revocation: &Revocation,
+        target: &Certificate,
+        time_ms: u64,
+    ) -> Result<(), BadCredential> {
+        let Some(amendment) = &revocation.amendment else {
+            let is_over = target.grant.valid_until_ms < time_ms.saturating_add(EXPIRY_TOLERANCE_MS);
+            return if is_over { Ok(()) } else { Err(BadCredential::NotExpired) };
         };
-        let by_invitation = Statement::certificate(&certificate);
-        let sound = Statement::grant(grant).may_be_signed_by(
-            &issuer_key,
-            &grant.signature,
-            deferred.as_deref_mut(),
-        ) && by_invitation.may_be_signed_by(
-            &grant.invitation_key,
-            &certificate.signature,
-            deferred,
-        );
-        if sound { Ok(certificate) } else { Err(BadCredential::Forged) }
+        let is_ended = match amendment.action {
+            Some(Action::Revoke(device)) => device == target.device(),
+            Some(Action::Close(_)) => amendment.signer().is_none(),
+            _ => false,
+        };
+        if !is_ended || amendment.account != target.account() {
+            return Err(BadCredential::NotOwner);
+        }
+        self.verify_amendment(amendment)?;
+        if let Some(signer) = amendment.signer() {
+            if self.verify(revocation.revoker.clone())?.device() != signer {
+                return Err(BadCredential::NotOwner);
+            }
+            self.verify_countersignature(amendment, revocation.countersignature.as_ref())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn verify_countersignature(
+        &self,
+        amendment: &Amendment,
+        countersignature: Option<&Countersignature>,
+    ) -> Result<(), BadCredential> {
+        require(countersignature.is_some_and(|Countersignature { key, endorsement, signature }| {
+            Statement::endorsement(key).is_signed_by(&self.authority_key, endorsement)
+                && Statement::countersignature(amendment).is_signed_by(key, signature)
+        }))
+    }
+
+    fn verify_amendment(&self, amendment: &Amendment) -> Result<(), BadCredential> {
+        let key = amendment.signer().map_or(&self.authority_key, |_| &amendment.signer_key);
+        require(Statement::amendment(amendment).is_signed_by(key, &amendment.signature))
+    }
+
+    fn has_signed(&self, grant: &Grant, deferred: Option<&mut Deferred>) -> bool {
+        Statement::grant(grant).may_be_signed_by(&self.authority_key, &grant.signature, deferred)
+    }
+
+    fn is_sound(&self, certificate: &Certificate, mut deferred: Option<&mut Deferred>) -> bool {
+        let Certificate { grant, signature, .. } = certificate;
+        self.has_signed(grant, deferred.as_deref_mut())
+            && Statement::certificate(certificate).may_be_signed_by(&grant.key, signature, deferred)
     }
 
     fn holder(
         &self,
         credential: &[u8],
         key: &SignaturePublicKey,
-        now: Option<UnixTime>,
         deferred: Option<&mut Deferred>,
     ) -> Option<MemberId> {
-        let certificate =
-            self.verify_within(Bytes::copy_from_slice(credential), SPONSORS, deferred).ok()?;
-        let valid = |now: UnixTime| certificate.check_valid_at(now.0.saturating_mul(1000)).is_ok();
-        (certificate.device_key == key.as_bytes()[..] && now.is_none_or(valid))
-            .then(|| certificate.device().into())
+        let certificate = Certificate::from_credential(credential, key.as_bytes()).ok()?;
+        self.is_sound(&certificate, deferred).then(|| certificate.device().into())
     }
+}
 
-    /// Checks that a revocation is by the authority, or by a device of `owner`, the person whose
-    /// device it names. A device that never enrolled has no known owner.
-    pub fn verify_revocation(
-        &self,
-        revocation: &Revocation,
-        owner: Option<&str>,
-    ) -> Result<(), BadCredential> {
-        let key = if revocation.revoker.is_empty() {
-            self.authority_key.clone()
-        } else {
-            let revoker = self.verify(revocation.revoker.clone())?;
-            if owner != Some(revoker.person()) {
-                return Err(BadCredential::NotOwner);
-            }
-            revoker.device_key
-        };
-        let signed = Statement::revocation(revocation).is_signed_by(&key, &revocation.signature);
-        if signed { Ok(()) } else { Err(BadCredential::Forged) }
-    }
+fn require(is_signed: bool) -> Result<(), BadCredential> {
+    if is_signed { Ok(()) } else { Err(BadCredential::Forged) }
 }
 
 impl From<&Federation> for Trust {
@@ -105,19 +141,19 @@ impl CredentialCheck for Trust {
         &self,
         credential: &[u8],
         key: &SignaturePublicKey,
-        now: Option<UnixTime>,
+        _: Option<UnixTime>,
     ) -> Option<MemberId> {
-        self.holder(credential, key, now, None)
+        self.holder(credential, key, None)
     }
 
     fn identify_in_tree(
         &self,
         credential: &[u8],
         key: &SignaturePublicKey,
-        now: Option<UnixTime>,
+        _: Option<UnixTime>,
         deferred: &mut Deferred,
     ) -> Option<MemberId> {
-        self.holder(credential, key, now, Some(deferred))
+        self.holder(credential, key, Some(deferred))
     }
 
     fn may_succeed(&self, old: &[u8], new: &[u8]) -> bool {
@@ -140,7 +176,11 @@ mod tests {
     use hawser_mls::{AnyCredential, Epoch, PublicGroup, SigningKey, Violation};
 
     use crate::wire::{Federation, Message, Policy};
-    use crate::{Authority, Identity, Terms};
+    use crate::{AccountId, Authority, Identity, Terms};
+
+    fn terms() -> Terms {
+        Terms::new(AccountId::from_seed("ada", &[]), "ada", 0)
+    }
 
     #[test]
     fn one_certificate_from_another_authority_spoils_a_tree_wherever_it_is() {
@@ -149,8 +189,7 @@ mod tests {
         let mut enrol = |authority: &Authority| {
             let federation =
                 Federation { authority_key: authority.public_key(), ..Federation::default() };
-            let terms = Terms { person: "ada".into(), enrol_by_ms: 1, valid_until_ms: 1 };
-            let invitation = authority.invite(federation, terms, rng).unwrap();
+            let invitation = authority.invite(federation, terms(), rng).unwrap();
             Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap()
         };
         // Signatures are checked 512 leaves at a time.
@@ -173,43 +212,34 @@ mod tests {
     }
 
     #[test]
-    fn each_signature_of_a_sponsored_certificate_counts_alone_and_in_a_tree() {
+    fn each_signature_of_a_certificate_counts_alone_and_in_a_tree() {
         let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(1);
         let authority = Authority::new(SigningKey::generate(rng));
-        let federation =
-            Federation { authority_key: authority.public_key(), ..Federation::default() };
-        // The chain has three certificates, each signed by its issuer and by its invitation.
-        for spoilt in (0..6).map(Some).chain([None]) {
+        for spoilt in [Some(0), Some(1), None] {
             let spoil = |signature: &mut bytes::Bytes, place| {
                 let mut bytes = signature.to_vec();
                 bytes[32] ^= u8::from(spoilt == Some(place));
                 *signature = bytes.into();
             };
-            let terms = Terms { person: "ada".into(), enrol_by_ms: 1, valid_until_ms: 1 };
-            let mut invitation = authority.invite(federation.clone(), terms, rng).unwrap();
-            let mut chain = Vec::new();
-            for link in 0..3 {
-                spoil(&mut invitation.grant.signature, 2 * link);
-                let key = SigningKey::generate(rng);
-                let enrolled = Identity::enrol_unchecked(&invitation, key.clone()).unwrap();
-                let mut certificate = enrolled.certificate().clone();
-                spoil(&mut certificate.signature, 2 * link + 1);
-                let identity = Identity::new(key, certificate.encode_to_vec().into()).unwrap();
-                invitation = identity.sponsor(federation.clone(), 1, rng).unwrap();
-                chain.push(identity);
-            }
+            let mut invitation = authority.invite(Federation::default(), terms(), rng).unwrap();
+            spoil(&mut invitation.grant.signature, 0);
+            let key = SigningKey::generate(rng);
+            let enrolled = Identity::enrol_unchecked(&invitation, key.clone()).unwrap();
+            let mut certificate = enrolled.certificate().clone();
+            spoil(&mut certificate.signature, 1);
+            let identity = Identity::new(key, certificate.encode_to_vec().into()).unwrap();
             let order = Order {
                 group_id: b"group",
                 epoch: Epoch(1),
                 extensions: Policy::default().to_extensions(),
-                members: &[chain[2].mls()],
+                members: &[identity.mls()],
                 shape: Shape::Fresh,
             };
             let (deal, trust) =
                 (Deal::new(&order, &AnyCredential, rng).unwrap(), authority.trust());
             let tree = deal.public().export_tree();
             let in_tree = PublicGroup::new(&deal.group_info(), Some(&tree), &trust).is_ok();
-            let alone = trust.verify(chain[2].encoded().clone()).is_ok();
+            let alone = trust.verify(identity.encoded().clone()).is_ok();
             assert_eq!([in_tree, alone], [spoilt.is_none(); 2], "{spoilt:?}");
         }
     }

@@ -24,14 +24,14 @@ macro_rules! envelope {
 
 envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit), Follow(Follow),
     Enter(Enter), Create(Create), Ask(Ask), Propose(Propose), Commit(Commit), Stock(Stock),
-    Claim(Claim), Lookup(Lookup), Revoke(Revocation), Upload(Upload), Fetch(Fetch),
+    Claim(Claim), Lookup(Lookup), Amend(Amendment), Register(Grant), Upload(Upload), Fetch(Fetch),
     DatedPost(DatedPost));
 
 envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong),
     Head(Head), Gap(Gap), Seat(Seat), Entry(Entry), Collect(Collect), TreeWanted(TreeWanted), Turn(Turn), Shelf(Shelf),
     Claimed(Claimed), Found(Found), Revoked(Revoked), Retry(Retry), Refusal(Refusal),
     Relays(Relays), Stalled(Stalled), Resumed(Resumed), Receipt(Receipt), Slice(Slice),
-    Referral(Referral));
+    Referral(Referral), DeviceList(DeviceList));
 
 /// Writes what must precede an encoded [`Record`] of this length to make it a [`RelayFrame`].
 ///

@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hawser_cluster::{NodeId, Timing};
+use hawser_protocol::DirectoryKey;
+use hawser_sequencer::DirectoryKeys;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
-use crate::federation::{Federation, Member, split_address};
+use crate::federation::{Federation, Member, load_directory_key, split_address};
 use crate::file::{self, FileError};
 use crate::gateway::{self, Limits};
 use crate::node;
@@ -34,6 +36,7 @@ pub struct File {
     pub federation: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
+    pub directory_key: PathBuf,
     pub data_dir: PathBuf,
     pub listen: Listen,
     #[serde(default, deserialize_with = "addresses")]
@@ -149,9 +152,11 @@ impl Config {
         load: impl FnOnce(&Path) -> Result<Federation, FileError>,
     ) -> Result<Self, FileError> {
         let mut file: File = file::parse_toml(path, text)?;
-        let File { federation, certificate, key, data_dir, web, .. } = &mut file;
+        let File { federation, certificate, key, directory_key, data_dir, web, .. } = &mut file;
         let optional = [&mut web.root, &mut web.certificate, &mut web.key].into_iter().flatten();
-        for relative in [federation, certificate, key, data_dir].into_iter().chain(optional) {
+        for relative in
+            [federation, certificate, key, directory_key, data_dir].into_iter().chain(optional)
+        {
             *relative = path.with_file_name("").join(&relative);
         }
         let federation = load(&file.federation)?;
@@ -199,8 +204,13 @@ impl Config {
         }
     }
 
+    /// Reads the key with which the node countersigns revocations.
+    pub fn directory_key(&self) -> Result<DirectoryKey, FileError> {
+        load_directory_key(&self.file.directory_key, &self.federation)
+    }
+
     /// The node core's settings.
-    pub fn node(&self) -> node::Settings {
+    pub fn node(&self, key: DirectoryKey) -> node::Settings {
         let File { cluster, archive, files, .. } = &self.file;
         // Frames grow with the square of the nodes.
         let least_ms = if self.federation.nodes.len() > 12 { 10 } else { 0 };
@@ -208,7 +218,7 @@ impl Config {
         node::Settings {
             layout: self.federation.layout(),
             regions: self.federation.regions.clone(),
-            trust: self.federation.trust(),
+            keys: DirectoryKeys { trust: self.federation.trust(), key },
             gateways: self.gateways().into(),
             pulse_ms: pulse_ms..=cluster.longest_pulse_ms.max(pulse_ms),
             snapshot_bytes: (cluster.snapshot_kib as usize) << 10,

@@ -4,9 +4,11 @@ use std::io::Read;
 use std::path::Path;
 
 use bytes::Bytes;
-use hawser_protocol::Trust;
+use hawser_mls::SigningKey;
+use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::{Authority, Trust};
 
-use crate::admin::{DeviceReport, GroupReport, Order, Status};
+use crate::admin::{AccountReport, GroupReport, Order, Status};
 use crate::config::Config;
 use crate::federation::Federation;
 use crate::node::datagram::Datagram;
@@ -50,12 +52,14 @@ pub fn administer(data: &[u8], trust: &Trust) {
             serde_json::from_slice(&json(&order)).ok().as_ref().map(json),
             Some(json(&order))
         );
-        if let Order::Revoke(revocation) = order {
-            _ = trust.verify_revocation(&revocation, None);
+        match order {
+            Order::Register(grant) => _ = trust.verify_event(&Event::Invited(grant)),
+            Order::Amend(amendment) => _ = trust.verify_event(&Event::Amended(amendment)),
+            _ => {}
         }
     }
     drop(serde_json::from_slice::<Status>(body).map(|status| status.history()));
-    drop(serde_json::from_slice::<(GroupReport, DeviceReport)>(body));
+    drop(serde_json::from_slice::<(GroupReport, AccountReport)>(body));
 }
 
 /// Reads a `federation.toml`, if it is sound.
@@ -68,6 +72,8 @@ pub fn federation(text: &str) -> Option<Federation> {
 /// Reads a `relay.toml` and, if it is sound, works out every setting from it.
 pub fn config(text: &str, federation: Federation) -> Option<Config> {
     let config = Config::parse(Path::new("relay.toml"), text, |_| Ok(federation)).ok()?;
-    drop((config.cluster(), config.node(), config.gateway(0), config.workers()));
+    let key = SigningKey::from_seed(&[0; 32]);
+    let key = Authority::new(key.clone()).endorse(key);
+    drop((config.cluster(), config.node(key), config.gateway(0), config.workers()));
     Some(config)
 }

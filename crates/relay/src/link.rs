@@ -96,10 +96,10 @@ pub enum Update {
         /// The most to name.
         count: usize,
     },
+    /// Tell a device on each of its open sessions.
+    Push(DeviceId, Box<Notice>),
     /// A device must be cut off.
     Revoked(DeviceId),
-    /// The cluster's time, in milliseconds since the Unix epoch.
-    Time(u64),
     /// The relays that devices should use.
     Relays(Arc<[Relay]>),
     /// Advise some devices to move.
@@ -132,8 +132,8 @@ impl Update {
             Self::Page(gateway, _) | Self::Refer { gateway, .. } => Some(*gateway),
             Self::Publish(_)
             | Self::Canvass { .. }
+            | Self::Push(..)
             | Self::Revoked(_)
-            | Self::Time(_)
             | Self::Relays(_)
             | Self::Parting
             | Self::Stalled(_)

@@ -9,7 +9,8 @@ use hawser_protocol::wire::{Reason, Refusal, Request, request::Kind};
 pub(crate) fn is_removal(request: &Request) -> bool {
     match &request.kind {
         Some(Kind::Ask(ask)) => !ask.removals.is_empty(),
-        Some(Kind::Commit(_) | Kind::Revoke(_)) => true,
+        Some(Kind::Amend(it)) => it.revoked().is_some() || it.signer().is_none(),
+        Some(Kind::Commit(_)) => true,
         _ => false,
     }
 }

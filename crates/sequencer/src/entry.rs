@@ -1,8 +1,8 @@
 //! What a leader puts in its shard's log.
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Policy, Revocation};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::wire::Policy;
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::continuity::StampKey;
@@ -21,18 +21,18 @@ pub(crate) enum Action {
     /// An encoded `Record`, with a transition if it begins an epoch.
     Record(Bytes, Option<Box<Transition>>),
     /// A silent group's tree again, so that the history under its last checkpoint can expire.
-    Checkpoint {
-        group: GroupId,
-        epoch: u64,
-        checkpoint: Bytes,
+    Checkpoint { group: GroupId, epoch: u64, checkpoint: Bytes },
+    /// An entry for an account's device list, whose rules decide as it is applied.
+    List {
+        account: AccountId,
+        /// An encoded `ListEntry`, without its place and time. Its signatures have been checked.
+        entry: Bytes,
+        /// The skeleton of the handle that it names, if any. The leader works this out, so that
+        /// applying an entry does not depend on a node's Unicode tables.
+        skeleton: String,
     },
     /// The leader could not read this checkpoint of a silent group, to write it again.
-    RefreshFailed {
-        group: GroupId,
-        checkpoint: u64,
-    },
-    /// An encoded `Certificate`. The first for each device stands.
-    Enrol(Bytes),
+    RefreshFailed { group: GroupId, checkpoint: u64 },
     Stock {
         device: DeviceId,
         batch: u64,
@@ -45,10 +45,9 @@ pub(crate) enum Action {
         device: DeviceId,
         claimer: DeviceId,
         /// The claimer's owner.
-        person: String,
+        person: AccountId,
         id: u64,
     },
-    Revoke(Revocation),
     /// The next slice of a sweep, which forgets what has passed out of retention.
     Sweep,
     /// Once this is committed, its leader knows that it has missed nothing earlier.
@@ -56,13 +55,9 @@ pub(crate) enum Action {
     /// A leader's first entry. The shard keeps the key if it has none yet.
     Lead(StampKey),
     /// A device has shown an authentic record with this time, which the log does not have.
-    Rollback {
-        lost_ms: u64,
-    },
+    Rollback { lost_ms: u64 },
     /// The operator knows of the rollbacks that had ended by this time.
-    AcknowledgeRollbacks {
-        until_ms: u64,
-    },
+    AcknowledgeRollbacks { until_ms: u64 },
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

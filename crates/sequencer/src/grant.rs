@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hawser_mls::KeyPackage;
 use hawser_protocol::DeviceId;
 use hawser_protocol::rules::valid_until_ms;
+use hawser_protocol::wire::Certificate;
 
 /// What a turn obliges its holder to do. The default is for a commit that came without a turn.
 #[derive(Clone, Default)]
@@ -44,8 +45,8 @@ impl Grant {
 pub(crate) struct ForeignAdd {
     pub(crate) author: DeviceId,
     pub(crate) device: DeviceId,
-    pub(crate) certificate: Bytes,
-    /// When the key package or the certificate expires.
+    pub(crate) certificate: Box<Certificate>,
+    /// When the key package expires.
     pub(crate) valid_until_ms: u64,
 }
 
@@ -54,7 +55,7 @@ impl ForeignAdd {
     pub(crate) const MARGIN_MS: u64 = 60_000;
 
     pub(crate) fn new(author: DeviceId, device: DeviceId, package: &KeyPackage) -> Self {
-        let certificate = Bytes::copy_from_slice(package.leaf_node.credential());
+        let certificate = Box::new(Certificate::in_leaf(&package.leaf_node));
         Self { author, device, certificate, valid_until_ms: valid_until_ms(&package.leaf_node) }
     }
 }

@@ -1,7 +1,7 @@
-//! Which shard holds each group and device.
+//! Which shard holds each group, account and device.
 
 use hawser_protocol::wire::{Request, request::Kind};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 /// A shard's index, from 0.
 pub type ShardId = u16;
@@ -41,9 +41,14 @@ impl Layout {
         first + (group.low % u64::from(self.shards_per_region)) as u16
     }
 
-    /// The shard that holds a device's certificate and key packages.
+    /// The shard that holds an account's device list.
+    pub fn account_shard(self, account: AccountId) -> ShardId {
+        account.partition() % self.shards()
+    }
+
+    /// The shard that holds a device's key packages, which is its account's.
     pub fn device_shard(self, device: DeviceId) -> ShardId {
-        (device.low % u64::from(self.shards())) as u16
+        device.partition() % self.shards()
     }
 
     /// Where this device's request must go.
@@ -59,7 +64,8 @@ impl Layout {
             Some(Kind::Commit(commit)) => self.group_shard(commit.group),
             Some(Kind::Hello(_) | Kind::Stock(_)) => self.device_shard(device),
             Some(Kind::Claim(claim)) => self.device_shard(claim.device),
-            Some(Kind::Revoke(revocation)) => self.device_shard(revocation.device),
+            Some(Kind::Amend(amendment)) => self.account_shard(amendment.account),
+            Some(Kind::Register(grant)) => self.account_shard(grant.account),
             Some(Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_))
             | Some(Kind::Ping(_) | Kind::Credit(_))
             | None => return Route::Local,

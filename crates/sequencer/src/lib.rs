@@ -36,11 +36,12 @@ mod trees;
 pub use continuity::{Rollback, StampKey, StampVerdict};
 pub use format::Unreadable;
 pub use history::Stream;
-pub use job::{Done, Job};
+pub use job::{DirectoryKeys, Done, Job};
 pub use layout::{Layout, Route, ShardId};
 pub use origin::{Now, Origin};
 pub use output::{Output, Published, Ticket};
 pub use sequencer::{
-    ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DeviceReport, GroupReport, Sequencer, TreeReport,
+    AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DeviceReport,
+    GroupReport, InvitationReport, Sequencer, TreeReport,
 };
 pub use state::{Snapshot, Span};

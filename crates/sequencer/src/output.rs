@@ -36,7 +36,9 @@ pub enum Output {
     /// Tell the operator that this group's tree cannot be read from history, and that its members are
     /// being asked for it.
     TreeUnreadable(GroupId),
-    /// Close this device's connections to this node.
+    /// Tell this device on each connection that it has to this node. Every node is told the same.
+    Push { to: DeviceId, notice: Box<Notice> },
+    /// Close this device's connections to this node: it has been revoked, or has expired.
     Revoked(DeviceId),
 }
 

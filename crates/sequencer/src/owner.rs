@@ -1,6 +1,6 @@
 //! The person behind a device. Penalties and rate limits apply to the person, who may have many.
 
-use hawser_protocol::DeviceId;
+use hawser_protocol::{AccountId, DeviceId};
 
 use crate::origin::Origin;
 use crate::state::State;
@@ -12,8 +12,7 @@ pub(crate) struct Owner([u8; 16]);
 impl Owner {
     /// A device that this node's directory does not have yet counts as a person of its own.
     pub(crate) fn of(state: &State, device: DeviceId) -> Self {
-        let digest = state.person(device).map(|person| hawser_mls::hash(&[person.as_bytes()]));
-        Self(digest.map_or(device.to_bytes(), |digest| std::array::from_fn(|at| digest[at])))
+        Self(state.person(device).map_or(device.to_bytes(), AccountId::to_bytes))
     }
 }
 

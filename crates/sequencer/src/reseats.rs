@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::DeviceId;
+use hawser_protocol::{AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -11,6 +11,6 @@ pub(crate) struct Reseats {
     pub(crate) epoch: u64,
     pub(crate) invited_ms: Option<u64>,
     /// People who have led one, and devices that are suspended, each until when.
-    pub(crate) led: BTreeMap<String, u64>,
+    pub(crate) led: BTreeMap<AccountId, u64>,
     pub(crate) suspended: BTreeMap<DeviceId, u64>,
 }

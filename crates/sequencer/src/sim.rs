@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_protocol::wire::Notice;
-use hawser_protocol::{DeviceId, GroupId, Trust};
+use hawser_protocol::{Authority, DeviceId, GroupId};
 
-use crate::{Layout, Now, Origin, Output, Published, Sequencer, Snapshot, Stream};
+use crate::{DirectoryKeys, Layout, Now, Origin, Output, Published, Sequencer, Snapshot, Stream};
 
 const LAYOUT: Layout = Layout { regions: 1, shards_per_region: 1 };
 
@@ -26,7 +26,7 @@ pub struct Host {
     /// What the operator has been told of.
     pub unreadable_trees: Vec<GroupId>,
     page_items: usize,
-    trust: Trust,
+    keys: DirectoryKeys,
 }
 
 /// The [`Output`]s that are left to the test's own gateway.
@@ -35,23 +35,25 @@ pub enum Errand {
     Publish(Published),
     Notify(Origin, Box<Notice>),
     Canvass(GroupId),
+    Push(DeviceId, Box<Notice>),
     Revoked(DeviceId),
 }
 
 impl Host {
     /// A read of its history gives at most `page_items`.
-    pub fn new(trust: Trust, wall_ms: u64, page_items: usize) -> Self {
+    pub fn new(authority: &Authority, wall_ms: u64, page_items: usize) -> Self {
         let now = Now { instant: Instant::now(), wall_ms };
-        let mut sequencer = Sequencer::new(now, LAYOUT, trust.clone());
+        let keys = DirectoryKeys::from(authority);
+        let mut sequencer = Sequencer::new(now, LAYOUT, keys.clone());
         sequencer.lead(now, 0);
         let (stalled, uncommitted, history, unreadable_trees) = Default::default();
-        Self { sequencer, now, stalled, uncommitted, history, unreadable_trees, page_items, trust }
+        Self { sequencer, now, stalled, uncommitted, history, unreadable_trees, page_items, keys }
     }
 
     /// Another node takes over, with only a snapshot and the history. What was uncommitted is lost.
     pub fn fail_over(&mut self) {
         let snapshot = self.sequencer.snapshot(0).encode();
-        self.sequencer = Sequencer::new(self.now, LAYOUT, self.trust.clone());
+        self.sequencer = Sequencer::new(self.now, LAYOUT, self.keys.clone());
         let snapshot = Snapshot::decode(&snapshot).expect("it was just encoded");
         self.sequencer.restore(self.now, 0, snapshot);
         self.sequencer.lead(self.now, 0);
@@ -82,6 +84,7 @@ impl Host {
             Output::Publish(published) => return Some(Errand::Publish(published)),
             Output::Notify { to, notice } => return Some(Errand::Notify(to, notice)),
             Output::Canvass(group) => return Some(Errand::Canvass(group)),
+            Output::Push { to, notice } => return Some(Errand::Push(to, notice)),
             Output::Revoked(device) => return Some(Errand::Revoked(device)),
             Output::TreeUnreadable(group) => self.unreadable_trees.push(group),
             Output::Propose { entry, .. } => self.uncommitted.push_back(entry),

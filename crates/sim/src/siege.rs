@@ -198,7 +198,7 @@ impl Siege {
         let device = &world.phones[phone].device;
         let view = device.group(self.target).filter(|it| it.status() != Status::Removed);
         let policy = view.and_then(|it| it.policy());
-        policy.is_some_and(|it| it.remove() == Who::Anyone || it.is_admin(device.person()))
+        policy.is_some_and(|it| it.remove() == Who::Anyone || it.is_admin(device.account()))
     }
 
     fn known_to(&self, world: &World, phone: usize, devices: &[DeviceId]) -> Vec<DeviceId> {

@@ -35,7 +35,7 @@ fn boot(hardware: &mut Hardware, id: u16, count: u16, now: Now) -> Node {
     let settings = Settings {
         layout: Layout { regions: 1, shards_per_region: 1 },
         regions: vec![region],
-        trust: Authority::new(SigningKey::from_seed(&[7; 32])).trust(),
+        keys: (&Authority::new(SigningKey::from_seed(&[7; 32]))).into(),
         gateways: 1,
         pulse_ms: 0..=0,
         snapshot_bytes: 1,

@@ -27,10 +27,11 @@ pub struct Core(Phone);
 /// Whose invitation this is, and to what.
 #[wasm_bindgen]
 pub fn describe(code: &str) -> Result<String, JsError> {
-    let Invitation { federation, grant, .. } = code.parse()?;
+    let invitation: Invitation = code.parse()?;
+    let Invitation { federation, grant, .. } = &invitation;
     let about = json!({
-        "person": grant.person,
-        "device": grant.device().to_string(),
+        "person": grant.handle,
+        "invitation": rows::invitation(invitation.key()),
         "federation": federation.name,
         "regions": federation.regions,
     });

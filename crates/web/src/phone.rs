@@ -181,11 +181,12 @@ impl Phone {
             Event::Group(..) | Event::Stalled(_) | Event::Transfer(_) => {}
             Event::Fetched { id, result } => self.handle_fetched(id, result),
             Event::Found { id, result } => {
-                if let Some(linking) = &mut self.notes.linking {
-                    linking.handle_found(id, result.as_ref().ok());
-                }
                 let result = result.map(|listing| rows::listing(&listing));
                 return Some(answer(id.to_string(), result.map_err(|denial| denial.detail)));
+            }
+            Event::Named { name, result } => {
+                let result = result.map(|()| Value::Null).map_err(|denial| denial.detail);
+                return Some(answer(format!("name {name}"), result));
             }
             Event::Revoked { device, result } => {
                 let result = result.map(|()| Value::Null).map_err(|denial| denial.detail);

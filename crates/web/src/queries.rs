@@ -32,7 +32,9 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
         "rejection": phone.rejection,
         "relaysFull": phone.relays_full,
-        "linking": phone.notes.linking.as_ref().map(|it| it.device.to_string()),
+        "displayName": device.device_list().display_name(),
+        "devices": device.device_list().valid_devices().map(rows::device).collect::<Value>(),
+        "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),
     })
 }
@@ -61,7 +63,7 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["devices"] = group.member_count().into();
     about["epoch"] = group.epoch().into();
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
-    about["policy"] = group.policy().map(rows::policy).into();
+    about["policy"] = group.policy().map(|it| rows::policy(it, &group.admins())).into();
     about["changing"] = group.wishes().next().is_some().into();
     about["leaving"] = group.is_departing(phone.device.id()).into();
     about["read"] = habits.read.into();
@@ -105,8 +107,8 @@ pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) 
 /// People, not devices: the admins first, and then by name.
 pub(crate) fn members(phone: &Phone, group: GroupId, filter: &str, limit: usize) -> Value {
     let group = phone.device.group(group);
-    let is_admin =
-        |person: &str| group.and_then(|it| it.policy()).is_some_and(|it| it.is_admin(person));
+    let admins = group.map(|it| it.admins()).unwrap_or_default();
+    let is_admin = |person: &String| admins.contains(person);
     let mut devices = BTreeMap::<String, usize>::new();
     for peer in group.iter().flat_map(GroupView::members) {
         *devices.entry(peer.person).or_default() += 1;

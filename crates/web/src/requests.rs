@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::error::Error;
 use crate::linking::{self, Linking};
 use crate::phone::Phone;
-use crate::queries;
+use crate::{queries, rows};
 
 /// How soon a second device must use its invitation.
 const LINK_MS: u64 = 10 * 60 * 1000;
@@ -48,10 +48,12 @@ pub(crate) enum Request {
     Lifetime { group: String, seconds: u32 },
     Link {},
     Share { device: String },
+    Dismiss { device: Option<String> },
 
     // These answer with a ticket, and the news brings the rest.
     Lookup { person: String, prefix: bool },
     Revoke { device: String },
+    Name { name: String },
     Fetch { group: String, position: Position },
 }
 
@@ -84,7 +86,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
 
         Request::Create { name, people, announcements } => {
-            let admins = vec![phone.device.person().into()];
+            let admins = vec![phone.device.account()];
             let (add, post) = (who(announcements), who(announcements));
             let policy = Policy { add, remove: who(true), post, admins };
             let group = phone.device.create_group(&name, policy, now_ms)?.to_string();
@@ -136,12 +138,13 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             wish(phone, &group, Wish::SetPolicy(policy))?
         }
         Request::Admins { group, people, admin } => {
-            let mut policy = current_policy(phone, group.parse()?)?;
+            let policy = current_policy(phone, group.parse()?)?;
             if admin {
                 check_members(phone, group.parse()?, &people)?;
             }
-            policy.admins.retain(|person| !people.contains(person));
-            policy.admins.extend(people.into_iter().filter(|_| admin));
+            let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
+            let (promote, demote) = if admin { (people, vec![]) } else { (vec![], people) };
+            let policy = view.policy_with_admins(&promote, &demote).unwrap_or(policy);
             if policy.admins.is_empty() {
                 return Err(Error::LastAdmin);
             }
@@ -161,10 +164,15 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Link {} => {
-            let invitation = phone.device.sponsor(LINK_MS, now_ms)?;
-            let device = invitation.grant.device();
-            phone.notes.linking = Some(Linking::new(device, now_ms + LINK_MS));
-            json!({ "code": invitation.to_code(), "device": device.to_string() })
+            let invitation = phone.device.sponsor(LINK_MS, now_ms);
+            phone.notes.linking = Some(Linking::new(invitation.key(), now_ms + LINK_MS));
+            json!({ "code": invitation.to_code(), "invitation": rows::invitation(invitation.key()) })
+        }
+        Request::Dismiss { device } => {
+            let mut shown = phone.device.announcements();
+            shown.retain(|it| rows::announcement(it)["device"] == json!(device));
+            phone.device.dismiss_announcements(&shown);
+            Value::Null
         }
         Request::Share { device } => {
             let device = device.parse()?;
@@ -180,6 +188,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Fetch { group, position } => {
             json!({ "ticket": phone.fetch(group.parse()?, position, now_ms)?.to_string() })
+        }
+        Request::Name { name } => {
+            phone.device.set_display_name(&name, now_ms);
+            json!({ "ticket": format!("name {name}") })
         }
         Request::Revoke { device } => {
             phone.device.revoke(device.parse()?, now_ms);

@@ -6,7 +6,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
 use hawser_client::timeline::{Cause, Kind};
-use hawser_client::{Label, Listing, Peer};
+use hawser_client::{Announcement, Label, Listing, Peer};
+use hawser_protocol::ListedDevice;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
 use serde_json::{Value, json};
 
@@ -22,18 +23,36 @@ pub(crate) fn row(conversation: &Conversation, item: &Item, me: &str) -> Value {
     row
 }
 
-pub(crate) fn policy(policy: &Policy) -> Value {
+pub(crate) fn policy(policy: &Policy, admins: &[String]) -> Value {
     let [add, remove, post] =
         [policy.add(), policy.remove(), policy.post()].map(|who| who == Who::Admins);
-    json!({ "adminsOnly": { "add": add, "remove": remove, "post": post }, "admins": policy.admins })
+    json!({ "adminsOnly": { "add": add, "remove": remove, "post": post }, "admins": admins })
 }
 
 pub(crate) fn listing(listing: &Listing) -> Value {
     let people = listing.devices.chunk_by(|one, two| one.person == two.person).map(|peers| {
         let devices: Value = peers.iter().map(|peer| peer.device.to_string()).collect();
-        json!({ "person": peers[0].person, "devices": devices })
+        let name = listing.display_names.get(&peers[0].account);
+        json!({ "person": peers[0].person, "displayName": name, "devices": devices })
     });
     json!({ "people": people.collect::<Value>(), "more": listing.more })
+}
+
+/// The name by which the page knows an invitation.
+pub(crate) fn invitation(key: &[u8]) -> String {
+    STANDARD.encode(key)
+}
+
+/// One of the person's own devices.
+pub(crate) fn device(device: &ListedDevice) -> Value {
+    json!({ "device": device.id.to_string(), "invitation": invitation(&device.invitation) })
+}
+
+pub(crate) fn announcement(announcement: &Announcement) -> Value {
+    match announcement {
+        Announcement::NewDevice { device, .. } => json!({ "device": device.to_string() }),
+        Announcement::ListRewritten => json!({ "device": null }),
+    }
 }
 
 fn message(conversation: &Conversation, said: &Said, me: &str) -> Value {
@@ -67,13 +86,16 @@ fn notice(kind: &Kind) -> Value {
         Kind::Epoch { cause: Cause::Founded, .. } => json!({ "kind": "founded" }),
         Kind::Epoch { cause: Cause::Added, .. } => json!({ "kind": "added" }),
         Kind::Epoch { cause: Cause::Rejoined { .. }, .. } => json!({ "kind": "rejoined" }),
-        Kind::Epoch { cause: Cause::Commit { added, removed, staying, policy, .. }, .. } => json!({
+        Kind::Epoch {
+            cause: Cause::Commit { added, removed, staying, policy, admins, .. },
+            ..
+        } => json!({
             "kind": "change",
             "joined": people(added, |person| !staying.contains(person)),
             "left": people(removed, |person| !staying.contains(person)),
             "linked": people(added, |person| staying.contains(person)),
             "unlinked": people(removed, |person| staying.contains(person)),
-            "policy": policy.as_ref().map(self::policy),
+            "policy": policy.as_ref().map(|it| self::policy(it, admins)),
         }),
         Kind::Removed { .. } => json!({ "kind": "removed" }),
         Kind::Renamed { by, name } => {

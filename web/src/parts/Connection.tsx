@@ -1,12 +1,14 @@
-import { CloudOff, HardDrive, ShieldX } from "lucide-react";
+import { CloudOff, HardDrive, ShieldAlert, ShieldX } from "lucide-react";
 import { useEffect, useState } from "react";
+import { call } from "../app/device";
 import { sentence } from "../app/words";
 import type { Overview, Summary } from "../model";
+import { attempt } from "./Toasts";
 
 /** A change of relay is usually over before this. */
 const GRACE_MS = 1000;
 
-/** Says so if the device is cut off, is waiting for room, or is catching up on these groups. */
+/** Announces new devices, and says if this one is cut off, waiting for room or catching up. */
 export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) {
   const [offline, setOffline] = useState(false);
   useEffect(() => {
@@ -16,6 +18,20 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
   const sum = (part: 0 | 1) => groups.reduce((sum, it) => sum + (it.backlog?.[part] ?? 0), 0);
   return (
     <div role="status" className="connection">
+      {me.announcements.map(({ device }) => (
+        <p key={device} className="banner alarm">
+          <ShieldAlert size={18} />
+          <span>
+            {device
+              ? `A new device, ${device.slice(0, 8)}, has joined your account.`
+              : "The relays have changed the past of your list of devices."}{" "}
+            <a href="#/devices">Check your devices</a>
+          </span>
+          <button className="quiet" onClick={() => attempt(call("dismiss", { device }))}>
+            Dismiss
+          </button>
+        </p>
+      ))}
       {me.rejection ? (
         <p className="banner alarm">
           <ShieldX size={18} /> This device can no longer connect. {sentence(me.rejection)}

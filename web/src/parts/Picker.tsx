@@ -21,8 +21,8 @@ export function Picker({ me, ...picking }: Picking & { me: Overview }) {
       <SearchBox label="Find people" value={start} onChange={setStart} />
       <Chosen {...picking} />
       <div className="card">
-        {people?.map(({ person }) => (
-          <Person key={person} person={person} {...picking} />
+        {people?.map(({ person, displayName }) => (
+          <Person key={person} person={person} hint={displayName ?? undefined} {...picking} />
         ))}
         {people?.length === 0 && <p className="hint">No name begins so. Capitals matter.</p>}
         {listing?.more && <p className="hint">There are more. Type more of the name.</p>}

@@ -1,5 +1,5 @@
 import { Copy, Plus, Smartphone, Trash2 } from "lucide-react";
-import { useEffect, useState } from "react";
+import { type FormEvent, useEffect, useState } from "react";
 import { call, start, useQuery } from "../app/device";
 import { permission } from "../app/notifications";
 import { linkTo } from "../app/route";
@@ -12,19 +12,15 @@ import { Confirm, Sheet } from "../parts/Sheet";
 import { attempt, toast } from "../parts/Toasts";
 
 export function Devices({ me }: { me: Overview }) {
-  const [revoked, setRevoked] = useState(0);
-  const [offer, setOffer] = useState<{ code: string; device: string }>();
+  const [offer, setOffer] = useState<{ code: string; invitation: string }>();
   const [allowed, setAllowed] = useState(permission);
-  const again = `${me.relay} ${me.linking} ${revoked}`;
-  const listing = useQuery("lookup", { person: me.person, prefix: false }, again);
-  const others = listing?.people[0]?.devices.filter((device) => device !== me.device) ?? [];
-  const linked = offer && others.includes(offer.device);
+  const others = me.devices.map((it) => it.device).filter((device) => device !== me.device);
+  const linked = me.devices.some((it) => it.invitation === offer?.invitation);
   useEffect(
     () => void (linked && (setOffer(undefined), toast("Your new device is linked."))),
     [linked],
   );
-  const revoke = (device: string) =>
-    attempt(call("revoke", { device }).then(() => setRevoked((it) => it + 1)));
+  const revoke = (device: string) => attempt(call("revoke", { device }));
   return (
     <Page title="You and your devices" back="">
       <div className="portrait">
@@ -34,6 +30,7 @@ export function Devices({ me }: { me: Overview }) {
           {me.federation} · {me.relay ? `connected to ${me.relay}` : "not connected"}
         </p>
       </div>
+      <DisplayName key={me.displayName} saved={me.displayName} />
       <h3>Devices</h3>
       <div className="card">
         <div className="item">
@@ -45,7 +42,7 @@ export function Devices({ me }: { me: Overview }) {
         {others.map((device) => (
           <Other key={device} device={device} onRevoke={() => revoke(device)} />
         ))}
-        {!me.relay && <p className="hint">Seeing and linking others needs a connection.</p>}
+        {!me.relay && <p className="hint">Linking and revoking need a connection.</p>}
         <button
           className="item accent"
           disabled={!me.relay}
@@ -80,6 +77,23 @@ export function Devices({ me }: { me: Overview }) {
       </div>
       {offer && <Offer link={linkTo(offer.code)} onClose={() => setOffer(undefined)} />}
     </Page>
+  );
+}
+
+function DisplayName({ saved }: { saved: string }) {
+  const [name, setName] = useState(saved);
+  const save = (event: FormEvent) => {
+    event.preventDefault();
+    attempt(call("name", { name: name.trim() }).then(() => toast("Your name is saved.")));
+  };
+  return (
+    <form onSubmit={save}>
+      <label className="field">
+        Your name in the directory
+        <input maxLength={40} value={name} onChange={({ target }) => setName(target.value)} />
+      </label>
+      {name.trim() !== saved && <button className="primary">Save</button>}
+    </form>
   );
 }
 

@@ -1,12 +1,11 @@
-//! `hawser admin group`, `device`, `person` and `revoke`.
+//! `hawser admin group`.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use hawser_protocol::{DeviceId, GroupId};
-use hawser_relay::admin::{DeviceReport, GroupReport, Order, TreeReport};
-use hawser_relay::federation::load_authority;
+use anyhow::Result;
+use hawser_protocol::GroupId;
+use hawser_relay::admin::{GroupReport, Order, TreeReport};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -39,39 +38,6 @@ pub(super) fn group(console: &Console, id: GroupId) -> Result<()> {
         text += &format!("\nIt takes no messages until a member commits {departing} departures.");
     }
     console.say(json!(report), text)
-}
-
-pub(super) fn device(console: &Console, id: DeviceId) -> Result<()> {
-    describe(console, &console.order(&console.ready_node()?, &Order::Device(id))?)
-}
-
-pub(super) fn person(console: &Console, person: String) -> Result<()> {
-    let nobody = usage(format!("{person} has no device"));
-    let devices: Vec<DeviceReport> =
-        console.order(&console.ready_node()?, &Order::Person(person))?;
-    ensure!(!devices.is_empty(), nobody);
-    devices.iter().try_for_each(|device| describe(console, device))
-}
-
-pub(super) fn revoke(console: &Console, id: DeviceId) -> Result<()> {
-    let authority = load_authority(&console.directory.path, &console.directory.federation)?;
-    let order = Order::Revoke(authority.revoke(id));
-    let report = repeat(console, &order, |report: &DeviceReport| report.revoked)?;
-    ensure!(report.revoked, "the revocation is not saved yet; repeat this command");
-    describe(console, &report)
-}
-
-fn describe(console: &Console, report: &DeviceReport) -> Result<()> {
-    let DeviceReport { device, person, revoked, groups } = report;
-    let groups: Vec<_> = groups.iter().map(GroupId::to_string).collect();
-    let owner = person.as_ref().map_or("never enrolled".into(), |it| format!("of {it:?}"));
-    let mut text = format!("Device {device}, {owner}{}", if *revoked { ": REVOKED" } else { "" });
-    text.extend(groups.iter().map(|group| format!("\n  in group {group}")));
-    let device = device.to_string();
-    console.say(
-        json!({ "device": device, "person": person, "revoked": revoked, "groups": groups }),
-        text,
-    )
 }
 
 /// Repeats an order until its answer will do, or patience runs out. Returns the last answer.

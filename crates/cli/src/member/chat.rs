@@ -15,7 +15,7 @@ use rustyline_async::{Readline, ReadlineEvent, SharedWriter};
 use super::groups::{Which, describe};
 use super::session::{Session, progress};
 use super::text::{self, ALERT, BOLD, DIM};
-use super::{changes, habits, read, verify};
+use super::{changes, devices, habits, read, verify};
 use crate::exit::usage;
 
 const HISTORY: usize = 30;
@@ -94,7 +94,11 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
                     habits::ring();
                 }
             }
-            Ok(()) = state.changed() => {}
+            Ok(()) = state.changed() => {
+                if state.borrow().announcements > 0 {
+                    devices::announce(client, |text| chat.show(format!("{ALERT}! {text}{ALERT:#}"))).await?;
+                }
+            }
         }
         editor.flush()?;
     }

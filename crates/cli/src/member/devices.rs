@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use hawser_client::{Device, Peer, Status, Wish};
+use hawser_client::native::Client;
+use hawser_client::{Announcement, Device, Peer, Status, Wish};
 use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
 
 use super::json as shape;
 use super::session::{Session, queued};
-use super::text::{count, line, short, table};
+use super::text::{count, line, short, table, time};
 use crate::exit::usage;
 
 /// After this, a revoked device's removal is left to whoever sends next.
@@ -99,7 +100,7 @@ async fn see_out(device: DeviceId, session: &Session) -> Result<()> {
 }
 
 fn identify(device: &Device) -> Peer {
-    Peer { device: device.id(), person: device.person().into() }
+    device.identity().certificate().clone().into()
 }
 
 async fn own(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
@@ -128,25 +129,24 @@ async fn link(
     // Connecting also tells the device the relays' time, by which the invitation expires.
     own(me, session).await?;
     let (invitation, began) = (session.client.sponsor(within).await?, Instant::now());
-    let (code, device) = (invitation.to_code(), invitation.grant.device());
+    let (code, key) = (invitation.to_code(), invitation.key().clone());
     let how = if app.is_some() { "open" } else { "run `hawser enrol` and paste" };
     eprintln!("On the new device, {how} this. Whoever has it can be you.");
-    let shown = crate::invite::present(&code, app.as_deref());
-    session.say(json!({ "code": code, "device": device.to_string() }), shown)?;
+    session.say(json!({ "code": code }), crate::invite::present(&code, app.as_deref()))?;
+    let finish = "`hawser devices share DEVICE`, with the id that the new device prints";
     if !wait {
-        eprintln!("Then, on this one: hawser devices share {}", short(device));
+        eprintln!("Then, on this one, run {finish}.");
         return Ok(());
     }
-    eprintln!(
-        "Waiting for it. If you stop this, finish with `hawser devices share {}`.",
-        short(device)
-    );
-    while !own(me, session).await?.iter().any(|peer| peer.device == device) {
-        if began.elapsed() > within {
-            bail!("the invitation has expired unused");
+    eprintln!("Waiting for it. If you stop this, finish with {finish}.");
+    let linked = move |it: &Device| it.device_list().invited_by(&key).map(|device| device.id);
+    let device = loop {
+        match session.client.inspect(linked.clone()).await? {
+            Some(device) => break device,
+            None if began.elapsed() > within => bail!("the invitation has expired unused"),
+            None => tokio::time::sleep(GLANCE / 4).await,
         }
-        tokio::time::sleep(GLANCE).await;
-    }
+    };
     share(device, session).await
 }
 
@@ -183,7 +183,7 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
 /// Search the federation's directory
 #[derive(clap::Args)]
 pub(crate) struct People {
-    /// How their names begin
+    /// How their handles begin
     #[arg(default_value = "", hide_default_value = true)]
     start: String,
 }
@@ -193,17 +193,67 @@ pub(super) async fn people(args: People, session: &Session) -> Result<()> {
     let mut rows = Vec::new();
     for devices in listing.devices.chunk_by(|one, two| one.person == two.person) {
         let ids: Vec<_> = devices.iter().map(|peer| peer.device.to_string()).collect();
-        session.say(json!({ "person": devices[0].person, "devices": ids }), "")?;
-        rows.push([line(&devices[0].person), ids.iter().map(short).collect::<Vec<_>>().join(" ")]);
+        let Peer { person, account, .. } = &devices[0];
+        let name = listing.display_names.get(account).map_or("", String::as_str);
+        let account = account.to_string();
+        let object =
+            json!({ "person": person, "account": account, "display_name": name, "devices": ids });
+        session.say(object, "")?;
+        rows.push([line(person), line(name), ids.iter().map(short).collect::<Vec<_>>().join(" ")]);
     }
     session.options.say_aside(if rows.is_empty() {
         "Nobody.".into()
     } else {
-        table(["PERSON", "DEVICES"], &rows)
+        table(["PERSON", "NAME", "DEVICES"], &rows)
     })?;
     if listing.more {
         eprintln!("There are more. Give more of the name.");
     }
+    Ok(())
+}
+
+/// Set the name that the directory shows beside your handle
+#[derive(clap::Args)]
+pub(crate) struct Name {
+    /// Any one line, or "" for none. It need not be unique, so others cannot rely on it
+    name: String,
+}
+
+pub(super) async fn name(Name { name }: Name, session: &Session) -> Result<()> {
+    session.finish(session.client.set_display_name(name.trim())).await?;
+    session.say(json!({ "display_name": name.trim() }), "Your display name is set.")
+}
+
+/// Tells the user, once, of each device that has joined their account.
+pub(super) async fn announce(
+    client: &Client,
+    mut tell: impl FnMut(String) -> Result<()>,
+) -> Result<()> {
+    let announcements = client.inspect(Device::announcements).await?;
+    if announcements.is_empty() {
+        return Ok(());
+    }
+    for announcement in &announcements {
+        tell(match *announcement {
+            Announcement::NewDevice { device, sponsor, time_ms } => format!(
+                "A new device, {id}, joined your account at {}, {}. If it is not yours: hawser devices revoke {id}",
+                time(time_ms),
+                sponsor.map_or("invited by the operator".into(), |it| format!(
+                    "linked by {}",
+                    short(it)
+                )),
+                id = short(device),
+            ),
+            Announcement::ListRewritten => "The relays have changed the past of your device list. \
+                Check `hawser devices`, and tell whoever runs them."
+                .into(),
+        })?;
+    }
+    Ok(client.dismiss_announcements(announcements).await?)
+}
+
+pub(super) fn warn(text: String) -> Result<()> {
+    eprintln!("hawser: {text}");
     Ok(())
 }
 

@@ -47,16 +47,15 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     let enrolling = Client::enrol(&home, secret, &invitation, region.try_into()?);
     let client = tokio::time::timeout(options.timeout.unwrap_or(PATIENCE), enrolling).await;
     drop(spinner);
-    client
-        .map_err(|_| Stop::Offline)
-        .context("not enrolled yet; the same code will still do")??
-        .close()
-        .await;
+    let client = client.map_err(|_| Stop::Offline);
+    let client = client.context("not enrolled yet; the same code will still do")??;
+    let device = client.inspect(|it| it.id().to_string()).await?;
+    client.close().await;
 
-    let (person, federation) = (&invitation.grant.person, &invitation.federation.name);
-    let device = invitation.grant.device().to_string();
+    let (person, federation) = (&invitation.grant.handle, &invitation.federation.name);
+    let account = invitation.grant.account.to_string();
     options.say(
-        json!({ "person": person, "device": device, "federation": federation }),
+        json!({ "person": person, "account": account, "device": device, "federation": federation }),
         format!(
             "You are {} in {}, on device {}.\nIts keys are in {}, sealed with {sealed}.\n\
              Others can now add you to their groups. To make one: hawser create NAME PERSON...",

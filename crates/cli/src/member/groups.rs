@@ -76,7 +76,7 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
     if name.is_empty() || !client.inspect(move |it| matching(it, &wanted)).await?.is_empty() {
         return Err(usage("give the group a name that none of your others has"));
     }
-    let admins = vec![client.inspect(|device| device.person().into()).await?];
+    let admins = vec![client.inspect(Device::account).await?];
     let policy = Policy { remove: Who::Admins.into(), admins, ..Policy::default() };
     let creation = client.create_group(name, policy).await?;
     let group = creation.group;
@@ -126,7 +126,7 @@ pub(super) async fn show(group: GroupId, session: &Session) -> Result<()> {
     session.freshen().await?;
     let look = |group: GroupView| {
         let mut object = shape::group(group);
-        object["policy"] = json!(group.policy().map(shape::policy));
+        object["policy"] = json!(group.policy().map(|it| shape::policy(it, &group.admins())));
         object["members"] = shape::peers(&group.members());
         (object, describe(group))
     };
@@ -144,14 +144,15 @@ pub(super) fn describe(group: GroupView) -> String {
     for peer in group.members() {
         people.entry(peer.person).or_default().push(short(peer.device));
     }
-    let role = |person| if policy.is_admin(person) { "admin" } else { "" }.to_owned();
+    let admins = group.admins();
+    let role = |person| if admins.contains(person) { "admin" } else { "" }.to_owned();
     let rows: Vec<_> =
         people.iter().map(|(it, devices)| [line(it), role(it), devices.join(" ")]).collect();
     format!(
         "{title}\nEpoch {epoch}, with {} on {}.\nRules: {}.\n\n{}",
         count(people.len(), "member"),
         count(group.member_count(), "device"),
-        text::policy(policy),
+        text::policy(policy, &admins),
         table(["PERSON", "ROLE", "DEVICES"], &rows),
     )
 }

@@ -9,6 +9,7 @@ use hawser_client::native::Habit;
 use hawser_protocol::GroupId;
 use serde_json::json;
 
+use super::devices;
 use super::groups::Which;
 use super::session::Session;
 use super::text::{self, BOLD};
@@ -54,8 +55,16 @@ pub(super) async fn disappear(args: Disappear, session: &Session) -> Result<()> 
 pub(super) async fn notify(session: &Session) -> Result<()> {
     let client = &session.client;
     let mut alerts = client.alerts(client.bookmark(TOLD).await?).await?;
+    let mut state = client.state();
     loop {
-        let (group, alert) = alerts.next().await?;
+        let (group, alert) = tokio::select! {
+            next = alerts.next() => next?,
+            true = async { state.wait_for(|it| it.announcements > 0).await.is_ok() } => {
+                devices::announce(client, devices::warn).await?;
+                ring();
+                continue;
+            }
+        };
         let name = session.view(group, text::title).await?;
         let object = json!({
             "group": group.to_string(),

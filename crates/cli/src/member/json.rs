@@ -9,16 +9,17 @@ use serde_json::{Value, json};
 use super::text::who;
 
 pub(super) fn peer(peer: &Peer) -> Value {
-    json!({ "person": peer.person, "device": peer.device.to_string() })
+    let (account, device) = (peer.account.to_string(), peer.device.to_string());
+    json!({ "person": peer.person, "account": account, "device": device })
 }
 
 pub(super) fn peers(peers: &[Peer]) -> Value {
     peers.iter().map(peer).collect()
 }
 
-pub(super) fn policy(policy: &Policy) -> Value {
+pub(super) fn policy(policy: &Policy, admins: &[String]) -> Value {
     let [add, remove, post] = [policy.add(), policy.remove(), policy.post()].map(who);
-    json!({ "add": add, "remove": remove, "post": post, "admins": policy.admins })
+    json!({ "add": add, "remove": remove, "post": post, "admins": admins })
 }
 
 pub(super) fn group(group: GroupView) -> Value {
@@ -108,13 +109,13 @@ fn cause(cause: &Cause) -> Value {
         Cause::Founded => json!({ "kind": "founded" }),
         Cause::Added => json!({ "kind": "added" }),
         Cause::Rejoined { record } => json!({ "kind": "rejoined", "record": record }),
-        Cause::Commit { committer, added, removed, staying, policy } => json!({
+        Cause::Commit { committer, added, removed, staying, policy, admins } => json!({
             "kind": "commit",
             "committer": peer(committer),
             "added": peers(added),
             "removed": peers(removed),
             "staying": staying,
-            "policy": policy.as_ref().map(self::policy),
+            "policy": policy.as_ref().map(|it| self::policy(it, admins)),
         }),
     }
 }

@@ -52,14 +52,15 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         // A policy is replaced whole, so one made from an old copy would undo others' changes.
         false => session.ask(session.client.catch_up()).await?,
     }
-    let policy = session.view(group, |group| group.policy().cloned()).await?;
+    let (policy, mut admins) =
+        session.view(group, |it| (it.policy().cloned(), it.admins())).await?;
     let mut policy = policy.ok_or(Error::Command(CommandError::NotAMember))?;
     if asking {
-        return session.say(json::policy(&policy), text::policy(&policy));
+        return session.say(json::policy(&policy, &admins), text::policy(&policy, &admins));
     }
 
     check_members(group, &args.promote, session).await?;
-    if let Some(person) = args.demote.iter().find(|person| !policy.is_admin(person)) {
+    if let Some(person) = args.demote.iter().find(|person| !admins.contains(person)) {
         return Err(usage(format!("nothing was done: {person} is not an admin")));
     }
     for (rule, allowed) in
@@ -71,16 +72,15 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             None => {}
         }
     }
-    for person in args.promote {
-        if !policy.is_admin(&person) {
-            policy.admins.push(person);
-        }
-    }
-    policy.admins.retain(|admin| !args.demote.contains(admin));
+    admins.extend(args.promote.iter().cloned());
+    admins.retain(|admin| !args.demote.contains(admin));
+    let (promote, demote) = (args.promote, args.demote.clone());
+    let edited = session.view(group, move |it| it.policy_with_admins(&promote, &demote)).await?;
+    policy.admins = edited.ok_or(Error::Command(CommandError::NotAMember))?.admins;
     if policy.admins.is_empty() && !args.demote.is_empty() {
         return Err(usage("with no admin the rules could never change again; --promote someone"));
     }
-    let done = format!("Now {}", text::policy(&policy));
+    let done = format!("Now {}", text::policy(&policy, &admins));
     let ticket = session.client.wish(group, Wish::SetPolicy(policy)).await?;
     session.announce(ticket, &done, "Those are the rules already.").await
 }

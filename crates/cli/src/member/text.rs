@@ -76,11 +76,14 @@ pub(super) fn who(who: Who) -> &'static str {
     }
 }
 
-pub(super) fn policy(policy: &Policy) -> String {
+pub(super) fn policy(policy: &Policy, admins: &[String]) -> String {
     let [add, remove, post] = [policy.add(), policy.remove(), policy.post()].map(who);
+    let absent = policy.admins.len().saturating_sub(admins.len());
+    let absent =
+        if absent == 0 { String::new() } else { format!(" ({absent} more not in the group)") };
     format!(
-        "{add} may add, {remove} may remove, {post} may post; admins: {}",
-        names(&policy.admins)
+        "{add} may add, {remove} may remove, {post} may post; admins: {}{absent}",
+        names(admins)
     )
 }
 
@@ -162,13 +165,13 @@ fn lines(text: &str) -> String {
 }
 
 fn change(cause: &Cause) -> Option<String> {
-    let (added, removed, rules) = match cause {
+    let (added, removed, rules, admins) = match cause {
         Cause::Founded => return Some("You made the group".into()),
         Cause::Added => return Some("You were added".into()),
         Cause::Rejoined { .. } => {
             return Some("You have new keys, and can read on from here".into());
         }
-        Cause::Commit { added, removed, policy, .. } => (added, removed, policy),
+        Cause::Commit { added, removed, policy, admins, .. } => (added, removed, policy, admins),
     };
     let list = |peers: &[Peer], verb| {
         let people: BTreeSet<_> = peers.iter().map(|peer| &peer.person).collect();
@@ -179,7 +182,7 @@ fn change(cause: &Cause) -> Option<String> {
         };
         (!peers.is_empty()).then(|| format!("{verb}: {}{devices}", names(people)))
     };
-    let rules = rules.as_ref().map(|rules| format!("New rules: {}", policy(rules)));
+    let rules = rules.as_ref().map(|rules| format!("New rules: {}", policy(rules, admins)));
     let parts = [list(added, "Joined"), list(removed, "Left or removed"), rules];
     parts.into_iter().flatten().reduce(|all, part| format!("{all}. {part}"))
 }
@@ -188,7 +191,7 @@ fn ink(person: &str) -> Style {
     INKS[person.bytes().map(usize::from).sum::<usize>() % INKS.len()].on_default().bold()
 }
 
-fn time(time_ms: u64) -> String {
+pub(super) fn time(time_ms: u64) -> String {
     let instant = time_ms.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     let [then, now] = [instant.unwrap_or_default(), Timestamp::now()]
         .map(|it| TimeZone::system().to_datetime(it));

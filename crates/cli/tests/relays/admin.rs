@@ -135,7 +135,7 @@ fn a_group_is_inspected_and_a_revoked_device_is_put_out_of_it() {
     assert_eq!((&report["tree"]["members"], &report["tree"]["depth"]), (&3.into(), &2.into()));
     fleet.admin_refuses(&["group", &"7".repeat(32)], "no group");
 
-    let device = json(&fleet, &["person", "bram"]);
+    let device = json(&fleet, &["person", "bram"])["devices"][0].take();
     assert_eq!((&device["groups"][0], &device["revoked"]), (&group, &false.into()));
     assert_eq!(json(&fleet, &["revoke", text(&device["device"])])["revoked"], true);
     // It cannot learn whether a message got in just ahead, so must not call it refused.

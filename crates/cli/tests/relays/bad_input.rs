@@ -52,7 +52,7 @@ fn forged_expired_and_reused_credentials() {
     let fleet = Fleet::start(3, "");
     let [mut ana, mut ben] = Phone::crew(&fleet, [0, 1]);
     let invitation = fleet.invite(&["cho"]);
-    let foreigner = identity(&Fleet::init(1, "").invite(&["ana"]));
+    let foreigner = identity(&Fleet::start(1, "").invite(&["ana"]));
     let [late, old] = ["--expires-in=0s", "--valid-for=0s"].map(|it| fleet.invite(&["dee", it]));
     // The time that the nodes agree on is behind by as long as their heartbeats take.
     let expiry_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;

@@ -105,9 +105,10 @@ fn a_name_that_fits_two_groups_picks_neither() {
 
 #[test]
 fn enrolling_says_what_is_wrong_and_can_be_tried_again() {
-    let mut fleet = Fleet::init(1, "");
+    let mut fleet = Fleet::start(1, "");
     let [ada, thief] = ["ada", "thief"].map(|name| Member::at(&fleet, name));
     let code = fleet.invite(&["ada"]).to_code();
+    fleet.end(0, "TERM");
     ada.fails(&["groups"], 6, "hawser enrol");
     ada.fails(&["enrol", &code[..40]], 2, "not a whole invitation");
     ada.fails(&["enrol", &code, "--timeout=2s"], 5, "the same code");
@@ -138,15 +139,15 @@ fn a_linked_device_joins_its_owners_groups_until_it_is_revoked() {
     ada.ok(&["policy", "Quay", "--add=admins"]);
     let (linking, tablet) = (bram.spawn(&["devices", "link"]), Member::at(&fleet, "tablet"));
     let invitation = linking.next();
-    tablet.ok(&["enrol", text(&invitation["code"])]);
+    let enrolled = tablet.ok(&["enrol", text(&invitation["code"])]).remove(0);
     linking.succeeds();
     tablet.ok(&["send", "Quay", "from the tablet"]);
     assert_eq!(bram.ok(&["devices"]).len(), 2);
 
-    ada.fails(&["devices", "revoke", text(&invitation["device"])], 2, "not one of your");
+    ada.fails(&["devices", "revoke", text(&enrolled["device"])], 2, "not one of your");
     let following = tablet.spawn(&["read", "Quay", "--follow", "--all"]);
     assert_eq!(following.next_messages(1), ["bram: from the tablet"]);
-    bram.ok(&["devices", "revoke", text(&invitation["device"])]);
+    bram.ok(&["devices", "revoke", text(&enrolled["device"])]);
     let mut following = following;
     assert_eq!(eventually("the end", || following.child.try_wait().unwrap()).code(), Some(3));
     ada.sees("Quay", "devices", 2);

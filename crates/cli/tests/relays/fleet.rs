@@ -1,5 +1,6 @@
 //! A federation made by `hawser init`, with each relay a process of its own.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
@@ -7,6 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output};
 use std::sync::LazyLock;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
@@ -35,6 +37,8 @@ pub(crate) struct Fleet {
     /// What every relay and member is started with.
     pub(crate) environment: Vec<(&'static str, PathBuf)>,
     tables: String,
+    /// The handles that have an account.
+    invited: Mutex<BTreeSet<String>>,
     /// A loopback address of its own, so that no port is contended.
     host: String,
     processes: Vec<Option<Child>>,
@@ -59,9 +63,9 @@ impl Fleet {
             Command::new(HAWSER).args(["init", "--name=test"]).arg(dir.path()).args(nodes).output();
         assert!(init.as_ref().unwrap().status.success(), "{init:?}");
         let federation = Federation::load(&dir.path().join("federation.toml")).unwrap();
-        let (environment, processes) = Default::default();
+        let (environment, processes, invited) = Default::default();
         let mut fleet =
-            Self { federation, dir, environment, tables: tables.into(), host, processes };
+            Self { federation, dir, environment, tables: tables.into(), host, processes, invited };
         (0..count).for_each(|node| fleet.configure(node));
         fleet
     }
@@ -157,7 +161,9 @@ impl Fleet {
     }
 
     pub(crate) fn invite(&self, args: &[&str]) -> Invitation {
-        let output = self.hawser(&[&["invite"], args].concat());
+        let is_new = self.invited.lock().unwrap().insert(args[0].into());
+        let flag: &[&str] = if is_new { &[] } else { &["--another-device"] };
+        let output = self.hawser(&[&["invite"], args, flag].concat());
         String::from_utf8_lossy(&output.stdout).parse().unwrap_or_else(|_| panic!("{output:?}"))
     }
 

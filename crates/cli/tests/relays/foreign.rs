@@ -3,8 +3,8 @@
 //! It uses the schema's generated types, and none of Hawser's MLS, signatures, rules or client.
 
 use hawser_protocol::wire::{
-    Ask, Certificate, Commit, Enter, Follow, GroupId, GroupName, Hello, Invitation, Message, Need,
-    Payload, Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
+    Ask, Certificate, Commit, DeviceId, Enter, Follow, GroupId, GroupName, Hello, Invitation,
+    Message, Need, Payload, Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
 };
 use mls_rs::client_builder::MlsConfig;
 use mls_rs::crypto::SignatureSecretKey;
@@ -81,22 +81,23 @@ fn enrol(
     line: &mut Line,
 ) -> (Client<impl MlsConfig + use<>>, SignatureSecretKey) {
     let ((secret, public), grant) = (suite().signature_key_generate().unwrap(), &invitation.grant);
-    let one_time = [&invitation.secret[..], &grant.invitation_key].concat().into();
+    let one_time = [&invitation.secret[..], &grant.key].concat().into();
     let signature = sign(&one_time, "hawser certificate", [&grant.signature, &public]).into();
     let certificate =
         Certificate { grant: grant.clone(), device_key: public.to_vec().into(), signature };
-    let certificate = certificate.encode_to_vec();
+    // The leaf has the key already, so the credential leaves it out.
+    let credential =
+        Certificate { device_key: <_>::default(), ..certificate.clone() }.encode_to_vec();
     let greeted = line.greet_with(|challenge| Hello {
-        relays: 0,
-        version: 2,
-        certificate: certificate.clone().into(),
+        version: 3,
+        certificate: certificate.encode_to_vec().into(),
         proof: sign(&secret, "hawser hello", [challenge.node.as_bytes(), &challenge.nonce]).into(),
-        cursors: Vec::new(),
         credit: 1 << 30,
+        ..Hello::default()
     });
     greeted.unwrap();
 
-    let credential = BasicCredential::new(certificate).into_credential();
+    let credential = BasicCredential::new(credential).into_credential();
     let commits = CommitOptions::new()
         .with_path_required(true)
         .with_ratchet_tree_extension(false)
@@ -133,7 +134,7 @@ struct Foreigner<C: MlsConfig> {
     group: GroupId,
     keys: Group<C>,
     key: SignatureSecretKey,
-    device: [u8; 16],
+    device: DeviceId,
     /// Its last message's number, and the last of them that the log holds.
     sent: u64,
     saved: u64,
@@ -152,8 +153,7 @@ impl<C: MlsConfig> Foreigner<C> {
         line.send(vec![Follow { group, next: entry.record + 1, ..Follow::default() }.into()]);
 
         let name = info.group_info_extensions.get(NAME.into()).unwrap().extension_data;
-        let id = certificate(keys.current_member_signing_identity().unwrap()).grant.invitation_key;
-        let device = id[..16].try_into().unwrap();
+        let device = device_id(keys.current_member_signing_identity().unwrap());
         let member = Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None };
         (member, GroupName::decode(&name[..]).unwrap().text)
     }
@@ -194,9 +194,7 @@ impl<C: MlsConfig> Foreigner<C> {
         match hear(&mut self.line) {
             Kind::Turn(turn) => self.turn = Some(turn),
             Kind::Record(record) => match record.body? {
-                Body::Message(own) if own.sender.to_bytes() == self.device => {
-                    self.saved = own.sequence
-                }
+                Body::Message(own) if own.sender == self.device => self.saved = own.sequence,
                 Body::Message(message) => {
                     return Some(self.read(&message.ciphertext, message.sequence));
                 }
@@ -232,7 +230,7 @@ impl<C: MlsConfig> Foreigner<C> {
             panic!("only text is sent")
         };
         let sender = self.keys.member_at_index(message.sender_index).unwrap();
-        format!("{}: {}", certificate(&sender.signing_identity).grant.person, text.body)
+        format!("{}: {}", certificate(&sender.signing_identity).grant.handle, text.body)
     }
 
     fn commit(&mut self, turn: &Turn) {
@@ -241,8 +239,7 @@ impl<C: MlsConfig> Foreigner<C> {
         let mut builder =
             self.keys.commit_builder().authenticated_data(turn.warrants.encode_to_vec());
         for member in members {
-            let key = certificate(&member.signing_identity).grant.invitation_key;
-            if turn.remove.iter().any(|device| key.starts_with(&device.to_bytes())) {
+            if turn.remove.contains(&device_id(&member.signing_identity)) {
                 builder = builder.remove_member(member.index).unwrap();
             }
         }
@@ -263,6 +260,12 @@ impl<C: MlsConfig> Foreigner<C> {
         };
         self.line.send(vec![commit.into()]);
     }
+}
+
+fn device_id(identity: &SigningIdentity) -> DeviceId {
+    let account = certificate(identity).grant.account.to_bytes();
+    let hashed = [b"hawser device", &account[..], &identity.signature_key].concat();
+    [&suite().hash(&hashed).unwrap()[..14], &account[14..]].concat()[..].try_into().unwrap()
 }
 
 fn certificate(identity: &SigningIdentity) -> Certificate {

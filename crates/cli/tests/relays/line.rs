@@ -9,7 +9,7 @@ use hawser_protocol::wire::{
     Challenge, DeviceFrame, Follow, Hello, Message, Reason, RelayFrame, Request, Subject,
     notice::Kind,
 };
-use hawser_protocol::{Identity, PATH, VERSION};
+use hawser_protocol::{Identity, PATH};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tungstenite::WebSocket;
 
@@ -118,6 +118,5 @@ impl Line {
 }
 
 pub(crate) fn hello(who: &Identity, challenge: &Challenge) -> Hello {
-    let (certificate, proof) = (who.encoded().clone(), who.prove(challenge));
-    Hello { version: VERSION, certificate, proof, cursors: Vec::new(), credit: u64::MAX, relays: 0 }
+    Hello { credit: u64::MAX, ..who.hello(challenge) }
 }

@@ -1,5 +1,6 @@
 //! The main job, with every relay up.
 
+use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{Follow, Ping, Reason, notice::Kind};
 use hawser_relay::federation::load_authority;
 
@@ -69,7 +70,8 @@ fn a_device_that_does_not_read_holds_up_no_other_and_catches_up_later() {
 fn a_revoked_device_is_cut_off_on_every_relay() {
     let fleet = Fleet::start(3, "");
     let [mut ana, mut lost] = [0, 1].map(|node| Phone::enrol(&fleet, node, "ana"));
-    let revocation = load_authority(fleet.dir.path(), &fleet.federation).unwrap().revoke(lost.id());
+    let authority = load_authority(fleet.dir.path(), &fleet.federation).unwrap();
+    let revocation = authority.amend(lost.identity.account(), Action::Revoke(lost.id()));
     ana.ask(revocation, |it| matches!(it, Kind::Revoked(_)).then_some(()));
     assert_eq!(lost.line.dismissal(), Reason::Revoked);
     for node in 0..3 {

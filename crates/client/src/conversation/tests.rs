@@ -1,7 +1,7 @@
 //! What each kind of entry does to a conversation.
 
-use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Text;
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::*;
 use crate::Peer;
@@ -11,7 +11,8 @@ const GROUP: GroupId = GroupId::from_bytes([1; 16]);
 /// The nth message is at position n, in record n, and n seconds into the log's time.
 fn timeline<const N: usize>(messages: [(&str, Payload); N]) -> Vec<Entry> {
     let entry = |(record, (person, payload)): (u64, (&str, Payload))| {
-        let sender = Peer { device: DeviceId::default(), person: person.into() };
+        let account = AccountId::from_seed(person, &[]);
+        let sender = Peer { device: DeviceId::default(), account, person: person.into() };
         let message =
             Message { sender, record: Some(record), epoch: Some(0), payload: payload.to_bytes() };
         Entry { group: GROUP, time_ms: 1000 * record, ends: None, kind: Kind::Message(message) }

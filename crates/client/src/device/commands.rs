@@ -7,9 +7,10 @@ use bytes::Bytes;
 use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::rules::judge_group;
 use hawser_protocol::wire::{Federation, GroupName, Invitation, Policy, Reason, Relay};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
 use super::Device;
+use crate::account::Announcement;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId};
@@ -126,21 +127,45 @@ impl Device {
     /// ends in [`Revoked`](crate::Event::Revoked).
     pub fn revoke(&mut self, device: DeviceId, now_ms: u64) {
         self.set_time(now_ms);
-        self.directory.revoke(device, &mut self.cx);
+        self.account.revoke(device, &mut self.cx);
+        self.hurry();
+    }
+
+    /// Sets the name that others see beside this person's handle. It ends in
+    /// [`Named`](crate::Event::Named).
+    pub fn set_display_name(&mut self, name: &str, now_ms: u64) {
+        self.set_time(now_ms);
+        self.account.set_display_name(name, &mut self.cx);
         self.hurry();
     }
 
     /// An invitation for another device of this person, to be used within this time. Once that
-    /// has enrolled, this device may add it to any of its groups.
-    pub fn sponsor(&mut self, valid_for_ms: u64, now_ms: u64) -> Result<Invitation, CommandError> {
+    /// is in the [device list](Self::device_list), this device may add it to any of its groups.
+    pub fn sponsor(&mut self, valid_for_ms: u64, now_ms: u64) -> Invitation {
         self.set_time(now_ms);
-        let (federation, by_ms) =
-            ((*self.federation).clone(), self.cx.log_ms().saturating_add(valid_for_ms));
-        Ok(self
-            .cx
-            .identity
-            .sponsor(federation, by_ms, self.cx.chance.rng())
-            .map_err(Denial::from)?)
+        let (federation, seen) = ((*self.federation).clone(), self.account.list().head());
+        let by_ms = self.cx.log_ms().saturating_add(valid_for_ms);
+        self.cx.identity.sponsor(federation, by_ms, seen, self.cx.chance.rng())
+    }
+
+    /// Its account's device list, as far as it has been told. That is empty until it first connects.
+    pub fn device_list(&self) -> &Account {
+        self.account.list()
+    }
+
+    /// What the user must be told about their account, and has not dismissed.
+    pub fn announcements(&self) -> Vec<Announcement> {
+        self.account.announcements(self.cx.id).collect()
+    }
+
+    /// The user has seen these.
+    pub fn dismiss_announcements(&mut self, shown: &[Announcement]) {
+        self.account.dismiss(shown, &mut self.cx);
+    }
+
+    /// Its certificate and keys.
+    pub fn identity(&self) -> &Identity {
+        &self.cx.identity
     }
 
     /// Its id.
@@ -149,8 +174,13 @@ impl Device {
     }
 
     /// Whose it is.
+    pub fn account(&self) -> AccountId {
+        self.cx.identity.account()
+    }
+
+    /// That account's handle.
     pub fn person(&self) -> &str {
-        self.cx.identity.person()
+        self.cx.identity.handle()
     }
 
     /// The federation that it belongs to.
@@ -175,6 +205,7 @@ impl Device {
         self.cx.connected
             && self.unsettled.is_empty()
             && !self.shelf.is_stocking()
+            && self.account.is_settled()
             && !self.directory.is_waiting()
             && self.cx.outlet.is_saved()
     }

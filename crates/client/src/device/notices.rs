@@ -9,7 +9,7 @@ use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
     Challenge, Hello, Notice, Ready, Reason, Refusal, Relay, Subject, notice::Kind,
 };
-use hawser_protocol::{GroupId, VERSION, relays_digest};
+use hawser_protocol::{GroupId, relays_digest};
 
 use super::Device;
 use crate::connection::LinkId;
@@ -91,12 +91,16 @@ impl Device {
                     self.tell(id, |group, cx| group.handle_claimed(&claimed, cx));
                 }
             }
+            Kind::DeviceList(list) => self.account.handle_list(&list, &mut self.cx),
+            Kind::Found(found) if self.account.is_asking(found.id) => {
+                self.account.handle_found(&found, &mut self.cx);
+            }
             Kind::Found(found) => match self.asker(found.id) {
                 Some(id) => self.tell(id, |group, cx| group.handle_found(&found, cx)),
                 None => self.directory.handle_found(&found, &mut self.cx),
             },
             Kind::Revoked(revoked) => {
-                self.directory.handle_revoked(revoked.device, Ok(()), &mut self.cx);
+                self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
                 self.stirred.extend(self.groups.keys());
             }
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
@@ -122,6 +126,7 @@ impl Device {
     fn retry(&mut self) {
         self.cx.uploads.rewind();
         self.shelf.rewind();
+        self.account.rewind();
         self.directory.rewind();
         self.groups.values_mut().for_each(|group| group.rewind());
         self.stirred.extend(&self.unsettled);
@@ -154,16 +159,16 @@ impl Device {
         self.shelf.repeat.reset();
         self.directory.rewind();
         self.directory.repeat.reset();
+        self.account.reconnect();
         self.restart_files();
         let cursors =
             self.groups.iter_mut().filter_map(|(id, group)| group.greet(&self.cx.scope(*id)));
         let hello = Hello {
             cursors: cursors.collect(),
-            version: VERSION,
             relays: relays_digest(&self.federation.relays),
-            certificate: self.cx.identity.encoded().clone(),
-            proof: self.cx.identity.prove(challenge),
             credit: self.cx.config.credit_bytes,
+            list_length: self.account.list().head().length,
+            ..self.cx.identity.hello(challenge)
         };
         self.connection.send([hello.into()]);
     }
@@ -176,6 +181,7 @@ impl Device {
             self.cx.outlet.event(Event::Connected { relay });
         }
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
+        self.account.handle_ready(&ready.list, &mut self.cx);
         self.stirred.extend(self.groups.keys());
     }
 
@@ -216,8 +222,11 @@ impl Device {
             Subject::Stock => return self.shelf.handle_refusal(refusal, &mut self.cx),
             Subject::Upload => return self.handle_upload_refusal(refusal),
             Subject::Fetch => return self.downloads.handle_refusal(refusal, &mut self.cx),
+            Subject::Amend => return self.account.handle_refusal(refusal, &mut self.cx),
+            Subject::Lookup if self.account.is_asking(refusal.number) => {
+                return self.account.handle_refusal(refusal, &mut self.cx);
+            }
             Subject::Claim | Subject::Lookup => self.asker(refusal.number),
-            Subject::Revoke => None,
             _ => Some(refusal.group),
         };
         match group {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Federation, Message};
+use hawser_protocol::wire::{Enrolment, Federation, Message};
 use hawser_protocol::{GroupId, Identity};
 use zeroize::Zeroizing;
 
@@ -54,9 +54,8 @@ impl Device {
                 Key::Format | Key::Identity => {}
                 Key::Shelf => device.shelf.ledger = decode(value)?,
                 Key::Package(number) => device.shelf.load_package(number, value)?,
-                Key::Revocations => {
-                    (device.directory.revocations, device.cx.revoked) = decode(value)?
-                }
+                Key::Revocations => device.cx.revoked = decode(value)?,
+                Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
                 Key::FilePart(group, message, _) => {
                     let (digest, part) = decode(value)?;
@@ -108,11 +107,14 @@ impl Device {
             Key::Identity => {
                 let identity = &self.cx.identity;
                 let seed = identity.key().to_bytes();
-                Some(encode(&(&seed[..], identity.encoded(), self.federation.encode_to_vec())))
+                let public =
+                    (identity.enrolment().encode_to_vec(), self.federation.encode_to_vec());
+                Some(encode(&(&seed[..], identity.grant_secret(), public)))
             }
             Key::Shelf => Some(encode(&self.shelf.ledger)),
             Key::Package(number) => self.shelf.save_package(*number),
-            Key::Revocations => Some(encode(&(&self.directory.revocations, &self.cx.revoked))),
+            Key::Revocations => Some(encode(&self.cx.revoked)),
+            Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
             &Key::FilePart(group, message, index) => {
                 Some(encode(&self.cx.uploads.part(group, message, index)?))
@@ -134,8 +136,10 @@ fn check_format(pairs: &[(Vec<u8>, Zeroizing<Vec<u8>>)]) -> Result<(), LoadError
 }
 
 fn load_identity(value: &[u8]) -> Result<(Identity, Federation), LoadError> {
-    let (seed, certificate, federation): (&[u8], Bytes, &[u8]) = decode(value)?;
+    let (seed, grant_secret, enrolment, federation): (&[u8], Bytes, &[u8], &[u8]) = decode(value)?;
+    let enrolment = Enrolment::decode(enrolment).map_err(|_| LoadError::Damaged)?;
     let key = SigningKey::from_bytes(seed).ok_or(LoadError::Damaged)?;
-    let identity = Identity::new(key, certificate).map_err(|_| LoadError::Damaged)?;
+    let identity =
+        Identity::restore(key, enrolment, grant_secret).map_err(|_| LoadError::Damaged)?;
     Ok((identity, Federation::decode(federation).map_err(|_| LoadError::Damaged)?))
 }

@@ -57,7 +57,7 @@ impl Claims {
             return;
         }
         let asked: BTreeSet<&Question> = self.open.values().collect();
-        let lacking = wishes.additions().flat_map(|Targets { devices, people }| {
+        let lacking = wishes.additions().flat_map(|Targets { devices, people, .. }| {
             let unclaimed = devices.iter().filter(|device| !self.is_settled(device));
             let people = people.iter().cloned().map(Question::Devices);
             people.chain(unclaimed.copied().map(Question::Package))
@@ -97,7 +97,7 @@ impl Claims {
     ) -> Vec<Addition> {
         let identity = &cx.device.identity;
         self.standing.retain(|device, _| {
-            roster.policy().may_add_others(identity.person())
+            roster.policy().may_add_others(identity.account())
                 && wishes.additions().any(|targets| targets.devices.contains(device))
         });
         let untold = self.standing.iter_mut().filter(|(_, (_, told))| !told);
@@ -179,6 +179,6 @@ pub(super) fn has_expired(package: &KeyPackage, cx: &Scope) -> bool {
 fn put(id: u64, question: &Question, cx: &mut Scope) {
     cx.device.outlet.request(match question {
         Question::Package(device) => Claim { id, device: *device }.into(),
-        Question::Devices(person) => Lookup { id, person: person.clone(), prefix: false }.into(),
+        Question::Devices(person) => Lookup { id, handle: person.clone(), prefix: false }.into(),
     });
 }

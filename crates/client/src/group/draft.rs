@@ -4,7 +4,7 @@
 //! out costs the group nothing. An invitation that is repeated gets the same bytes again.
 
 use bytes::Bytes;
-use hawser_mls::{BuiltCommit, CommitRequest, Error, GroupInfo, Proposal, hash};
+use hawser_mls::{BuiltCommit, CommitRequest, Error, GroupInfo, Proposal, ValidatedProposal, hash};
 use hawser_protocol::rules::{judge_proposal, unix_time};
 use hawser_protocol::wire::{Commit, CommitBody, Message, Need, Propose, Turn};
 use hawser_protocol::{Denial, DeviceId};
@@ -93,8 +93,13 @@ impl Member {
                 // The engine leaves out what breaks MLS. Only now is the policy worth checking too.
                 Err(Pass::Failed(_)) if !cited.is_empty() => {
                     let (trust, public) = (&cx.device.trust, self.roster.public());
-                    let fit =
-                        |p: &&Bytes| judge_proposal(trust, public, p, cx.device.log_ms()).is_ok();
+                    let is_going = |by| turn.remove.contains(&by) || agenda.remove.contains(&by);
+                    let stays = |it: ValidatedProposal| {
+                        !it.proposer.member().is_some_and(|by| is_going(by.id().into()))
+                    };
+                    let fit = |p: &&Bytes| {
+                        judge_proposal(trust, public, p, cx.device.log_ms()).is_ok_and(stays)
+                    };
                     let cited: Vec<Bytes> = cited.iter().filter(fit).cloned().collect();
                     self.build(name, agenda, turn, &cited, &newcomers, cx)
                 }

@@ -202,7 +202,7 @@ impl Group {
         let revoked = warrants.revocations.iter().map(|revocation| &revocation.device);
         let going: Vec<_> =
             asked.chain(revoked).copied().filter(|device| roster.contains(*device)).collect();
-        if !self.is_warranted(&going, warrants, cx) {
+        if !self.is_warranted(&going, warrants, record.time_ms, cx) {
             return cx.alarm(record.number, Lie::UnwarrantedRemoval);
         }
         self.departing.extend(going);
@@ -212,11 +212,22 @@ impl Group {
     }
 
     /// Whether members really asked for these devices to be removed from their present seats.
-    pub(super) fn is_warranted(&self, going: &[DeviceId], warrants: &Warrants, cx: &Scope) -> bool {
+    pub(super) fn is_warranted(
+        &self,
+        going: &[DeviceId],
+        warrants: &Warrants,
+        time_ms: u64,
+        cx: &Scope,
+    ) -> bool {
         let Some(roster) = self.roster().filter(|_| !going.is_empty()) else { return true };
-        judge_warrants(&cx.device.trust, roster.public(), warrants, going).is_ok_and(|asked| {
-            !asked.iter().any(|(device, epoch)| self.senders.has_outlived(*device, *epoch))
-        })
+        judge_warrants(&cx.device.trust, roster.public(), warrants, going, time_ms).is_ok_and(
+            |grounds| {
+                !grounds
+                    .warranted
+                    .iter()
+                    .any(|(device, epoch)| self.senders.has_outlived(*device, *epoch))
+            },
+        )
     }
 }
 
@@ -268,7 +279,7 @@ impl Member {
             return Some(Lie::WrongSender);
         }
         let may_post = policy.post() == Who::Anyone
-            || policy.may_post(Certificate::of(&opened.sender).person());
+            || policy.may_post(Certificate::of(&opened.sender).account());
         (!may_post).then_some(Lie::Forbidden { sender })
     }
 }

@@ -101,7 +101,7 @@ impl Member {
         if outbox.first().is_none() {
             return;
         }
-        if !self.roster.policy().may_post(cx.device.identity.person()) {
+        if !self.roster.policy().may_post(cx.device.identity.account()) {
             // The commit that set this policy closed the window, so no earlier copy can get in.
             let failure = Failure::Refused(Reason::Forbidden.because("only admins may post"));
             return outbox.fail_all(&failure, &failure, cx);
@@ -120,7 +120,7 @@ impl Member {
     /// The members that this device has revoked, and so must write nothing for.
     pub(super) fn revoked<'a>(&'a self, cx: &'a Scope) -> impl Iterator<Item = DeviceId> {
         let peers = cx.device.revoked.iter().filter_map(|device| self.roster.peer(*device));
-        peers.filter(|peer| peer.person == cx.device.identity.person()).map(|peer| peer.device)
+        peers.filter(|peer| peer.account == cx.device.identity.account()).map(|peer| peer.device)
     }
 
     /// Notes that the leaf key was replaced at this time.

@@ -52,7 +52,7 @@ impl Memory {
         roster: &Roster,
         cx: &Scope,
     ) -> BTreeMap<DeviceId, KeyPackage> {
-        let may_add = roster.policy().may_add_others(cx.device.identity.person());
+        let may_add = roster.policy().may_add_others(cx.device.identity.account());
         if !may_add || agenda.alone || agenda.policy.is_some() {
             return BTreeMap::new();
         }
@@ -65,7 +65,7 @@ impl Memory {
             }
             judge_addition(roster.public(), addition).ok()?;
             let package = KeyPackage::from_bytes(key_package).ok()?;
-            let owner = Certificate::parse(package.leaf_node.credential().to_vec().into()).ok()?;
+            let owner = Certificate::in_leaf(&package.leaf_node);
             (owner.device() == device).then_some((device, package))
         };
         turn.newcomers.iter().filter_map(fit).collect()

@@ -6,7 +6,7 @@
 use hawser_mls::KeyPackage;
 use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Certificate, Claimed, Found, Reason, Refusal, Subject};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
@@ -45,7 +45,7 @@ impl Group {
 
     /// Gives up adding a device, though not before any Addition for it has been taken back.
     pub(super) fn give_up(&mut self, device: DeviceId, denial: Denial, cx: &mut Scope) {
-        let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.person());
+        let may_sign = |it: &Roster| it.policy().may_add_others(cx.device.identity.account());
         if self.roster().is_some_and(may_sign) {
             self.claims.deny(device, denial);
         } else {
@@ -69,8 +69,7 @@ impl Group {
         cx: &mut Scope,
     ) -> Result<KeyPackage, Denial> {
         let named = |package: KeyPackage| {
-            let certificate =
-                Certificate::parse(package.leaf_node.credential().to_vec().into()).ok()?;
+            let certificate = Certificate::in_leaf(&package.leaf_node);
             (certificate.device() == device).then_some((package, certificate))
         };
         let Some((package, certificate)) = KeyPackage::from_bytes(bytes).ok().and_then(named)
@@ -82,12 +81,14 @@ impl Group {
             // The relay took it only while it was valid.
             cx.device.note_passed(lifetime.not_before.0.saturating_mul(1000));
         }
-        certificate.check_valid_at(cx.device.log_ms())?;
+        if cx.device.revoked.contains(&device) {
+            return Err(Ending::Revoked.denial(device));
+        }
         if has_expired(&package, cx) {
             return Err(Reason::Expired.because("its key packages have expired"));
         }
         let allowed = |roster: &Roster| {
-            roster.policy().may_add(cx.device.identity.person(), certificate.person())
+            roster.policy().may_add(cx.device.identity.account(), certificate.account())
         };
         if self.roster().is_some_and(allowed) {
             Ok(package)
@@ -98,7 +99,7 @@ impl Group {
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
         let Some(Question::Devices(person)) = self.claims.answered(found.id) else { return };
-        let peers = directory::peers(found, &person, false, &cx.device.trust);
+        let peers = directory::listing(found, &person, false, cx.device).devices;
         let unknown = || Reason::UnknownDevice.because(format!("{person} has no device"));
         let result = if peers.is_empty() { Err(unknown()) } else { Ok(peers) };
         if let Standing::Member(member) = &self.standing {

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use hawser_mls::{CommitRequest, KeyPackage, Proposal, hash};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
-use hawser_protocol::wire::{Certificate, CommitBody, Message, Record, Turn};
+use hawser_protocol::wire::{Certificate, CommitBody, Record, Turn};
 use serde::{Deserialize, Serialize};
 
 use super::draft::{Draft, Pass};
@@ -94,7 +94,7 @@ impl Member {
     fn replacement(&self, package: &Bytes, until_ms: u64) -> Option<[Proposal; 2]> {
         let package = KeyPackage::from_bytes(package).ok()?;
         let credential = package.leaf_node.credential();
-        let certificate = Certificate::decode(credential).ok()?;
+        let certificate = Certificate::in_leaf(&package.leaf_node);
         let member = self.roster.member(certificate.device())?;
         (member.credential() == credential && valid_until_ms(&package.leaf_node) >= until_ms)
             .then(|| [Proposal::Remove(member.leaf()), Proposal::Add(package.clone())])

@@ -106,7 +106,9 @@ impl Group {
             let empty = Agenda::default();
             let own = if turn.removals_only { &empty } else { &agenda };
             let answer = match turn.reseat.is_empty() {
-                _ if !self.is_warranted(&turn.remove, &turn.warrants, cx) => Err(Pass::Unwarranted),
+                _ if !self.is_warranted(&turn.remove, &turn.warrants, cx.device.log_ms(), cx) => {
+                    Err(Pass::Unwarranted)
+                }
                 true => member.commit(&self.name, own, &turn, &mut self.offers, cx),
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
                 false => member.reseat(&self.name, &turn, &mut self.offers, cx),

@@ -1,5 +1,7 @@
 //! What a device's owner may ask about a group.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use hawser_protocol::wire::Policy;
 use hawser_protocol::{DeviceId, GroupId};
@@ -129,6 +131,29 @@ impl<'a> GroupView<'a> {
     /// Who may do what.
     pub fn policy(&self) -> Option<&'a Policy> {
         self.group.roster().map(Roster::policy)
+    }
+
+    /// The handles of the admins who are members, in order, in O(n).
+    pub fn admins(&self) -> Vec<String> {
+        let is_admin = |peer: &Peer| self.policy().is_some_and(|it| it.is_admin(peer.account));
+        let admins = self.members().into_iter().filter(is_admin).map(|peer| peer.person);
+        BTreeSet::from_iter(admins).into_iter().collect()
+    }
+
+    /// The policy with the members of these handles made admins, and those no longer, in O(n).
+    /// Admins who are not members any more are dropped too.
+    pub fn policy_with_admins(&self, promote: &[String], demote: &[String]) -> Option<Policy> {
+        let policy = self.policy()?;
+        let is_admin = |peer: &Peer| {
+            (policy.is_admin(peer.account) || promote.contains(&peer.person))
+                && !demote.contains(&peer.person)
+        };
+        let admins =
+            BTreeSet::from_iter(self.members().into_iter().filter(is_admin).map(|it| it.account));
+        // Those who stay keep their order, so that no change leaves an equal policy.
+        let staying = policy.admins.iter().filter(|it| admins.contains(it));
+        let promoted = admins.iter().filter(|it| !policy.is_admin(**it));
+        Some(Policy { admins: staying.chain(promoted).copied().collect(), ..policy.clone() })
     }
 
     /// How many devices are members, in O(1).

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use hawser_protocol::wire::{Policy, Reason};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
@@ -37,6 +37,9 @@ pub(super) struct Targets {
     pub(super) devices: BTreeSet<DeviceId>,
     /// People whose devices are not known yet.
     pub(super) people: BTreeSet<String>,
+    /// The accounts of people who are being removed. A device of theirs that is added before the
+    /// last has gone becomes a target too.
+    pub(super) accounts: BTreeSet<AccountId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,9 +72,9 @@ impl Wishes {
 
     pub(super) fn push(&mut self, wish: Wish, after: MessageId, cx: &mut Scope) -> WishId {
         let devices =
-            |list: Vec<_>| Targets { devices: list.into_iter().collect(), people: [].into() };
+            |list: Vec<_>| Targets { devices: list.into_iter().collect(), ..Targets::default() };
         let people =
-            |list: Vec<_>| Targets { devices: [].into(), people: list.into_iter().collect() };
+            |list: Vec<_>| Targets { people: list.into_iter().collect(), ..Targets::default() };
         let aim = match wish {
             Wish::Add(list) => Aim::Add(devices(list)),
             Wish::AddPeople(list) => Aim::Add(people(list)),
@@ -133,7 +136,14 @@ impl Wishes {
             let Some(begun) = wish.begun else { return false };
             let (acted, over) = match &mut wish.aim {
                 Aim::Add(targets) => targets.strike_out(&change.added),
-                Aim::Remove(targets) => targets.strike_out(&change.removed),
+                Aim::Remove(targets) => {
+                    let theirs = |peer: &&Peer| targets.accounts.contains(&peer.account);
+                    for peer in change.newcomers.iter().filter(theirs) {
+                        targets.devices.insert(peer.device);
+                        cx.touch(Part::Wish(wish.id));
+                    }
+                    targets.strike_out(&change.removed)
+                }
                 Aim::Leave => [change.removed.contains(&me); 2].into(),
                 Aim::Rotate => [epoch > begun && change.updated.contains(&me); 2].into(),
                 Aim::Policy(policy) => [change.policy.as_ref() == Some(policy); 2].into(),
@@ -264,9 +274,14 @@ impl Pending {
             Aim::Add(targets) => targets.devices.retain(|device| !roster.contains(*device)),
             Aim::Remove(targets) => {
                 let people = std::mem::take(&mut targets.people);
-                if !people.is_empty() {
-                    let named = roster.peers().filter(|peer| people.contains(&peer.person));
-                    targets.devices.extend(named.map(|peer| peer.device));
+                if !(people.is_empty() && targets.accounts.is_empty()) {
+                    for peer in roster.peers() {
+                        if people.contains(&peer.person) || targets.accounts.contains(&peer.account)
+                        {
+                            targets.accounts.insert(peer.account);
+                            targets.devices.insert(peer.device);
+                        }
+                    }
                 }
                 targets
                     .devices
@@ -278,21 +293,23 @@ impl Pending {
 
     /// How a wish that has begun ends without a further commit, if it does.
     fn outcome(&self, roster: &Roster, cx: &Scope) -> Option<Outcome> {
-        let (me, policy) = (cx.device.identity.person(), roster.policy());
+        let (me, policy) = (cx.device.identity.account(), roster.policy());
         let refused = |reason: Reason, why| Some(Outcome::Refused(reason.because(why)));
         let is_protected = |device: &DeviceId| {
-            roster.peer(*device).is_some_and(|peer| !policy.may_remove(me, &peer.person))
+            roster.peer(*device).is_some_and(|peer| !policy.may_remove(me, peer.account))
         };
         match &self.aim {
             Aim::Add(targets) | Aim::Remove(targets) if targets.is_empty() => {
                 Some(self.conclusion())
             }
-            Aim::Add(targets) if targets.people.iter().any(|them| !policy.may_add(me, them)) => {
+            Aim::Add(targets)
+                if !policy.may_add_others(me)
+                    && targets.people.iter().any(|them| them != cx.device.identity.handle()) =>
+            {
                 refused(Reason::Forbidden, "only admins may add other people")
             }
-            // Nobody is named "", so this asks whether any device at all is safe from this one.
             Aim::Remove(targets)
-                if !policy.may_remove(me, "") && targets.devices.iter().any(is_protected) =>
+                if !policy.may_remove_others(me) && targets.devices.iter().any(is_protected) =>
             {
                 refused(Reason::Forbidden, "only admins may remove other people")
             }
@@ -324,8 +341,7 @@ impl Targets {
     }
 
     fn may_meet(&self, other: &Self) -> bool {
-        !self.people.is_empty()
-            || !other.people.is_empty()
+        [self, other].iter().any(|it| !(it.people.is_empty() && it.accounts.is_empty()))
             || !self.devices.is_disjoint(&other.devices)
     }
 

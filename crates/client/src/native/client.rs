@@ -15,7 +15,7 @@ use super::{Alerts, Error, Habit, Reader, Secret, State, habits};
 use crate::conversation::Conversation;
 use crate::habits::{Habits, Unread};
 use crate::timeline::{Entry, Errand, Kind, Position};
-use crate::{CommandError, Device, Listing, Wish};
+use crate::{Announcement, CommandError, Device, Listing, Wish};
 
 /// How many entries are read at once, so that a long timeline does not hold up the device.
 const PAGE: usize = 1000;
@@ -50,8 +50,11 @@ impl Client {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
         let client =
             Self { handle: Handle::start(Opening { dir: dir.into(), secret, enrol }).await? };
-        let (id, unused) = client.inspect(|it| (it.id(), it.groups().next().is_none())).await?;
-        if id != invitation.grant.device() {
+        let invitation = invitation.clone();
+        let look =
+            move |it: &Device| (it.identity().is_from(&invitation), it.groups().next().is_none());
+        let (is_ours, unused) = client.inspect(look).await?;
+        if !is_ours {
             return Err(Error::Occupied(dir.into()));
         }
         match client.catch_up().await {
@@ -180,7 +183,7 @@ impl Client {
     /// An invitation for another device of this person, to be used within this time.
     pub async fn sponsor(&self, within: Duration) -> Result<Invitation, Error> {
         let within_ms = within.as_millis().try_into().unwrap_or(u64::MAX);
-        self.run(move |device, now| device.sponsor(within_ms, now)).await
+        self.run(move |device, now| Ok(device.sponsor(within_ms, now))).await
     }
 
     /// Ends one of this person's devices for good, and waits until the relays have saved that.
@@ -190,6 +193,25 @@ impl Client {
             Question::Revoke(device, reply)
         });
         asking.await
+    }
+
+    /// Sets the name that others see beside this person's handle, and waits until that is saved.
+    pub async fn set_display_name(&self, name: &str) -> Result<(), Error> {
+        let name = name.to_owned();
+        let asking = self.handle.ask(move |tenure, reply| {
+            tenure.device.set_display_name(&name, tenure.now_ms());
+            Question::Name(reply)
+        });
+        asking.await
+    }
+
+    /// The user has seen these [announcements](Device::announcements).
+    pub async fn dismiss_announcements(&self, shown: Vec<Announcement>) -> Result<(), Error> {
+        self.run(move |device, _| {
+            device.dismiss_announcements(&shown);
+            Ok(())
+        })
+        .await
     }
 
     /// Follows the timeline of one group, or of all, from just after a position.

@@ -23,6 +23,8 @@ pub struct State {
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
     /// The files that this process is sending or fetching.
     pub transfers: Vec<Transfer>,
+    /// How many [announcements](crate::Device::announcements) the user has yet to see.
+    pub announcements: usize,
     /// Why nothing more will come from the relays, if nothing will.
     pub failure: Option<Error>,
 }

@@ -33,6 +33,7 @@ pub(super) enum Question {
     CaughtUp(Reply<()>),
     Lookup(LookupId, Reply<Listing>),
     Revoke(DeviceId, Reply<()>),
+    Name(Reply<()>),
     Fetch(FetchId, Reply<Bytes>),
 }
 
@@ -138,6 +139,7 @@ impl Tenure {
         while let Some(event) = self.device.poll_event() {
             self.notice(event, state);
         }
+        state.announcements = self.device.announcements().len();
         self.replies.drain(..).for_each(|reply| reply());
         self.review_questions();
         state.transfers = self.device.transfers().collect();
@@ -191,6 +193,12 @@ impl Tenure {
                     question.conclude(result.clone().map_err(refused));
                 }
             }
+            Event::Named { result, .. } => {
+                for question in self.questions.extract_if(.., |it| matches!(it, Question::Name(_)))
+                {
+                    question.conclude(result.clone().map_err(refused));
+                }
+            }
             Event::Fetched { id, result } => {
                 let asked = self.questions.extract_if(.., |it| it.fetch() == Some(id)).next();
                 if let Some(Question::Fetch(_, reply)) = asked {
@@ -232,7 +240,7 @@ impl Question {
     fn lookup(&self) -> Option<LookupId> {
         match self {
             Self::Seats(id, _) | Self::Lookup(id, _) => Some(*id),
-            Self::CaughtUp(_) | Self::Revoke(..) | Self::Fetch(..) => None,
+            Self::CaughtUp(_) | Self::Revoke(..) | Self::Name(_) | Self::Fetch(..) => None,
         }
     }
 
@@ -242,9 +250,10 @@ impl Question {
 
     fn is_abandoned(&self) -> bool {
         match self {
-            Self::Seats(_, reply) | Self::CaughtUp(reply) | Self::Revoke(_, reply) => {
-                reply.is_closed()
-            }
+            Self::Seats(_, reply)
+            | Self::CaughtUp(reply)
+            | Self::Revoke(_, reply)
+            | Self::Name(reply) => reply.is_closed(),
             Self::Lookup(_, reply) => reply.is_closed(),
             Self::Fetch(_, reply) => reply.is_closed(),
         }
@@ -253,9 +262,10 @@ impl Question {
     /// Ends it without a listing or a file.
     fn conclude(self, result: Result<(), Error>) {
         match self {
-            Self::Seats(_, reply) | Self::CaughtUp(reply) | Self::Revoke(_, reply) => {
-                drop(reply.send(result))
-            }
+            Self::Seats(_, reply)
+            | Self::CaughtUp(reply)
+            | Self::Revoke(_, reply)
+            | Self::Name(reply) => drop(reply.send(result)),
             Self::Lookup(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
             Self::Fetch(_, reply) => drop(result.map_err(|error| reply.send(Err(error)))),
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::{Cause, Entry, Errand, Kind, Message};
 use crate::device::Device;
@@ -17,7 +17,7 @@ use crate::wish::Outcome;
 /// what a saved message said. The scribe remembers both. Make a new one whenever the device is
 /// loaded: it has nothing of its own to save.
 pub struct Scribe {
-    people: BTreeMap<DeviceId, String>,
+    people: BTreeMap<DeviceId, Peer>,
     /// Each person's devices in each group.
     seats: BTreeMap<GroupId, BTreeMap<String, Vec<DeviceId>>>,
     unsent: BTreeMap<(GroupId, MessageId), Bytes>,
@@ -26,7 +26,7 @@ pub struct Scribe {
 impl Scribe {
     /// A scribe for a device that has just been made or loaded.
     pub fn new(device: &Device) -> Self {
-        let people = [(device.id(), device.person().into())].into();
+        let people = [(device.id(), device.identity().certificate().clone().into())].into();
         let mut scribe = Self { people, seats: BTreeMap::new(), unsent: BTreeMap::new() };
         for group in device.groups() {
             scribe.meet(Some(group));
@@ -140,7 +140,7 @@ impl Scribe {
     }
 
     fn commit(&mut self, group: GroupId, change: &Change) -> Cause {
-        self.people.extend(change.newcomers.iter().map(|peer| (peer.device, peer.person.clone())));
+        self.people.extend(change.newcomers.iter().map(|peer| (peer.device, peer.clone())));
         let removed: Vec<_> = change.removed.iter().map(|device| self.peer(*device)).collect();
         let (seats, moved) =
             (self.seats.entry(group).or_default(), || removed.iter().chain(&change.newcomers));
@@ -152,7 +152,12 @@ impl Scribe {
         for peer in &change.newcomers {
             seats.entry(peer.person.clone()).or_default().push(peer.device);
         }
+        let members = seats.values().filter_map(|devices| self.people.get(devices.first()?));
+        let admins = change.policy.iter().flat_map(|policy| {
+            members.clone().filter(|peer| policy.is_admin(peer.account)).map(|it| it.person.clone())
+        });
         Cause::Commit {
+            admins: admins.collect(),
             committer: self.peer(change.committer),
             added: change.newcomers.clone(),
             removed,
@@ -165,15 +170,15 @@ impl Scribe {
         let Some(group) = group else { return };
         let seats = self.seats.entry(group.id()).or_default();
         seats.clear();
-        for Peer { device, person } in group.members() {
-            seats.entry(person.clone()).or_default().push(device);
-            self.people.insert(device, person);
+        for peer in group.members() {
+            seats.entry(peer.person.clone()).or_default().push(peer.device);
+            self.people.insert(peer.device, peer);
         }
     }
 
     /// A device that it has never met, which a lying relay can name, goes by its id.
     fn peer(&self, device: DeviceId) -> Peer {
-        let person = self.people.get(&device).cloned().unwrap_or_else(|| device.to_string());
-        Peer { device, person }
+        let unknown = || Peer { device, account: AccountId::default(), person: device.to_string() };
+        self.people.get(&device).cloned().unwrap_or_else(unknown)
     }
 }

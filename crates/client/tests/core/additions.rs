@@ -8,7 +8,7 @@ use hawser_protocol::wire::{
     record::Body, request::Kind,
 };
 
-use crate::world::World;
+use crate::world::{World, account};
 
 fn with_outsider(members: usize, policy: Policy) -> (World, GroupId, usize) {
     let mut world = World::new(1);
@@ -76,7 +76,7 @@ fn withheld(members: usize, policy: Policy) -> (World, GroupId, usize, Newcomer)
 }
 
 fn admins(people: &[&str]) -> Policy {
-    let admins = people.iter().map(|person| person.to_string()).collect();
+    let admins = people.iter().map(|person| account(person)).collect();
     Policy { add: Who::Admins.into(), admins, ..Policy::default() }
 }
 

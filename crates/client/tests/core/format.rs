@@ -26,7 +26,7 @@ fn busy_store() -> Disk {
     world.send(0, group, "heard");
     world.settle();
     world.intercept = Box::new(|request| {
-        let lost = [Subject::Post, Subject::Commit, Subject::Revoke];
+        let lost = [Subject::Post, Subject::Commit, Subject::Amend];
         lost.contains(&request.about().subject).then(Vec::new)
     });
     world.send(1, group, "in flight");

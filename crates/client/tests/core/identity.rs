@@ -3,7 +3,7 @@
 use hawser_client::{Config, Device, Event, LoadError, Outcome, Status, Wish};
 use hawser_protocol::wire::{Policy, Reason, Who};
 
-use crate::world::{DAY_MS, World};
+use crate::world::{DAY_MS, World, account};
 
 fn rejection(world: &World, phone: usize) -> Option<Reason> {
     world.phones[phone].shown.iter().find_map(|(_, event)| match event {
@@ -63,9 +63,9 @@ fn a_second_device_is_sponsored_added_and_can_revoke_the_first() {
     let mut world = World::new(1);
     let admins = Who::Admins.into();
     let policy =
-        Policy { add: admins, remove: admins, admins: vec!["p0".into()], ..Policy::default() };
+        Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::default() };
     let group = world.form_group(2, policy);
-    let invitation = world.phones[1].device.sponsor(DAY_MS, world.now_ms).unwrap();
+    let invitation = world.phones[1].device.sponsor(DAY_MS, world.now_ms);
     let second = world.unbox(invitation);
     world.go_online(second);
     world.settle();

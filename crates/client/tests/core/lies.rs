@@ -6,7 +6,7 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{notice::Kind, record::Body, *};
 use hawser_protocol::{Trust, sequence_data};
 
-use crate::world::World;
+use crate::world::{World, account};
 
 fn lies(world: &World, phone: usize, group: GroupId) -> Vec<Lie> {
     let lie = |event: &GroupEvent| {
@@ -110,7 +110,7 @@ fn with_accomplice() -> (World, GroupId, hawser_mls::Group) {
     let admins = Who::Admins.into();
     let group = world.form_group(
         3,
-        Policy { add: admins, remove: admins, post: admins, admins: vec!["p0".into()] },
+        Policy { add: admins, remove: admins, post: admins, admins: vec![account("p0")] },
     );
     let keys = world.view(2, group).keys().unwrap().clone();
     (world, group, keys)
@@ -222,7 +222,7 @@ fn a_tree_that_has_been_altered_is_not_joined() {
 #[test]
 fn a_name_in_a_welcome_is_believed_only_if_an_admin_signed_it() {
     let mut world = World::new(1);
-    let admins = vec!["p0".into()];
+    let admins = vec![account("p0")];
     let group = world.form_group(3, Policy { admins, ..Policy::default() });
     let [honest, deceived, next] = ["honest", "deceived", "next"].map(|it| world.enrol(it));
     world.settle();

@@ -3,7 +3,7 @@
 use hawser_client::{CommandError, Failure, GroupEvent, PAYLOAD_BYTES, Status, Wish};
 use hawser_protocol::wire::{Policy, Reason, Refusal, Who, notice, request::Kind};
 
-use crate::world::World;
+use crate::world::{World, account};
 
 fn posts(world: &World, phone: usize) -> Vec<(u64, u64)> {
     let own = world.requests.iter().filter(|(sender, _)| *sender == phone);
@@ -147,7 +147,7 @@ fn the_longest_payload_fits_and_a_longer_one_is_turned_down_at_once() {
 #[test]
 fn a_message_that_the_policy_overtakes_fails_and_its_number_is_used_again() {
     let mut world = World::new(1);
-    let open = Policy { admins: vec!["p0".into()], ..Policy::default() };
+    let open = Policy { admins: vec![account("p0")], ..Policy::default() };
     let group = world.form_group(2, open.clone());
     world.wish(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }));
     world.run(50);

@@ -7,7 +7,7 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Commit, Policy, Who};
 use hawser_sequencer::Origin;
 
-use crate::world::World;
+use crate::world::{World, account};
 
 /// A member that is no admin sends valid external commits, and repeats each until it is taken.
 #[test]
@@ -16,8 +16,12 @@ fn a_stream_of_rejoins_does_not_starve_senders() {
         let mut world = World::new(1);
         world.config.region = 1;
         let admins = Who::Admins.into();
-        let policy =
-            Policy { add: admins, remove: admins, admins: vec!["p0".into()], ..Policy::default() };
+        let policy = Policy {
+            add: admins,
+            remove: admins,
+            admins: vec![account("p0")],
+            ..Policy::default()
+        };
         let group = world.form_group(6, policy);
         let mallory = world.enrol_sibling(5);
         world.grant(5, group, Wish::Add(vec![world.id(mallory)]));
@@ -25,8 +29,7 @@ fn a_stream_of_rejoins_does_not_starve_senders() {
         let mut keys = world.view(mallory, group).keys().unwrap().clone();
         world.go_offline(mallory);
         let (trust, key) = (Trust::from(&world.federation), world.key(mallory));
-        let credential = keys.own_member().credential().to_vec();
-        let me = hawser_protocol::Identity::new(key.clone(), credential.into()).unwrap();
+        let me = world.phones[mallory].device.identity().clone();
         let origin = Origin { node: 0, session: 999, device: me.device(), near: true };
 
         let first_epoch = keys.epoch().0;

@@ -4,7 +4,7 @@ use hawser_client::{GroupEvent, Outcome, Shared, Status, Wish, WishId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Who, notice, request::Kind};
 
-use crate::world::{DAY_MS, World};
+use crate::world::{DAY_MS, World, account};
 
 fn leaf_key(world: &World, phone: usize, group: GroupId) -> Vec<u8> {
     world.view(phone, group).keys().unwrap().own_member().encryption_key().into()
@@ -16,7 +16,7 @@ fn reason(outcome: &Outcome) -> Option<Reason> {
 
 fn strict() -> Policy {
     let admins = Who::Admins.into();
-    Policy { add: admins, remove: admins, admins: vec!["p0".into()], ..Policy::default() }
+    Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::default() }
 }
 
 #[test]
@@ -403,7 +403,7 @@ fn a_device_that_was_shown_a_stale_shelf_can_still_open_a_welcome_to_its_last_re
 #[test]
 fn a_policy_that_overtakes_an_addition_refuses_only_what_it_forbids() {
     let mut world = World::new(1);
-    let group = world.form_group(2, Policy { admins: vec!["p0".into()], ..Policy::default() });
+    let group = world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::default() });
     let [own, other] = ["p1", "other"].map(|person| world.enrol(person));
     world.settle();
     let wish = claim_and_go_offline(&mut world, 1, group, &[own, other]);
@@ -422,7 +422,7 @@ fn an_addition_of_people_is_not_done_before_the_last_of_them_is_in() {
     let [first, second] = ["first", "second"].map(|person| world.enrol(person));
     world.settle();
     world.intercept = Box::new(|request| {
-        matches!(&request.kind, Some(Kind::Lookup(lookup)) if lookup.person == "second")
+        matches!(&request.kind, Some(Kind::Lookup(lookup)) if lookup.handle == "second")
             .then(Vec::new)
     });
     let wish = world.wish(1, group, Wish::AddPeople(vec!["first".into(), "second".into()]));

@@ -8,9 +8,11 @@ mod operator;
 mod status;
 
 pub use hawser_archive::{DiskSpace, SpaceLevel};
-use hawser_protocol::wire::Revocation;
-use hawser_protocol::{DeviceId, GroupId};
-pub use hawser_sequencer::{DeviceReport, GroupReport, Rollback, TreeReport};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Amendment, Grant};
+pub use hawser_sequencer::{
+    AccountQuery, AccountReport, DeviceReport, GroupReport, InvitationReport, Rollback, TreeReport,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::operator::{Operator, OrderError};
@@ -40,10 +42,10 @@ pub enum Order {
     AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.
     Group(GroupId),
-    /// Answered with a [`DeviceReport`].
-    Device(DeviceId),
-    /// Answered with a [`DeviceReport`] for each of the person's devices.
-    Person(String),
-    /// Submits the authority's revocation. Answered with a [`DeviceReport`].
-    Revoke(Revocation),
+    /// Answered with a list of [`AccountReport`].
+    Accounts(AccountQuery),
+    /// Registers the authority's invitation.
+    Register(Grant),
+    /// Submits the authority's change to an account.
+    Amend(Amendment),
 }

@@ -1,5 +1,6 @@
 //! The operator's copy of a federation, in which nodes are certified and the list is kept.
 
+use hawser_mls::SigningKey;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use super::certificates::{Pem, Root, YEAR};
 use super::node_plan::NodePlan;
-use super::{FILE, Federation, Member, OPERATOR, split_address};
+use super::{FILE, Federation, Member, OPERATOR, load_authority, split_address};
 use crate::file::{self, FileError};
 
 pub(super) const ROOT_KEY: &str = "authority/tls-root.key";
@@ -138,6 +139,9 @@ impl Directory {
     ) -> Result<PathBuf, DirectoryError> {
         let config = self.folder(&node.name).join("relay.toml");
         self.renew(self.federation.node(&node.name).expect("it was just described"), lifetime)?;
+        let authority = load_authority(&self.path, &self.federation)?;
+        let key = authority.endorse(SigningKey::from_seed(&rand::random())).to_bytes();
+        write(&config.with_file_name("directory.key"), &(hex::encode(key) + "\n"), SECRET)?;
         write(&config, &node.config(), PUBLIC)?;
         Ok(config)
     }

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use hawser_mls::SigningKey;
-use hawser_protocol::{Authority, Trust, wire};
+use hawser_protocol::{Authority, DirectoryKey, Trust, wire};
 use hawser_sequencer::Layout;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, DnsName};
@@ -236,6 +236,16 @@ pub fn load_authority(dir: &Path, federation: &Federation) -> Result<Authority, 
         true => Ok(authority),
         false => Err(FileError::invalid(&path, "this is another federation's key")),
     }
+}
+
+/// Reads a node's directory key, and checks that this federation's authority endorsed it.
+pub(crate) fn load_directory_key(
+    path: &Path,
+    federation: &Federation,
+) -> Result<DirectoryKey, FileError> {
+    let bytes = hex::decode(file::read(path)?.trim()).unwrap_or_default();
+    DirectoryKey::from_bytes(&bytes, &federation.authority_key)
+        .map_err(|_| FileError::invalid(path, "this is not a directory key of this federation"))
 }
 
 /// The host and port of `host:port`, without an IPv6 address's brackets.

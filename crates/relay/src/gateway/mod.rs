@@ -82,8 +82,6 @@ pub struct Gateway {
     rng: ChaCha12Rng,
     service: Service,
     congested: bool,
-    /// Certificates expire by this, and not by this machine's wall clock.
-    cluster_time_ms: u64,
     /// What devices should know of the relays, and its digest.
     relays: (Relays, u64),
     sessions: Sessions,
@@ -114,7 +112,6 @@ impl Gateway {
             rng: ChaCha12Rng::from_seed(seed),
             service: Service::Closed,
             congested: false,
-            cluster_time_ms: 0,
             relays: Default::default(),
             sessions: Sessions::default(),
             devices: HashMap::default(),
@@ -256,8 +253,7 @@ impl Gateway {
 
     /// Holds a session to its time limits, and returns it if it should be closed.
     fn inspect(&mut self, now: Now, slot: usize) -> Option<SessionId> {
-        let (crowded, time_ms) =
-            (self.sessions.len() > self.settings.connections, self.cluster_time_ms);
+        let crowded = self.sessions.len() > self.settings.connections;
         let session = self.sessions.at(slot)?;
         let (id, waited) = (session.id, now.instant.saturating_duration_since(session.since));
         let exceeds = |limit_s: u32| waited.as_secs() >= limit_s.into();
@@ -277,10 +273,6 @@ impl Gateway {
             }
             Phase::Open if exceeds(idle_s) => {
                 Reason::Unavailable.because(format!("idle for {idle_s} s; send a Ping sooner"))
-            }
-            Phase::Open if session.device.is_some_and(|(_, until_ms)| until_ms < time_ms) => {
-                // The directory has the last word when the device returns.
-                Reason::Unavailable.because("this device's certificate seems to have expired")
             }
             Phase::Open => return None,
         };
@@ -328,7 +320,7 @@ impl Gateway {
     fn detach(&mut self, id: SessionId) {
         let Some(session) = self.sessions.get(id) else { return };
         self.feed.unsubscribe_all(session);
-        if let Some((device, _)) = session.device.take()
+        if let Some(device) = session.device.take()
             && let Some(sessions) = self.devices.get_mut(&device)
         {
             self.proven -= 1;

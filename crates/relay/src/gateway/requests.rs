@@ -128,7 +128,7 @@ impl Gateway {
 
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
-        session.device = Some((device, certificate.grant.valid_until_ms));
+        session.device = Some(device);
         session.phase = Phase::Greeting(Box::new(hello));
         self.devices.entry(device).or_default().push(id);
         self.proven += 1;
@@ -141,8 +141,9 @@ impl Gateway {
         if let Some(session) = self.sessions.get(id)
             && let (Phase::Greeting(hello), Some(caller)) = (&session.phase, session.caller())
         {
-            let certificate = hello.certificate.clone();
-            let hello = Hello { version: hello.version, certificate, ..Hello::default() };
+            let Hello { version, list_length, .. } = **hello;
+            let (certificate, link) = (hello.certificate.clone(), hello.link.clone());
+            let hello = Hello { version, certificate, link, list_length, ..Hello::default() };
             self.commands.push_back(Command::Request(caller, hello.into()));
         }
     }

@@ -61,7 +61,7 @@ pub(super) struct Session {
     pub(super) id: SessionId,
     pub(super) phase: Phase,
     /// Who has proved to be here, and until when its certificate holds.
-    pub(super) device: Option<(DeviceId, u64)>,
+    pub(super) device: Option<DeviceId>,
     /// When the phase began or, once open, when the device last said or took anything.
     pub(super) since: Instant,
     /// Requests that do not reach the node, the refused included. Past its limit, the session is ended.
@@ -102,7 +102,7 @@ impl Session {
     }
 
     pub(super) fn caller(&self) -> Option<Caller> {
-        self.device.map(|(device, _)| Caller { session: self.id, device })
+        self.device.map(|device| Caller { session: self.id, device })
     }
 
     pub(super) fn is_open(&self) -> bool {

@@ -35,12 +35,17 @@ impl Gateway {
             Update::Page(_, page) => self.supply(now, page),
             Update::Canvass { .. } if self.service.is_stalled() => {}
             Update::Canvass { asker, group, count } => self.canvass(asker, group, count),
-            Update::Revoked(device) => {
+            Update::Push(device, notice) => {
                 for id in self.sessions_of(device) {
-                    self.refuse(now, id, Reason::Revoked.because("this device has been revoked"));
+                    self.notify(now, Caller { session: id, device }, Notice::clone(&notice));
                 }
             }
-            Update::Time(time_ms) => self.cluster_time_ms = time_ms,
+            Update::Revoked(device) => {
+                for id in self.sessions_of(device) {
+                    let why = "this device has been revoked, or has expired";
+                    self.refuse(now, id, Reason::Revoked.because(why));
+                }
+            }
             Update::Relays(relays) => self.announce(now, &relays),
             Update::Refer { relay, count, .. } => self.refer(now, relay, count),
             Update::Parting => self.service = Service::Closed,
@@ -140,6 +145,8 @@ impl Gateway {
                 return;
             }
             (Some(Kind::Ready(_)), _) | (_, Phase::Greeting(_)) => return,
+            // The device will notice the gap, and ask.
+            (Some(Kind::DeviceList(_)), _) if backed_up => return,
             (Some(Kind::Entry(entry)), _) if backed_up => {
                 About { subject: Subject::Enter, group: entry.group, number: entry.epoch }
             }
@@ -171,7 +178,7 @@ impl Gateway {
         }
         self.follow(now, caller.session, hello.cursors, true);
 
-        // Only an accepted session displaces another: a second holder of the invitation cannot.
+        // Only an accepted session displaces another.
         let others = self.sessions_of(caller.device);
         if others.len() > self.settings.limits.connections_per_device
             && let Some(oldest) = others.into_iter().find(|other| *other != caller.session)

@@ -107,6 +107,7 @@ impl Node {
                     self.stats.unreadable_trees += 1;
                     tracing::error!(%group, "a group's tree cannot be read; asking its members for it");
                 }
+                Output::Push { to, notice } => self.updates.push_back(Update::Push(to, notice)),
                 Output::Revoked(device) => self.updates.push_back(Update::Revoked(device)),
             }
         }

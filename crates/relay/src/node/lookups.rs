@@ -1,13 +1,14 @@
 //! Answering a Lookup of a person with every device whose enrolment was confirmed before it.
 //!
-//! A person's devices are in any shards, and this node may be behind in any. So it has a number of
-//! its own put in every log, and answers once it has applied them all. Lookups that come meanwhile
+//! This node may be behind in any shard, and a device takes the answer to mean that it has been
+//! offered all its groups too. So the node has a number of its own put in every log, and answers
+//! once it has applied them all. Lookups that come meanwhile
 //! share the next round, which bounds what they can add to the logs.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use hawser_protocol::limits::PERSON_BYTES;
+use hawser_protocol::limits::HANDLE_BYTES;
 use hawser_protocol::wire::{Lookup, Request};
 use hawser_sequencer::Origin;
 
@@ -46,7 +47,7 @@ impl Lookups {
 impl Node {
     /// A search by prefix promises nothing of what is recent, so it does not wait.
     pub(super) fn look_up(&mut self, origin: Origin, lookup: Lookup) {
-        if lookup.prefix || lookup.person.len() > PERSON_BYTES {
+        if lookup.prefix || lookup.handle.len() > HANDLE_BYTES {
             self.answer_lookup(origin, lookup);
         } else if self.lookups.next.len() < WAITING {
             self.lookups.next.push((origin, lookup));

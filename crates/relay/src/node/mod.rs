@@ -118,7 +118,7 @@ impl Node {
             sequencer: Sequencer::new(
                 Now { wall_ms: 0, ..now },
                 settings.layout,
-                settings.trust.clone(),
+                settings.keys.clone(),
             ),
             archive: Archive::new(settings.archive.clone(), me, shards, seed),
             shards: (0..shards).map(|_| Shard::default()).collect(),
@@ -406,9 +406,6 @@ impl Node {
 
     fn tick(&mut self) {
         self.next_tick = self.now.instant + TICK;
-        if self.service != Service::Closed {
-            self.updates.push_back(Update::Time(self.now.wall_ms));
-        }
         self.pulse.adapt(self.cluster.commit_delay() + self.gateway_lag);
         for shard in 0..self.settings.layout.shards() {
             let state = &mut self.shards[usize::from(shard)];

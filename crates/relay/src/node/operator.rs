@@ -1,8 +1,8 @@
 //! What an operator can ask of a node, besides changes to the [cluster](Node::cluster_mut).
 
-use hawser_protocol::wire::Revocation;
+use hawser_protocol::wire::Request;
 use hawser_protocol::{DeviceId, GroupId};
-use hawser_sequencer::{DeviceReport, GroupReport, Rollback};
+use hawser_sequencer::{AccountQuery, AccountReport, GroupReport, Rollback};
 
 use super::Node;
 use crate::link::{Caller, SessionId};
@@ -19,14 +19,9 @@ impl Node {
         report
     }
 
-    /// Describes a device.
-    pub fn inspect_device(&self, device: DeviceId) -> DeviceReport {
-        self.sequencer.inspect_device(device)
-    }
-
-    /// Describes a person's devices.
-    pub fn inspect_person(&self, person: String) -> Vec<DeviceReport> {
-        self.sequencer.inspect_person(person)
+    /// Describes accounts.
+    pub fn inspect_accounts(&mut self, query: &AccountQuery) -> Vec<AccountReport> {
+        self.sequencer.inspect_accounts(self.now, query)
     }
 
     /// The latest loss of a shard's entries that the operator has not acknowledged.
@@ -40,12 +35,9 @@ impl Node {
         self.drain_sequencer();
     }
 
-    /// Submits a revocation, as a device would. Repeat this until the report shows it saved.
-    pub fn revoke(&mut self, revocation: Revocation) -> DeviceReport {
-        let report = self.inspect_device(revocation.device);
-        if !report.revoked {
-            self.submit(NOBODY, revocation.into());
-        }
-        report
+    /// Submits a Grant or an Amendment of the authority's, as a device would. It may be lost on
+    /// the way, so repeat it until the account shows it.
+    pub fn submit_for_operator(&mut self, request: Request) {
+        self.submit(NOBODY, request);
     }
 }

@@ -54,7 +54,7 @@ impl Node {
     /// Takes a request from a device on this node.
     pub(super) fn submit(&mut self, caller: Caller, request: Request) {
         if let Some(Kind::Hello(hello)) = &request.kind
-            && let Some(answer) = self.sequencer.greet(self.now, caller.device, &hello.certificate)
+            && let Some(answer) = self.sequencer.greet(self.now, caller.device, hello)
         {
             let refuse = |denial| About::subject(Subject::Hello).refuse(denial);
             return self.tell(caller, answer.map_or_else(refuse, Notice::from));

@@ -2,8 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use hawser_protocol::Trust;
-use hawser_sequencer::{Layout, StampKey};
+use hawser_sequencer::{DirectoryKeys, Layout, StampKey};
 
 use super::files::FileLimits;
 
@@ -14,8 +13,8 @@ pub struct Settings {
     pub layout: Layout,
     /// The federation's regions, in its order.
     pub regions: Vec<String>,
-    /// The federation's authority.
-    pub trust: Trust,
+    /// The federation's authority, and this node's directory key.
+    pub keys: DirectoryKeys,
     /// For any shard that this node is the first to lead. It must be random, and secret.
     pub stamp_key: StampKey,
     /// How many gateways the node has.

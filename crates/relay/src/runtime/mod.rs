@@ -75,6 +75,7 @@ impl Relay {
 
     fn open(mut config: Config) -> Result<Self, RelayError> {
         let certificate = Certificate::load(&config)?;
+        let directory_key = config.directory_key()?;
         let (peers_tls, devices_tls) = (certificate.for_peers(), certificate.for_devices());
         let app = Arc::new(devices::Site::load(&config.file.web)?);
         let sockets = devices::make_room(&mut config.file.limits.connections);
@@ -102,7 +103,7 @@ impl Relay {
             space::watch(&disk, shared);
             Ok(())
         })?;
-        let node = Node::new(now(), config.node(), cluster, rand::random());
+        let node = Node::new(now(), config.node(directory_key), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
         threads.spawn("node", move |shared| {

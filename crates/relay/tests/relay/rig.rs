@@ -10,7 +10,7 @@ use hawser_protocol::wire::{
     Challenge, DeviceFrame, Federation, Follow, Hello, Message, MessageBody, Notice, Ready, Reason,
     Record, RelayFrame, Request, Subject, notice::Kind, record, request,
 };
-use hawser_protocol::{Authority, DeviceId, GroupId, Identity, Terms, VERSION};
+use hawser_protocol::{AccountId, Authority, DeviceId, GroupId, Identity, Terms};
 use hawser_relay::Now;
 use hawser_relay::gateway::{Gateway, Lane, Limits, Settings};
 use hawser_relay::link::{
@@ -70,7 +70,7 @@ impl Rig {
     pub(crate) fn identity(&mut self) -> Identity {
         let federation =
             Federation { authority_key: self.authority.public_key(), ..Default::default() };
-        let terms = Terms { person: "ana".into(), enrol_by_ms: 0, valid_until_ms: 86_400_000 };
+        let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", 0);
         let invitation = self.authority.invite(federation, terms, &mut self.rng).unwrap();
         Identity::enrol(&invitation, SigningKey::from_seed(&self.rng.random())).unwrap()
     }
@@ -262,6 +262,5 @@ impl Rig {
 }
 
 pub(crate) fn hello(who: &Identity, challenge: &Challenge) -> Hello {
-    let (certificate, proof) = (who.encoded().clone(), who.prove(challenge));
-    Hello { version: VERSION, certificate, proof, cursors: Vec::new(), credit: PLENTY, relays: 0 }
+    Hello { credit: PLENTY, ..who.hello(challenge) }
 }

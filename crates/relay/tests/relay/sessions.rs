@@ -114,9 +114,7 @@ fn silent_connections_are_told_why_and_then_given_up() {
     assert_eq!(rig.wait(Duration::from_secs(50)), [stranger]);
     assert_unharmed(&mut rig, lively);
     assert_eq!(rig.wait(Duration::from_secs(50)), [idle]);
-    rig.gateway.handle_update(rig.now, Update::Time(rig.now.wall_ms + 86_400_000));
-    assert_eq!(rig.wait(Duration::from_secs(5)), [lively], "its certificate has expired");
-    assert_eq!(rig.gateway.stats().sessions, 0);
+    assert_eq!(rig.gateway.stats().sessions, 1);
 }
 
 #[test]

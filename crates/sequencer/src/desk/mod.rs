@@ -479,7 +479,7 @@ fn are_owned_by(owner: Owner, devices: &[DeviceId], state: &State) -> bool {
 
 /// Whether a member can make another's addition: it may add others, and has had its seat since.
 fn can_add(device: DeviceId, addition: &Addition, group: &Group, tree: &Tree) -> bool {
-    let may_add = |member| group.policy.may_add_others(Certificate::of(member).person());
+    let may_add = |member| group.policy.may_add_others(Certificate::of(member).account());
     device != addition.asker
         && group.seat(device).is_ok_and(|seat| seat.epoch <= addition.epoch)
         && tree.public.member_by_id(device.into()).is_some_and(may_add)

@@ -11,8 +11,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hawser_protocol::DeviceId;
 use hawser_protocol::rules::Change;
+use hawser_protocol::{AccountId, DeviceId};
 
 use crate::origin::Origin;
 use crate::reseats::Reseats;
@@ -44,7 +44,7 @@ struct Author {
 
 pub(crate) struct Recovery {
     /// Each person's latest since the last reseat.
-    reports: BTreeMap<String, Report>,
+    reports: BTreeMap<AccountId, Report>,
     /// The device that has just rejoined, and is to reseat the others.
     due: Option<Origin>,
     /// As the log has them, but with any invitations since.
@@ -59,7 +59,7 @@ impl Recovery {
     }
 
     /// A member says that it could not enter this epoch.
-    pub(crate) fn report(&mut self, origin: Origin, person: String, epoch: u64) {
+    pub(crate) fn report(&mut self, origin: Origin, person: AccountId, epoch: u64) {
         if epoch >= self.reseats.epoch {
             self.reports.insert(person, Report { origin, epoch });
         }
@@ -124,7 +124,7 @@ impl Recovery {
             && (rested || self.reports.len() >= quorum)
             && !led.contains_key(person)
         {
-            led.insert(person.clone(), time_ms + LEADING_MS);
+            led.insert(*person, time_ms + LEADING_MS);
             (self.due, *invited_ms) = (Some(report.origin), Some(time_ms));
         }
     }

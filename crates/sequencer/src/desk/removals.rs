@@ -181,12 +181,12 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
     }
     let person = |id| {
         let behind = || Reason::Unavailable.because("the leader's directory is behind");
-        state.device(id).map(|device| device.parsed().grant.person).ok_or_else(behind)
+        state.person(id).ok_or_else(behind)
     };
     let asker = person(removal.asker)?;
     // A member that joined late cannot tell which targets came after the request, and checks all.
     for target in removal.targets.iter().filter(|device| group.seat(**device).is_ok()) {
-        if !group.policy.may_remove(&asker, &person(*target)?) {
+        if !group.policy.may_remove(asker, person(*target)?) {
             return Err(Reason::Forbidden.because("only admins may remove other people"));
         }
     }

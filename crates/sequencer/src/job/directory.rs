@@ -1,66 +1,117 @@
-//! Checking the signatures on what devices put in the directory.
+//! Checking the signatures on what is put in the directory.
 
-use bytes::Bytes;
 use hawser_mls::KeyPackage;
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Certificate, Claim, Reason, Revocation, Stock};
-use hawser_protocol::{Denial, DeviceId, Trust};
+use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::wire::{Certificate, Claim, Grant, ListEntry, Message, Reason, Stock};
+use hawser_protocol::{AccountId, BadCredential, Denial, DeviceId, DirectoryKey, Trust, handle};
+
+use crate::entry::Action;
+
+/// What the directory's checks need of the federation.
+#[derive(Debug, Clone)]
+pub struct DirectoryKeys {
+    /// The authority, to which every certificate must lead.
+    pub trust: Trust,
+    /// This node's key, for countersigning revocations.
+    pub key: DirectoryKey,
+}
+
+impl From<&hawser_protocol::Authority> for DirectoryKeys {
+    /// For tests and simulations, in which every node may have the same key.
+    fn from(authority: &hawser_protocol::Authority) -> Self {
+        let key = authority.endorse(hawser_mls::SigningKey::from_seed(&[1; 32]));
+        Self { trust: authority.trust(), key }
+    }
+}
 
 /// A request that changes the directory.
 #[derive(Clone)]
 pub(crate) enum DeviceRequest {
-    /// An encoded certificate.
-    Enrol(Bytes),
+    /// An event for a device list.
+    List(Box<ListRequest>),
     /// With the certificate that the device enrolled with.
-    Stock(Stock, Bytes),
+    Stock(Stock, Box<Certificate>),
     Claim(Claim),
-    /// With the certificate of the device that it names, if that has enrolled.
-    Revoke(Revocation, Option<Bytes>),
-    /// A revocation of a device that the leader does not know, to be checked after a barrier.
-    Trace(Revocation),
+}
+
+#[derive(Clone)]
+pub(crate) struct ListRequest {
+    pub(crate) event: Event,
+    /// For a Hello: how much of its list the device has.
+    pub(crate) known: u64,
+    /// Filled in by the check.
+    pub(crate) account: AccountId,
+    entry: ListEntry,
+    skeleton: String,
 }
 
 impl DeviceRequest {
+    pub(crate) fn list(event: Event, known: u64) -> Self {
+        let (account, entry, skeleton) = Default::default();
+        Self::List(Box::new(ListRequest { event, known, account, entry, skeleton }))
+    }
+
     pub(super) fn check(
-        &self,
-        trust: &Trust,
+        &mut self,
+        keys: &DirectoryKeys,
         device: DeviceId,
         time_ms: u64,
     ) -> Result<(), Denial> {
         match self {
-            Self::Enrol(encoded) => {
-                let certificate = trust.verify(encoded.clone())?;
-                certificate.check_enrollable_at(time_ms)?;
-                if certificate.device() != device {
-                    return Err(Reason::BadCredential.because("it is another device's certificate"));
-                }
-            }
+            Self::List(request) => request.check(keys, device)?,
             Self::Stock(stock, certificate) => {
                 let last_resort = Some(&stock.last_resort).filter(|package| !package.is_empty());
                 for package in stock.one_time.iter().chain(last_resort) {
                     let package = KeyPackage::from_bytes(package)?;
-                    package.validate(unix_time(time_ms), trust)?;
-                    if package.leaf_node.credential() != certificate {
+                    package.validate(unix_time(time_ms), &keys.trust)?;
+                    if Certificate::in_leaf(&package.leaf_node) != **certificate {
                         return Err(Reason::BadCredential.because("it is another's key package"));
                     }
                 }
             }
-            Self::Revoke(revocation, target) => {
-                let target = target.clone().map(Certificate::parse).transpose()?;
-                trust.verify_revocation(revocation, target.as_ref().map(Certificate::person))?;
-            }
-            Self::Claim(_) | Self::Trace(_) => {}
+            Self::Claim(_) => {}
         }
         Ok(())
     }
+}
 
-    /// The device whose signature this rests on, which must not have been revoked itself.
-    pub(crate) fn backer(&self) -> Option<DeviceId> {
-        let backer = match self {
-            Self::Enrol(encoded) => Certificate::parse(encoded.clone()).ok()?.sponsor(),
-            Self::Revoke(revocation, _) => Certificate::parse(revocation.revoker.clone()).ok(),
-            Self::Stock(..) | Self::Claim(_) | Self::Trace(_) => None,
-        };
-        backer.map(|certificate| certificate.device())
+impl ListRequest {
+    fn check(&mut self, keys: &DirectoryKeys, sender: DeviceId) -> Result<(), Denial> {
+        keys.trust.verify_event(&self.event)?;
+        self.entry.event = Some(self.event.clone());
+        match self.event.clone() {
+            Event::Invited(grant) => self.take_grant(&grant),
+            Event::Enrolled(enrolment) => {
+                let certificate = Certificate::parse(enrolment.certificate)?;
+                if certificate.device() != sender {
+                    return Err(Reason::BadCredential.because("it is another device's certificate"));
+                }
+                self.take_grant(&certificate.grant)
+            }
+            Event::Amended(amendment) => {
+                self.account = amendment.account;
+                self.entry.countersignature =
+                    amendment.needs_countersignature().then(|| keys.key.countersign(&amendment));
+                Ok(())
+            }
+            Event::Expired(_) => Err(Reason::Invalid.because("only a leader logs an expiry")),
+        }
+    }
+
+    /// An account outside its handle's partition would escape the test for look-alikes.
+    fn take_grant(&mut self, grant: &Grant) -> Result<(), Denial> {
+        handle::check(&grant.handle)?;
+        (self.account, self.skeleton) = (grant.account, handle::skeleton(&grant.handle));
+        match grant.account.partition() == handle::partition(&self.skeleton) {
+            true => Ok(()),
+            false => Err(BadCredential::Malformed.into()),
+        }
+    }
+
+    /// The entry for the log, once the request has been checked.
+    pub(crate) fn action(&self) -> Action {
+        let (entry, skeleton) = (self.entry.encode_to_vec().into(), self.skeleton.clone());
+        Action::List { account: self.account, entry, skeleton }
     }
 }

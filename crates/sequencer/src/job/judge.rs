@@ -5,7 +5,7 @@ use foldhash::HashSet;
 use hawser_mls::{Extension, GroupInfo, KeyPackage, Member, PublicGroup, ValidatedCommit, Welcome};
 use hawser_protocol::limits::{GROUP_INFO_BYTES, TREE_BYTES};
 use hawser_protocol::rules::{Change, Judged, judge_commit, judge_group};
-use hawser_protocol::wire::{Commit, Create, Policy, Reason};
+use hawser_protocol::wire::{Certificate, Commit, Create, Policy, Reason};
 use hawser_protocol::{About, Denial, DeviceId, Trust};
 
 use super::bounds;
@@ -13,7 +13,6 @@ use crate::format;
 use crate::grant::Grant;
 use crate::history::Welcomes;
 use crate::origin::Origin;
-use crate::room;
 
 /// A commit that may be the next.
 pub(crate) struct Offer {
@@ -32,7 +31,7 @@ pub(crate) struct Verdict {
     pub(crate) public: PublicGroup,
     pub(crate) change: Change,
     /// Those of the added devices.
-    pub(crate) certificates: Vec<(DeviceId, Bytes)>,
+    pub(crate) certificates: Vec<(DeviceId, Certificate)>,
     pub(crate) welcomes: Option<Bytes>,
     pub(crate) exported: Option<Bytes>,
 }
@@ -42,7 +41,7 @@ pub(crate) struct Founded {
     pub(crate) public: PublicGroup,
     pub(crate) group_info: Bytes,
     pub(crate) policy: Policy,
-    pub(crate) certificates: Vec<(DeviceId, Bytes)>,
+    pub(crate) certificates: Vec<(DeviceId, Certificate)>,
     pub(crate) exported: Bytes,
 }
 
@@ -61,9 +60,6 @@ pub(super) fn commit(
     bounds::check_commit(encoded, proposals, &commit)?;
     let public = commit.next().clone();
     bounds::check_context(&public)?;
-    if !change.added.is_empty() {
-        check_room(&public)?;
-    }
     public.verify_group_info(&rejoinable(group_info)?)?;
     // Members that are reseated find their Welcome in the record itself.
     let welcomes = welcomes(&commit, welcome)?.filter(|_| change.reseated.is_empty());
@@ -102,11 +98,10 @@ pub(super) fn creation(
 ) -> Result<Founded, Denial> {
     let info = rejoinable(&create.group_info)?;
     if create.tree.len() > TREE_BYTES {
-        return Err(too_large());
+        return Err(Reason::TooLarge.because(format!("a tree may have {TREE_BYTES} bytes")));
     }
     let public = PublicGroup::new(&info, Some(&create.tree), trust)?;
     let (id, policy) = judge_group(&public)?;
-    check_room(&public)?;
     bounds::check_context(&public)?;
     if id != create.group || public.verify_group_info(&info)?.id() != creator.into() {
         return Err(
@@ -119,14 +114,6 @@ pub(super) fn creation(
     }
     let (certificates, exported) = (certificates(public.members()), public.to_checkpoint().into());
     Ok(Founded { public, group_info: create.group_info, policy, certificates, exported })
-}
-
-fn check_room(group: &PublicGroup) -> Result<(), Denial> {
-    if room::fits(group) { Ok(()) } else { Err(too_large()) }
-}
-
-fn too_large() -> Denial {
-    Reason::TooLarge.because(format!("a tree may have {TREE_BYTES} bytes"))
 }
 
 pub(super) fn rejoinable(group_info: &[u8]) -> Result<GroupInfo, Denial> {
@@ -158,8 +145,6 @@ fn welcomes(commit: &ValidatedCommit, welcome: &Bytes) -> Result<Option<Bytes>, 
     Ok(Some(format::encode(&Welcomes { welcome: welcome.clone(), invitees: invitees.collect() })))
 }
 
-fn certificates<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<(DeviceId, Bytes)> {
-    members
-        .map(|member| (member.id().into(), Bytes::copy_from_slice(member.credential())))
-        .collect()
+fn certificates<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<(DeviceId, Certificate)> {
+    members.map(|member| (member.id().into(), Certificate::of(member))).collect()
 }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Create, Message, Notice};
-use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
 
-pub(crate) use self::directory::DeviceRequest;
+pub use self::directory::DirectoryKeys;
+pub(crate) use self::directory::{DeviceRequest, ListRequest};
 pub(crate) use self::judge::{Founded, Offer, Verdict};
 pub(crate) use self::proposals::Proposals;
 pub(crate) use self::replay::Base;
@@ -23,13 +24,13 @@ use crate::trees::Tree;
 
 /// Work for any thread.
 pub struct Job {
-    trust: Trust,
+    keys: Arc<DirectoryKeys>,
     work: Box<Work>,
     debt: Debt,
 }
 
 /// The person who asked for a job, if one did, and the size of its input.
-pub(crate) type Debt = Option<(String, usize)>;
+pub(crate) type Debt = Option<(AccountId, usize)>;
 
 /// What a [`Job`] found, for [`Sequencer::handle_done`](crate::Sequencer::handle_done).
 pub struct Done(pub(crate) Outcome, pub(crate) Debt);
@@ -115,8 +116,8 @@ impl Work {
 }
 
 impl Job {
-    pub(crate) fn new(trust: Trust, work: Work, debt: Debt) -> Self {
-        Self { trust, work: Box::new(work), debt }
+    pub(crate) fn new(keys: Arc<DirectoryKeys>, work: Work, debt: Debt) -> Self {
+        Self { keys, work: Box::new(work), debt }
     }
 
     /// Whether a group's next epoch may be waiting for this, so that it should go first.
@@ -134,24 +135,24 @@ impl Job {
         let refusal =
             |to, about: About, denial| Outcome::Notice(to, Box::new(about.refuse(denial)));
         let outcome = match *self.work {
-            Work::Check { origin, about, request, time_ms } => {
-                match request.check(&self.trust, origin.device, time_ms) {
+            Work::Check { origin, about, mut request, time_ms } => {
+                match request.check(&self.keys, origin.device, time_ms) {
                     Ok(()) => Outcome::Checked { origin, about, request },
                     Err(denial) => refusal(origin, about, denial),
                 }
             }
             Work::Found(origin, about, create) => {
-                match judge::creation(&self.trust, origin.device, create) {
+                match judge::creation(&self.keys.trust, origin.device, create) {
                     Ok(founded) => Outcome::Founded(origin, about, Box::new(founded)),
                     Err(denial) => refusal(origin, about, denial),
                 }
             }
             Work::Judge(mut offer, tree) => {
-                let verdict = judge::commit(&self.trust, &tree.public, &mut offer);
+                let verdict = judge::commit(&self.keys.trust, &tree.public, &mut offer);
                 Outcome::Judged(offer, verdict.map(Box::new))
             }
             Work::Proposals(proposals, tree) => {
-                let verdict = proposals::check(&self.trust, &tree.public, &proposals);
+                let verdict = proposals::check(&self.keys.trust, &tree.public, &proposals);
                 Outcome::Proposals(proposals, verdict)
             }
             Work::Replay { group, epoch, base, commits } => {

@@ -29,10 +29,10 @@ impl CredentialCheck for Logged {
     fn identify(
         &self,
         credential: &[u8],
-        _: &SignaturePublicKey,
+        key: &SignaturePublicKey,
         _: Option<UnixTime>,
     ) -> Option<MemberId> {
-        Some(Certificate::decode(credential).ok()?.device().into())
+        Some(Certificate::from_credential(credential, key.as_bytes()).ok()?.device().into())
     }
 }
 

@@ -17,7 +17,7 @@ impl Sequencer {
     pub(super) fn adopt_additions(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
         let now = self.now;
         let (desk, state) = self.desk_and_state(group)?;
-        desk.additions.drop_revoked(|device| state.revocation(device).is_some());
+        desk.additions.drop_revoked(|device| state.has_ended(device));
         for addition in desk.abandoned_additions(now.instant) {
             let Addition { asker, device, claim, .. } = addition;
             if judge_addition(&tree.public, &addition).is_err() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::limits::{COMMIT_BYTES, PERSON_SEATS};
+use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{
     Commit, CommitBody, Create, CreationBody, Message, Reason, Record, record::Body,
 };
@@ -17,7 +18,7 @@ use crate::grant::{ForeignAdd, Grant};
 use crate::history::Start;
 use crate::job::{Founded, Offer, Verdict, Work};
 use crate::origin::Origin;
-use crate::state::Group;
+use crate::state::{Group, State};
 use crate::trees::Tree;
 
 const CHECKPOINTED_COMMIT_BYTES: usize = 1 << 20;
@@ -95,8 +96,9 @@ impl Sequencer {
             return Err(Reason::Expired.because("a key package or certificate has just expired"));
         }
         self.check_enrolled(&certificates)?;
-        let desk = self.desk(group)?;
+        let (desk, state) = self.desk_and_state(group)?;
         desk.check(&change, &grant)?;
+        check_authority(&change, &grant, &desk.tip, state)?;
 
         let start = Start { record: desk.tip.next_record, time_ms, group_info: group_info.clone() };
         let transition = Transition {
@@ -155,7 +157,8 @@ impl Sequencer {
             self.check_supplied_tree(origin, about, create);
         } else if self.is_new(create.group, origin.device)? {
             let person = self.state.person(origin.device).unwrap_or_default();
-            let seats = self.state.devices_of(&person).map(|id| self.state.spans(id).count());
+            let account = self.state.account(person);
+            let seats = account.devices().iter().map(|it| self.state.spans(it.id).count());
             if seats.sum::<usize>() >= PERSON_SEATS {
                 return Err(Reason::TooLarge.because("this person is in too many groups"));
             }
@@ -217,4 +220,29 @@ impl Sequencer {
             false => Err(Reason::GroupExists.because("another group has this id")),
         }
     }
+}
+
+/// Holds every use of a device's authority in a commit against the device lists. Members have only
+/// signatures to go by, which a device can still make after it has ended.
+fn check_authority(
+    change: &Change,
+    grant: &Grant,
+    tip: &Group,
+    state: &State,
+) -> Result<(), Denial> {
+    let signers = change.served.iter().filter(|it| change.reseated.binary_search(it).is_err());
+    for device in signers.filter(|device| state.has_ended(**device)) {
+        state.active(*device)?;
+    }
+    // The leader checked these removals when it took them, and they stand whatever came after.
+    let is_due = |device: &DeviceId| tip.is_departing(*device) || grant.remove.contains(device);
+    if change.expired.iter().any(|device| !is_due(device) && !state.has_ended(*device)) {
+        return Err(Reason::Forbidden.because("a device that is said to have expired is valid"));
+    }
+    for (device, asker) in &change.askers {
+        if !is_due(device) {
+            state.vouched(*asker)?;
+        }
+    }
+    Ok(())
 }

@@ -1,4 +1,4 @@
-//! The directory: enrolment, key packages and revocation.
+//! The directory: enrolment, changes to accounts, and key packages.
 //!
 //! These need no gate. The log's order decides each one as it is applied, and the leader then
 //! answers from the state. It never refuses a device as unknown or unstocked before that, as it may
@@ -6,51 +6,70 @@
 
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
-use hawser_protocol::limits::{KEY_PACKAGE_BYTES, PERSON_DEVICES, STOCK_PACKAGES};
-use hawser_protocol::wire::{Claim, Claimed, Ready, Reason, Revocation, Revoked, Stock};
+use hawser_protocol::limits::{KEY_PACKAGE_BYTES, STOCK_PACKAGES};
+use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::wire::{
+    Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Revoked,
+    Stock,
+};
 use hawser_protocol::{About, Denial, DeviceId};
 
 use super::Sequencer;
+use super::lookups::list_from;
 use crate::entry::Action;
 use crate::history::Stream;
-use crate::job::{DeviceRequest, Work};
+use crate::job::{DeviceRequest, ListRequest, Work};
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
-use crate::state::Device;
+use crate::state::{Appended, Device};
+
+/// How many of a shard's devices are expired in one round of upkeep.
+const EXPIRIES: usize = 64;
 
 impl Sequencer {
-    /// The answer to a Hello from a device that has proved that it holds this certificate's key.
+    /// The answer to a Hello from a device that has proved that it holds its certificate's key.
     /// `None` if this node does not know the device: send the Hello to its shard's leader.
-    pub fn greet(
-        &self,
-        now: Now,
-        device: DeviceId,
-        certificate: &[u8],
-    ) -> Option<Result<Ready, Denial>> {
-        let known = self.state.device(device).is_some() || self.state.revocation(device).is_some();
-        known.then(|| {
-            let device = self.state.active(device)?;
-            if device.certificate != certificate {
-                return Err(
-                    Reason::InvitationUsed.because("another device has used this invitation")
-                );
+    pub fn greet(&self, now: Now, id: DeviceId, hello: &Hello) -> Option<Result<Ready, Denial>> {
+        self.state.device(id)?;
+        Some(self.state.active(id).and_then(|device| {
+            let directory = self.state.directory(device.account);
+            if directory.certificate(device) != hello.certificate {
+                return Err(Reason::BadCredential.because("this key has another certificate"));
             }
-            device.parsed().check_valid_at(now.wall_ms)?;
-            Ok(Ready { time_ms: now.wall_ms, shelf: device.shelf(now.wall_ms) })
-        })
+            // The last entry that the device has is repeated, so that it can compare the two lists.
+            let entries = directory.entries(device.account);
+            let from = hello.list_length.min(entries.len() as u64).saturating_sub(1);
+            let list = list_from(device.account, entries, from);
+            Ok(Ready { time_ms: now.wall_ms, shelf: device.shelf(now.wall_ms), list })
+        }))
     }
 
     pub(super) fn enrol(
         &mut self,
         origin: Origin,
         about: About,
-        certificate: Bytes,
+        hello: Hello,
     ) -> Result<(), Denial> {
-        match self.greet(self.now, origin.device, &certificate) {
+        match self.greet(self.now, origin.device, &hello) {
             Some(answer) => self.notify(origin, answer?),
-            None => self.check(origin, about, DeviceRequest::Enrol(certificate)),
+            None => {
+                let Hello { certificate, link, list_length, .. } = hello;
+                let event = Event::Enrolled(Enrolment { certificate, link });
+                self.check(origin, about, DeviceRequest::list(event, list_length));
+            }
         }
+        Ok(())
+    }
+
+    /// Takes an Amendment or a Grant. Its signer's authority counts, and its sender's does not.
+    pub(super) fn amend(
+        &mut self,
+        origin: Origin,
+        about: About,
+        event: Event,
+    ) -> Result<(), Denial> {
+        self.check(origin, about, DeviceRequest::list(event, 0));
         Ok(())
     }
 
@@ -64,27 +83,9 @@ impl Sequencer {
         if stock.one_time.len() > STOCK_PACKAGES || largest > Some(KEY_PACKAGE_BYTES) {
             return Err(Reason::TooLarge.because("too many key packages, or too large a one"));
         }
-        let certificate = self.state.vouched(origin.device)?.certificate.clone();
-        self.check(origin, about, DeviceRequest::Stock(stock, certificate));
+        let certificate = self.state.certificate(self.state.vouched(origin.device)?);
+        self.check(origin, about, DeviceRequest::Stock(stock, certificate.into()));
         Ok(())
-    }
-
-    pub(super) fn revoke(
-        &mut self,
-        origin: Origin,
-        about: About,
-        revocation: Revocation,
-    ) -> Result<(), Denial> {
-        if self.state.device(revocation.device).is_none() {
-            return self.log(origin, about, DeviceRequest::Trace(revocation));
-        }
-        self.check_revocation(origin, about, revocation);
-        Ok(())
-    }
-
-    fn check_revocation(&mut self, origin: Origin, about: About, revocation: Revocation) {
-        let target = self.state.device(revocation.device).map(|device| device.certificate.clone());
-        self.check(origin, about, DeviceRequest::Revoke(revocation, target));
     }
 
     pub(super) fn claim(
@@ -96,14 +97,36 @@ impl Sequencer {
         self.log(origin, about, DeviceRequest::Claim(claim))
     }
 
-    /// Checks that these are the certificates that their devices enrolled with.
-    pub(super) fn check_enrolled(&self, certificates: &[(DeviceId, Bytes)]) -> Result<(), Denial> {
-        for (id, certificate) in certificates {
-            if self.state.vouched(*id)?.certificate != certificate {
+    /// Checks that these devices are valid, and enrolled with these certificates.
+    pub(super) fn check_enrolled(&self, devices: &[(DeviceId, Certificate)]) -> Result<(), Denial> {
+        for (id, certificate) in devices {
+            if self.state.certificate(self.state.vouched(*id)?) != *certificate {
                 return Err(Reason::BadCredential.because(format!("{id} has another certificate")));
             }
         }
         Ok(())
+    }
+
+    /// Logs the expiry of some of a shard's devices whose terms are over.
+    pub(super) fn expire_devices(&mut self, shard: ShardId) {
+        let overdue = self.state.shard(shard).directory.overdue(self.log_time_ms(shard));
+        for device in Vec::from_iter(overdue.take(EXPIRIES)) {
+            let Some(account) = self.state.person(device) else { continue };
+            let entry = ListEntry { event: Some(Event::Expired(device)), ..ListEntry::default() };
+            let (entry, skeleton) = (entry.encode_to_vec().into(), String::new());
+            self.propose(shard, Action::List { account, entry, skeleton });
+        }
+    }
+
+    /// Tells an account's devices of a new entry in its list, and shuts out those that it ended.
+    pub(super) fn listed(&mut self, Appended { news, audience, ended }: Appended) {
+        for to in audience {
+            self.out.push_back(Output::Push { to, notice: Box::new(news.clone().into()) });
+        }
+        for device in ended {
+            self.out.push_back(Output::Revoked(device));
+            self.expel(device);
+        }
     }
 
     fn check(&mut self, origin: Origin, about: About, request: DeviceRequest) {
@@ -118,61 +141,83 @@ impl Sequencer {
     }
 
     fn log(&mut self, origin: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
-        if let Some(backer) = request.backer() {
-            let person = self.owner(backer)?;
-            let enrolling = matches!(request, DeviceRequest::Enrol(_));
-            if enrolling && self.state.devices_of(&person).count() >= PERSON_DEVICES {
-                let detail = format!("after {PERSON_DEVICES} devices, ask for an invitation");
-                return Err(Reason::TooLarge.because(detail));
+        let layout = self.state.layout;
+        let (shard, action) = match request.clone() {
+            DeviceRequest::List(request) => {
+                self.check_not_spent(&request)?;
+                (layout.account_shard(request.account), request.action())
             }
-        }
-        let (device, action) = match request.clone() {
-            DeviceRequest::Enrol(certificate) => (origin.device, Action::Enrol(certificate)),
             DeviceRequest::Stock(Stock { batch, one_time, last_resort }, _) => {
                 let (device, expires_ms) = (origin.device, first_expiry_ms(&one_time));
-                (device, Action::Stock { device, batch, one_time, last_resort, expires_ms })
+                let action = Action::Stock { device, batch, one_time, last_resort, expires_ms };
+                (layout.device_shard(device), action)
             }
             DeviceRequest::Claim(Claim { id, device }) => {
-                let person = self.owner(origin.device)?;
-                (device, Action::Claim { device, claimer: origin.device, person, id })
+                let (claimer, person) = (origin.device, self.owner(origin.device)?);
+                (layout.device_shard(device), Action::Claim { device, claimer, person, id })
             }
-            DeviceRequest::Revoke(revocation, _) => (revocation.device, Action::Revoke(revocation)),
-            DeviceRequest::Trace(revocation) => (revocation.device, Action::Barrier),
         };
-        let shard = self.state.layout.device_shard(device);
         self.propose(shard, action);
         let reign = self.reign(shard)?;
         reign.unanswered.push_back((reign.proposed, origin, about, request));
         Ok(())
     }
 
+    /// Keeps spent and revoked credentials out of the log. No later entry can undo these two
+    /// refusals, so even a deposed leader is right to make them.
+    fn check_not_spent(&self, request: &ListRequest) -> Result<(), Denial> {
+        let entry = ListEntry { event: Some(request.event.clone()), ..ListEntry::default() };
+        match self.state.account(request.account).append(entry, self.now.wall_ms) {
+            Err(denial) if matches!(denial.reason, Reason::InvitationUsed | Reason::Revoked) => {
+                Err(denial)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Counts an applied entry, and answers the request that it came from, if one is waiting.
-    pub(super) fn answer_applied(&mut self, shard: ShardId) {
+    /// `refusal` is why a device list did not take the entry, if one did not.
+    pub(super) fn answer_applied(&mut self, shard: ShardId, refusal: Option<Denial>) {
         let Some(reign) = &mut self.reigns[usize::from(shard)] else { return };
         reign.applied += 1;
         let applied = reign.applied;
         if let Some((_, origin, about, request)) = reign.unanswered.pop_front_if(|u| u.0 == applied)
-            && let Err(denial) = self.answer(origin, about, request)
+            && let Some(denial) = refusal.or_else(|| self.answer(origin, about, request).err())
         {
             self.refuse(origin, about, denial);
         }
     }
 
-    fn answer(&mut self, to: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
-        match request {
-            DeviceRequest::Enrol(certificate) => {
-                if let Some(answer) = self.greet(self.now, to.device, &certificate) {
+    fn answer_listed(&mut self, to: Origin, request: ListRequest) -> Result<(), Denial> {
+        match request.event {
+            Event::Enrolled(Enrolment { certificate, .. }) => {
+                let hello = Hello { certificate, list_length: request.known, ..Hello::default() };
+                if let Some(answer) = self.greet(self.now, to.device, &hello) {
                     self.notify(to, answer?);
                 }
             }
+            Event::Amended(amendment) => match amendment.revoked() {
+                Some(device) => {
+                    self.revoking.retain(|(old, of)| (old.device, *of) != (to.device, device));
+                    self.revoking.push((to, device));
+                }
+                None => {
+                    let entries = self.state.directory(request.account).entries(request.account);
+                    let from = amendment.seen.length.saturating_sub(1);
+                    self.notify(to, list_from(request.account, entries, from));
+                }
+            },
+            Event::Invited(_) | Event::Expired(_) => {}
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, to: Origin, about: About, request: DeviceRequest) -> Result<(), Denial> {
+        match request {
+            DeviceRequest::List(request) => self.answer_listed(to, *request)?,
             DeviceRequest::Stock(..) => {
                 self.notify(to, self.state.active(to.device)?.shelf(self.now.wall_ms));
             }
-            DeviceRequest::Revoke(Revocation { device, .. }, _) => {
-                self.revoking.retain(|(old, of)| (old.device, *of) != (to.device, device));
-                self.revoking.push((to, device));
-            }
-            DeviceRequest::Trace(revocation) => self.check_revocation(to, about, revocation),
             DeviceRequest::Claim(Claim { id, device }) => {
                 let claimed = self.state.active(device)?.claimed(to.device, id, self.now.wall_ms);
                 let Some(number) = claimed else {
@@ -190,7 +235,7 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Answers each Revocation whose device's groups have all halted. They are in other shards,
+    /// Answers each revocation whose device's groups have all halted. They are in other shards,
     /// whose leaders hear of it only when this one does.
     pub(super) fn answer_revokers(&mut self) {
         while let Some(place) = self.revoking.iter().position(|it| self.state.is_shut_out(it.1)) {

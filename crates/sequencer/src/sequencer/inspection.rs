@@ -1,11 +1,16 @@
-//! What an operator may see of groups and devices. All of it is public to the relay anyway.
+//! What an operator may see of groups and accounts. All of it is public to the relay anyway.
 
-use hawser_protocol::wire::{Certificate, Lookup};
-use hawser_protocol::{DeviceId, GroupId};
+use std::collections::BTreeSet;
+
+use hawser_protocol::{
+    Account, AccountId, DeviceId, Ending, GroupId, InvitationState, ListedDevice, ListedInvitation,
+    handle,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
 use super::loading::Errand;
+use super::lookups::accounts_from;
 use crate::layout::ShardId;
 use crate::origin::Now;
 
@@ -42,13 +47,70 @@ pub struct TreeReport {
 pub struct DeviceReport {
     /// Which.
     pub device: DeviceId,
-    /// Whose it is, if it ever enrolled.
-    pub person: Option<String>,
-    /// Whether its revocation is saved.
-    pub revoked: bool,
-    /// The groups in which it still has a seat.
+    /// Whose it is.
+    pub account: AccountId,
+    /// That account's handle.
+    pub handle: String,
+    /// The device that linked it, unless the authority invited it.
+    pub sponsor: Option<DeviceId>,
+    /// When it enrolled.
+    pub enrolled_ms: u64,
+    /// When it expires, unless it renews.
+    pub valid_until_ms: u64,
+    /// How it ended, if it has.
+    pub ended: Option<Ending>,
+    /// The groups of which it is still a member.
     pub groups: Vec<GroupId>,
+    /// Whether it has ended, and each of those has stopped taking messages that it could read.
+    pub is_shut_out: bool,
 }
+
+/// An account, as the directory has it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountReport {
+    /// Which.
+    pub account: AccountId,
+    /// Its unique name.
+    pub handle: String,
+    /// The name that its owner has chosen, or nothing.
+    pub display_name: String,
+    /// Whether the authority has closed it.
+    pub is_closed: bool,
+    /// Every device that has ever enrolled in it.
+    pub devices: Vec<DeviceReport>,
+    /// The invitations that the authority has registered.
+    pub invitations: Vec<InvitationReport>,
+}
+
+/// An invitation of the authority's.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InvitationReport {
+    /// Its grant key.
+    pub key: Vec<u8>,
+    /// It must be used by this time.
+    pub enrol_by_ms: u64,
+    /// What has become of it.
+    pub state: InvitationState,
+}
+
+/// Which accounts to describe. A list is given a page at a time, and ends with an empty one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountQuery {
+    /// The one with this id.
+    Id(AccountId),
+    /// The one with this device.
+    Device(DeviceId),
+    /// The one whose handle is this, or looks like it.
+    Handle(String),
+    /// Those whose handles come after this one, or all.
+    After(Option<String>),
+    /// Those that have lately had an open invitation, and whose ids come after this one.
+    InvitingAfter(Option<AccountId>),
+}
+
+/// How many accounts are described at once.
+const PAGE: usize = 200;
 
 impl Sequencer {
     /// Whether this node leads the group, and waits for a commit that removes somebody from it.
@@ -78,21 +140,59 @@ impl Sequencer {
         })
     }
 
-    /// Describes a device, whether or not it has enrolled.
-    pub fn inspect_device(&self, device: DeviceId) -> DeviceReport {
-        let seats = self.seats(device).into_iter().filter(|seat| seat.last_record.is_none());
-        DeviceReport {
-            device,
-            person: self.state.device(device).map(|it| it.parsed().grant.person),
-            revoked: self.state.revocation(device).is_some(),
-            groups: seats.map(|seat| seat.group).collect(),
-        }
+    /// Describes accounts.
+    pub fn inspect_accounts(&mut self, now: Now, query: &AccountQuery) -> Vec<AccountReport> {
+        self.now = now;
+        let state = &self.state;
+        let ids: Vec<AccountId> = match query {
+            AccountQuery::Id(id) => vec![*id],
+            AccountQuery::Device(device) => state.person(*device).into_iter().collect(),
+            AccountQuery::Handle(name) => {
+                let skeleton = handle::skeleton(name);
+                let next = accounts_from(state, &skeleton, 1).into_iter();
+                next.filter(|(other, _)| *other == skeleton).map(|(_, id)| id).collect()
+            }
+            AccountQuery::After(name) => {
+                // No skeleton has a NUL, so this is the least that is greater.
+                let from = name.as_ref().map_or(String::new(), |it| handle::skeleton(it) + "\0");
+                accounts_from(state, &from, PAGE).into_iter().map(|(_, id)| id).collect()
+            }
+            AccountQuery::InvitingAfter(last) => {
+                let each = state.directories().flat_map(|directory| {
+                    let ids = directory.inviting_from(last.unwrap_or_default());
+                    ids.filter(|id| Some(*id) != *last).take(PAGE)
+                });
+                BTreeSet::from_iter(each).into_iter().take(PAGE).collect()
+            }
+        };
+        let accounts = ids.into_iter().map(|id| state.account(id));
+        accounts.filter(|it| !it.entries().is_empty()).map(|it| self.describe(&it)).collect()
     }
 
-    /// Describes a person's devices, leaving out the revoked ones.
-    pub fn inspect_person(&self, person: String) -> Vec<DeviceReport> {
-        let found = self.state.look_up(&Lookup { person, ..Lookup::default() }).certificates;
-        let certificates = found.into_iter().filter_map(|it| Certificate::parse(it).ok());
-        certificates.map(|certificate| self.inspect_device(certificate.device())).collect()
+    fn describe(&self, account: &Account) -> AccountReport {
+        let device = |listed: &ListedDevice| DeviceReport {
+            device: listed.id,
+            account: account.id(),
+            handle: account.handle().into(),
+            sponsor: listed.sponsor,
+            enrolled_ms: listed.enrolled_ms,
+            valid_until_ms: listed.valid_until_ms,
+            ended: listed.ended.map(|(ending, _)| ending),
+            groups: self.state.groups_of(listed.id).collect(),
+            is_shut_out: listed.ended.is_some() && self.state.is_shut_out(listed.id),
+        };
+        let invitation = |(listed, state): (&ListedInvitation, _)| InvitationReport {
+            key: listed.key.to_vec(),
+            enrol_by_ms: listed.enrol_by_ms,
+            state,
+        };
+        AccountReport {
+            account: account.id(),
+            handle: account.handle().into(),
+            display_name: account.display_name().into(),
+            is_closed: account.is_closed(),
+            devices: account.devices().iter().map(device).collect(),
+            invitations: account.invitations(self.now.wall_ms).map(invitation).collect(),
+        }
     }
 }

@@ -6,6 +6,7 @@ mod devices;
 mod entries;
 mod inspection;
 mod loading;
+mod lookups;
 mod lost_trees;
 mod posts;
 mod proposals;
@@ -19,14 +20,18 @@ mod upkeep;
 
 use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
-use hawser_protocol::{About, Denial, DeviceId, GroupId, Trust};
+use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
-pub use self::inspection::{DeviceReport, GroupReport, TreeReport};
+pub use self::inspection::{
+    AccountQuery, AccountReport, DeviceReport, GroupReport, InvitationReport, TreeReport,
+};
 use self::loading::Load;
 pub use self::quota::DAILY_BYTES;
 use self::quota::Quota;
@@ -36,7 +41,7 @@ use crate::continuity::StampKey;
 use crate::desk::Desk;
 use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
-use crate::job::{Done, Job, Outcome, Work};
+use crate::job::{DirectoryKeys, Done, Job, Outcome, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
@@ -68,7 +73,7 @@ pub enum ApplyError {
 /// - after any input, [`poll`](Self::poll) until there is nothing left, and call
 ///   [`handle_timeout`](Self::handle_timeout) at the [`deadline`](Self::deadline).
 pub struct Sequencer {
-    trust: Trust,
+    keys: Arc<DirectoryKeys>,
     state: State,
     trees: Trees,
     loads: HashMap<(GroupId, u64), Load>,
@@ -90,9 +95,9 @@ pub struct Sequencer {
 
 impl Sequencer {
     /// A sequencer with every shard empty.
-    pub fn new(now: Now, layout: Layout, trust: Trust) -> Self {
+    pub fn new(now: Now, layout: Layout, keys: DirectoryKeys) -> Self {
         Self {
-            trust,
+            keys: Arc::new(keys),
             state: State::new(layout),
             trees: Trees::default(),
             loads: HashMap::default(),
@@ -143,11 +148,11 @@ impl Sequencer {
         }
     }
 
-    /// A Revocation is never rationed, or a thief could use up the share of the phone's owner.
+    /// An Amendment is never rationed, or a thief could use up the share of the phone's owner.
     fn is_over_ration(&self, device: DeviceId, request: &Request) -> bool {
         use Kind::{Commit, Create, Enter, Propose, Stock};
         matches!(request.kind, Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Stock(_)))
-            && self.state.person(device).is_some_and(|person| self.rations.is_spent(&person))
+            && self.state.person(device).is_some_and(|person| self.rations.is_spent(person))
     }
 
     /// Someone who is over the quota can still read, leave, remove others and revoke.
@@ -169,16 +174,17 @@ impl Sequencer {
             Some(Kind::Commit(commit)) => self.offer(origin, about, commit),
             Some(Kind::Create(create)) => self.create(origin, about, create),
             Some(Kind::Enter(enter)) => self.enter(origin, about, enter),
-            Some(Kind::Hello(hello)) => self.enrol(origin, about, hello.certificate),
+            Some(Kind::Hello(hello)) => self.enrol(origin, about, hello),
             Some(Kind::Stock(stock)) => self.stock(origin, about, stock),
             Some(Kind::Claim(claim)) => self.claim(origin, about, claim),
-            Some(Kind::Revoke(revocation)) => self.revoke(origin, about, revocation),
+            Some(Kind::Amend(it)) => self.amend(origin, about, Event::Amended(it)),
+            Some(Kind::Register(grant)) => self.amend(origin, about, Event::Invited(grant)),
             Some(Kind::Follow(cursor)) => {
                 self.report_rollback(&cursor);
                 Ok(())
             }
             Some(Kind::Lookup(lookup)) => {
-                self.notify(origin, self.state.look_up(&lookup));
+                self.notify(origin, lookups::look_up(&self.state, &lookup)?);
                 Ok(())
             }
             Some(Kind::Ping(_) | Kind::Credit(_))
@@ -194,7 +200,11 @@ impl Sequencer {
         if let Some(reign) = &mut self.reigns[usize::from(shard)] {
             reign.note_applied(self.state.shard(shard).time_ms, now, self.time_in_doubt);
         }
-        self.answer_applied(shard);
+        let refusal = match &applied {
+            Ok(Applied::Listed(Err(denial))) => Some(denial.clone()),
+            _ => None,
+        };
+        self.answer_applied(shard, refusal);
         match applied.map_err(ApplyError::Skipped)? {
             Applied::Routine => {}
             Applied::Message(sender, sequence) => {
@@ -208,7 +218,8 @@ impl Sequencer {
                 self.epoch_began(group, &added);
             }
             Applied::Checkpoint => self.note_refreshed(shard),
-            Applied::Revoked(device) => self.expel(device),
+            Applied::Listed(Ok(Some(appended))) => self.listed(appended),
+            Applied::Listed(_) => {}
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();
@@ -263,7 +274,7 @@ impl Sequencer {
     /// Takes the result of an [`Output::Job`].
     pub fn handle_done(&mut self, now: Now, done: Done) {
         self.now = now;
-        done.1.iter().for_each(|(person, bytes)| self.rations.repay(person, *bytes));
+        done.1.iter().for_each(|(person, bytes)| self.rations.repay(*person, *bytes));
         match done.0 {
             Outcome::Nothing => {}
             Outcome::Notice(to, notice) => self.notify(to, *notice),
@@ -389,8 +400,8 @@ impl Sequencer {
     fn start(&mut self, work: Work) {
         let debt =
             work.cause().and_then(|(device, bytes)| Some((self.state.person(device)?, bytes)));
-        debt.iter().for_each(|(person, bytes)| self.rations.lend(person, *bytes));
-        self.out.push_back(Output::Job(Job::new(self.trust.clone(), work, debt)));
+        debt.iter().for_each(|(person, bytes)| self.rations.lend(*person, *bytes));
+        self.out.push_back(Output::Job(Job::new(Arc::clone(&self.keys), work, debt)));
     }
 
     /// Has a worker free something large.

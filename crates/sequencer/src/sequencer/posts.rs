@@ -4,7 +4,7 @@ use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
 use hawser_protocol::wire::{
     DatedPost, Message, MessageBody, Post, Reason, Record, Who, record::Body,
 };
-use hawser_protocol::{Denial, DeviceId, GroupId, planted};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, planted};
 
 use super::Sequencer;
 use crate::entry::{Action, Transition};
@@ -14,17 +14,17 @@ use crate::state::stranger;
 
 impl Sequencer {
     /// Whose device this is, if it may post in the group, as far as this node has applied.
-    pub fn poster(&self, device: DeviceId, group: GroupId) -> Result<String, Denial> {
+    pub fn poster(&self, device: DeviceId, group: GroupId) -> Result<AccountId, Denial> {
         let group = self.state.group(group).ok_or_else(stranger)?;
         group.seat(device).ok().filter(|_| !group.is_departing(device)).ok_or_else(stranger)?;
         let person = self.owner(device)?;
         let forbidden = || Reason::Forbidden.because("only admins may post in this group");
-        group.policy.may_post(&person).then_some(person).ok_or_else(forbidden)
+        group.policy.may_post(person).then_some(person).ok_or_else(forbidden)
     }
 
-    /// Whose device this is, if it is enrolled and not revoked.
-    pub fn owner(&self, device: DeviceId) -> Result<String, Denial> {
-        Ok(self.state.vouched(device)?.parsed().grant.person)
+    /// Whose device this is, if it is enrolled and has not ended.
+    pub fn owner(&self, device: DeviceId) -> Result<AccountId, Denial> {
+        Ok(self.state.vouched(device)?.account)
     }
 
     pub(super) fn post_by(&mut self, origin: Origin, dated: DatedPost) -> Result<(), Denial> {
@@ -56,7 +56,7 @@ impl Sequencer {
             self.schedule(group);
         } else if desk.tip.policy.post() == Who::Admins {
             let person = self.owner(sender)?;
-            if !self.desk(group)?.tip.policy.may_post(&person) {
+            if !self.desk(group)?.tip.policy.may_post(person) {
                 return Err(Reason::Forbidden.because("only admins may post in this group"));
             }
         }

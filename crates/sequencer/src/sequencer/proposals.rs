@@ -4,7 +4,7 @@
 //! commit arrives, as when an added device is revoked, is held against the proposal's author.
 
 use hawser_protocol::limits::{DEVICE_PROPOSALS, PROPOSAL_BYTES};
-use hawser_protocol::wire::{Need, Propose, Reason};
+use hawser_protocol::wire::{Certificate, Need, Propose, Reason};
 use hawser_protocol::{About, Denial, planted};
 
 use super::Sequencer;
@@ -87,6 +87,6 @@ impl Sequencer {
             let detail = format!("the key package of {} is about to expire", add.device);
             return Err(Reason::Expired.because(detail));
         }
-        self.check_enrolled(&[(add.device, add.certificate.clone())])
+        self.check_enrolled(&[(add.device, Certificate::clone(&add.certificate))])
     }
 }

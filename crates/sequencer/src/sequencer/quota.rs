@@ -1,10 +1,11 @@
 //! Bounding what one person adds to history.
 //!
-//! Every node applies every shard, so each keeps the whole account by itself: it needs no messages,
+//! Every node applies every shard, so each keeps the whole count by itself: it needs no messages,
 //! and a change of leader forgets nothing. Each snapshot notes the large debts, so a restart
 //! forgives only small ones.
 
 use foldhash::HashMap;
+use hawser_protocol::AccountId;
 
 use crate::state::Debt;
 
@@ -26,7 +27,7 @@ pub(super) fn message_bytes(bytes: usize, sequence: u64) -> usize {
 }
 
 #[derive(Default)]
-struct Account {
+struct Usage {
     /// When the allowance will all have come back.
     rested_ms: u64,
     /// What was stored up to this time came with a snapshot, and is not charged again.
@@ -36,7 +37,7 @@ struct Account {
 /// An allowance comes back steadily, and a day's worth may be used at once.
 pub(super) struct Quota {
     pub(super) daily_bytes: u64,
-    accounts: HashMap<String, Account>,
+    usage: HashMap<AccountId, Usage>,
     /// The time of the latest charge.
     charged_ms: u64,
     /// Nobody is over the limit after this.
@@ -47,15 +48,15 @@ impl Quota {
     pub(super) fn new() -> Self {
         Self {
             daily_bytes: DAILY_BYTES,
-            accounts: HashMap::default(),
+            usage: HashMap::default(),
             charged_ms: 0,
             strict_until_ms: 0,
         }
     }
 
-    pub(super) fn charge(&mut self, person: String, bytes: usize, time_ms: u64) {
+    pub(super) fn charge(&mut self, person: AccountId, bytes: usize, time_ms: u64) {
         self.charged_ms = self.charged_ms.max(time_ms);
-        let Account { rested_ms, inherited_ms } = self.accounts.entry(person).or_default();
+        let Usage { rested_ms, inherited_ms } = self.usage.entry(person).or_default();
         if time_ms <= *inherited_ms {
             return;
         }
@@ -64,14 +65,14 @@ impl Quota {
         self.strict_until_ms = self.strict_until_ms.max(rested_ms.saturating_sub(DAY_MS));
     }
 
-    /// How long a person must wait, if at all. Most of the time, nobody's name is needed.
+    /// How long a person must wait, if at all. Most of the time, nobody's account is needed.
     pub(super) fn wait_ms(
         &self,
-        person: impl FnOnce() -> Option<String>,
+        person: impl FnOnce() -> Option<AccountId>,
         time_ms: u64,
     ) -> Option<u64> {
         let person = (time_ms < self.strict_until_ms).then(person)??;
-        self.accounts
+        self.usage
             .get(&person)?
             .rested_ms
             .checked_sub(time_ms + DAY_MS)
@@ -79,34 +80,34 @@ impl Quota {
     }
 
     /// Whether a person has less than half a day's allowance left.
-    pub(super) fn is_half_spent(&self, person: &str, time_ms: u64) -> bool {
-        self.accounts.get(person).is_some_and(|account| account.rested_ms > time_ms + DAY_MS / 2)
+    pub(super) fn is_half_spent(&self, person: AccountId, time_ms: u64) -> bool {
+        self.usage.get(&person).is_some_and(|used| used.rested_ms > time_ms + DAY_MS / 2)
     }
 
     pub(super) fn forget_rested(&mut self, time_ms: u64) {
-        self.accounts.retain(|_, account| account.rested_ms > time_ms);
+        self.usage.retain(|_, used| used.rested_ms > time_ms);
     }
 
     /// In order of person.
     pub(super) fn large_debts(&self) -> Vec<Debt> {
         let as_of_ms = self.charged_ms;
-        let mut debts: Vec<Debt> = (self.accounts.iter())
-            .filter(|(_, account)| account.rested_ms > as_of_ms.saturating_add(PETTY_MS))
-            .map(|(person, account)| Debt {
-                person: person.clone(),
-                rested_ms: account.rested_ms,
-                as_of_ms: as_of_ms.max(account.inherited_ms),
+        let mut debts: Vec<Debt> = (self.usage.iter())
+            .filter(|(_, used)| used.rested_ms > as_of_ms.saturating_add(PETTY_MS))
+            .map(|(person, used)| Debt {
+                person: *person,
+                rested_ms: used.rested_ms,
+                as_of_ms: as_of_ms.max(used.inherited_ms),
             })
             .collect();
         debts.sort_unstable();
         debts
     }
 
-    /// Each shard's snapshot has the whole account as it then stood, so the largest debt is taken.
+    /// Each shard's snapshot has the whole count as it then stood, so the largest debt is taken.
     pub(super) fn inherit(&mut self, Debt { person, rested_ms, as_of_ms }: Debt) {
-        let account = self.accounts.entry(person).or_default();
-        if rested_ms > account.rested_ms {
-            *account = Account { rested_ms, inherited_ms: as_of_ms };
+        let used = self.usage.entry(person).or_default();
+        if rested_ms > used.rested_ms {
+            *used = Usage { rested_ms, inherited_ms: as_of_ms };
             self.strict_until_ms = self.strict_until_ms.max(rested_ms.saturating_sub(DAY_MS));
         }
     }
@@ -119,7 +120,8 @@ mod tests {
     #[test]
     fn a_log_that_is_replayed_after_another_shards_snapshot_is_charged_once() {
         let (mut before, mut after) = (Quota::new(), Quota::new());
-        let store = |quota: &mut Quota, time_ms| quota.charge("ana".into(), 1 << 30, time_ms);
+        let store =
+            |quota: &mut Quota, time_ms| quota.charge(AccountId::default(), 1 << 30, time_ms);
         let mut snapshots = Vec::new();
         for time_ms in [1000, 2000] {
             store(&mut before, time_ms);
@@ -129,7 +131,7 @@ mod tests {
         snapshots.into_iter().rev().for_each(|debt| after.inherit(debt));
         [2000, 3000].into_iter().for_each(|time_ms| store(&mut after, time_ms));
         for quota in [before, after] {
-            assert_eq!(quota.wait_ms(|| Some("ana".into()), 3000), Some(DAY_MS / 2 - 2000));
+            assert_eq!(quota.wait_ms(|| Some(AccountId::default()), 3000), Some(DAY_MS / 2 - 2000));
         }
     }
 }

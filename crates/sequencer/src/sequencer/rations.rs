@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
+use hawser_protocol::AccountId;
 
 /// A person may start a job while those unfinished weigh less than this: many small, or one large.
 const SHARE_BYTES: usize = 64 << 10;
@@ -15,22 +16,22 @@ pub(super) const RETRY: Duration = Duration::from_millis(200);
 
 /// The weight of each person's unfinished jobs.
 #[derive(Default)]
-pub(super) struct Rations(HashMap<String, usize>);
+pub(super) struct Rations(HashMap<AccountId, usize>);
 
 impl Rations {
-    pub(super) fn is_spent(&self, person: &str) -> bool {
-        self.0.get(person).is_some_and(|bytes| *bytes >= SHARE_BYTES)
+    pub(super) fn is_spent(&self, person: AccountId) -> bool {
+        self.0.get(&person).is_some_and(|bytes| *bytes >= SHARE_BYTES)
     }
 
-    pub(super) fn lend(&mut self, person: &str, bytes: usize) {
-        *self.0.entry(person.into()).or_default() += bytes + JOB_BYTES;
+    pub(super) fn lend(&mut self, person: AccountId, bytes: usize) {
+        *self.0.entry(person).or_default() += bytes + JOB_BYTES;
     }
 
-    pub(super) fn repay(&mut self, person: &str, bytes: usize) {
-        if let Some(owed) = self.0.get_mut(person) {
+    pub(super) fn repay(&mut self, person: AccountId, bytes: usize) {
+        if let Some(owed) = self.0.get_mut(&person) {
             *owed = owed.saturating_sub(bytes + JOB_BYTES);
             if *owed == 0 {
-                self.0.remove(person);
+                self.0.remove(&person);
             }
         }
     }

@@ -30,7 +30,7 @@ impl Sequencer {
                 reign.unreviewed = Some(id);
                 break;
             }
-            let is_revoked = |device: &DeviceId| self.state.revocation(*device).is_some();
+            let is_revoked = |device: &DeviceId| self.state.has_ended(*device);
             let mut revoked = Vec::from_iter(group.members().filter(is_revoked));
             revoked.sort_unstable();
             work += 1 + group.members().len();

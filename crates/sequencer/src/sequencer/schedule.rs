@@ -38,7 +38,7 @@ impl Sequencer {
     /// Whether a device may be asked to commit what others want. It is charged for that, so they
     /// could otherwise use up its person's quota, and silence it in every group.
     fn can_spare(&self, device: DeviceId) -> bool {
-        !self.state.person(device).is_some_and(|it| self.quota.is_half_spent(&it, self.now.wall_ms))
+        !self.state.person(device).is_some_and(|it| self.quota.is_half_spent(it, self.now.wall_ms))
     }
 
     pub(super) fn ask(&mut self, origin: Origin, ask: Ask) -> Result<(), Denial> {
@@ -49,8 +49,7 @@ impl Sequencer {
             return Err(Reason::TooLarge.because(format!("the limit is {ASK_ADDITIONS} additions")));
         }
         let (group, need, time, now) = (ask.group, ask.need(), self.now, self.now.instant);
-        let reporter = self.state.device(origin.device).filter(|_| ask.unreadable > 0);
-        let reporter = reporter.map(|device| device.parsed().grant.person);
+        let reporter = self.state.person(origin.device).filter(|_| ask.unreadable > 0);
         let (desk, state) = self.desk_and_state(group)?;
         let member = Candidate::new(state, origin);
         desk.tip.seat(origin.device)?;
@@ -108,22 +107,22 @@ impl Sequencer {
         }
         check_targets(&removal, &desk.tip)?;
         check_removal(&removal, &desk.tip, state)?;
-        if !removal.is_signed_by(id, &state.vouched(asker)?.parsed()) {
+        if !removal.is_signed_by(id, &state.certificate(state.vouched(asker)?)) {
             return Err(forged());
         }
         desk.take_removal(removal, state, now)
     }
 
-    /// Halts each of a revoked device's groups that this node leads, until it is removed.
+    /// Halts each group of a device that has ended that this node leads, until it is removed.
     pub(super) fn expel(&mut self, device: DeviceId) {
-        if self.state.revocation(device).is_some() {
+        if self.state.has_ended(device) {
             let groups = Vec::from_iter(self.state.groups_of(device));
             groups.into_iter().for_each(|group| self.expel_from(group, device));
         }
     }
 
     pub(super) fn expel_from(&mut self, group: GroupId, device: DeviceId) {
-        let Some(revocation) = self.state.revocation(device).cloned() else { return };
+        let Some(revocation) = self.state.revocation(device) else { return };
         let Ok(desk) = self.desk(group) else { return };
         // It is logged even for a device that is departing, in case members doubt that warrant.
         let needless = desk.tip.has_revocation(device) || desk.tip.is_over();

@@ -31,6 +31,9 @@ impl Sequencer {
                 (reign.swept_ms, reign.refreshed) = (self.now.wall_ms, false);
                 self.propose(shard, Action::Sweep);
             }
+            if !self.time_in_doubt {
+                self.expire_devices(shard);
+            }
             for group in stale {
                 if let Some(epoch) = self.state.group(group).map(|group| group.epoch()) {
                     self.with_tree(group, epoch, Errand::Checkpoint);

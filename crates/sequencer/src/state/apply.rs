@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::limits::RETENTION_MS;
-use hawser_protocol::wire::{Certificate, Message, Reason, Record, record::Body};
+use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::group::Seat;
-use super::{Device, Group, Shard, State, Swept};
+use super::{Appended, Device, Group, Shard, State, Swept};
 use crate::entry::{Action, LogEntry, Transition};
 use crate::format;
 use crate::history::{EpochStart, Stream};
@@ -25,7 +25,8 @@ pub(crate) enum Applied {
     /// A device began a group's epoch, with these new members.
     Epoch(GroupId, DeviceId, Vec<DeviceId>),
     Checkpoint,
-    Revoked(DeviceId),
+    /// A device list has taken an entry, or had it already, or has refused it.
+    Listed(Result<Option<Appended>, Denial>),
     Swept(Swept),
 }
 
@@ -75,35 +76,24 @@ impl State {
                     Arc::make_mut(group).checkpoints.note_failure(checkpoint, time_ms);
                 }
             }
-            Action::Enrol(bytes) => {
-                let certificate = Certificate::parse(bytes.clone())?;
-                let id = certificate.device();
-                if state.devices.get(&id).is_none() {
-                    self.people.insert((certificate.grant.person, id));
-                    state.devices.insert(id, Arc::new(Device::new(bytes)));
-                }
+            Action::List { account, entry, skeleton } => {
+                let entry = ListEntry::decode(entry).map_err(|e| Reason::Malformed.because(e))?;
+                let appended = state.directory.append(account, entry, &skeleton, time_ms);
+                return Ok(Applied::Listed(appended));
             }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
                 let until_ms = expires_ms.min(time_ms.saturating_add(RETENTION_MS));
-                let numbers =
-                    state.device_mut(id)?.stock(batch, one_time.len(), last_resort, until_ms);
+                let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };
+                let numbers = device.stock(batch, one_time.len(), last_resort, until_ms);
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }
                 return Ok(Applied::Stocked(id));
             }
             Action::Claim { device, claimer, person, id } => {
-                if let Ok(device) = state.device_mut(device) {
+                if let Some(device) = state.valid_device(device) {
                     device.claim(claimer, person, id, time_ms);
                 }
-            }
-            Action::Revoke(revocation) => {
-                let device = revocation.device;
-                if state.revoked.get(&device).is_none() {
-                    state.revoked.insert(device, revocation);
-                }
-                effects.out.push_back(Output::Revoked(device));
-                return Ok(Applied::Revoked(device));
             }
             Action::Sweep => {
                 let swept = state.sweep_slice();
@@ -184,9 +174,8 @@ impl Shard {
         Ok(applied)
     }
 
-    fn device_mut(&mut self, id: DeviceId) -> Result<&mut Device, Denial> {
-        let unknown = || Reason::UnknownDevice.because("the device is not enrolled");
-        self.devices.get_mut(&id).map(Arc::make_mut).ok_or_else(unknown)
+    fn valid_device(&mut self, id: DeviceId) -> Option<&mut Device> {
+        self.directory.device_mut(id).filter(|device| device.ended.is_none())
     }
 }
 

@@ -1,20 +1,23 @@
-//! One enrolled device: its certificate and its key packages.
+//! One enrolled device: how it stands in its account, and its key packages.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Certificate, Shelf};
+use hawser_protocol::wire::Shelf;
+use hawser_protocol::{AccountId, DeviceId, Ending};
 use serde::{Deserialize, Serialize};
 
 /// How many claims are remembered. Repeating an older one only wastes a package.
 const CLAIMS: usize = 16;
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Device {
-    /// An encoded `Certificate`, checked when it was enrolled.
-    pub(crate) certificate: Bytes,
+    pub(crate) account: AccountId,
+    /// Where its enrolment is in the account's list, and what the list has said of it since.
+    pub(super) position: u64,
+    pub(super) valid_until_ms: u64,
+    pub(crate) ended: Option<Ending>,
     pub(crate) last_resort: Bytes,
     batch: u64,
     /// The unclaimed part of the device's stream of key packages.
@@ -23,7 +26,7 @@ pub(crate) struct Device {
     until_ms: u64,
     claims: VecDeque<Claim>,
     /// How many of this batch each person has had.
-    takings: Vec<(String, u32)>,
+    takings: Vec<(AccountId, u32)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -35,13 +38,13 @@ struct Claim {
 }
 
 impl Device {
-    pub(crate) fn new(certificate: Bytes) -> Self {
-        let (last_resort, claims, takings) = Default::default();
-        Self { certificate, last_resort, batch: 0, one_time: 0..0, until_ms: 0, claims, takings }
+    pub(super) fn new(account: AccountId, position: u64) -> Self {
+        Self { account, position, ..Self::default() }
     }
 
-    pub(crate) fn parsed(&self) -> Certificate {
-        Certificate::parse(self.certificate.clone()).unwrap_or_default()
+    /// Marks it as ended, and drops its key packages.
+    pub(super) fn end(&mut self, ending: Ending) {
+        *self = Self { ended: Some(ending), ..Self::new(self.account, self.position) };
     }
 
     pub(crate) fn shelf(&self, time_ms: u64) -> Shelf {
@@ -79,7 +82,7 @@ impl Device {
 
     /// Gives the claim a one-time package, if its person has had fewer than are left. So one person
     /// gets at most half of a batch, the next half of the rest, and then the last resort.
-    pub(crate) fn claim(&mut self, claimer: DeviceId, person: String, id: u64, time_ms: u64) {
+    pub(crate) fn claim(&mut self, claimer: DeviceId, person: AccountId, id: u64, time_ms: u64) {
         let place = self.takings.iter().position(|(taker, _)| *taker == person);
         let had = place.filter(|_| !self.last_resort.is_empty()).map_or(0, |at| self.takings[at].1);
         if had >= self.shelf(time_ms).one_time || self.claimed(claimer, id, time_ms).is_some() {

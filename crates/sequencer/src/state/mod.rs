@@ -3,22 +3,22 @@
 mod apply;
 mod checkpoints;
 mod device;
+mod directory;
 mod group;
 mod memberships;
 mod retention;
 mod sweep;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::limits::FOUND_DEVICES;
-use hawser_protocol::wire::{Found, Lookup, Reason, Revocation};
-use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_protocol::wire::{Certificate, Message, Reason, Revocation};
+use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
 pub(crate) use self::device::Device;
+pub(crate) use self::directory::{Appended, Directory};
 pub(crate) use self::group::{Group, stranger};
 use self::memberships::Memberships;
 pub use self::memberships::Span;
@@ -54,7 +54,7 @@ impl Snapshot {
 /// What one person has used of their quota, by one node's count. It is no part of a shard's state.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Debt {
-    pub(crate) person: String,
+    pub(crate) person: AccountId,
     /// When it will all have come back.
     pub(crate) rested_ms: u64,
     /// It counts what was stored up to this time.
@@ -71,8 +71,7 @@ pub(crate) struct Shard {
     pub(crate) continuity: Continuity,
     groups: PagedMap<GroupId, Arc<Group>>,
     memberships: Memberships,
-    devices: PagedMap<DeviceId, Arc<Device>>,
-    revoked: PagedMap<DeviceId, Revocation>,
+    pub(crate) directory: Directory,
 }
 
 impl Shard {
@@ -85,13 +84,12 @@ impl Shard {
 pub(crate) struct State {
     pub(crate) layout: Layout,
     shards: Vec<Shard>,
-    people: BTreeSet<(String, DeviceId)>,
 }
 
 impl State {
     pub(crate) fn new(layout: Layout) -> Self {
         let shards = vec![Shard::default(); layout.shards().into()];
-        Self { layout, shards, people: BTreeSet::new() }
+        Self { layout, shards }
     }
 
     pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
@@ -102,18 +100,31 @@ impl State {
         self.shard(self.layout.group_shard(id)).groups.get(&id)
     }
 
+    /// The directory that holds an account and its devices.
+    pub(crate) fn directory(&self, id: AccountId) -> &Directory {
+        &self.shard(self.layout.account_shard(id)).directory
+    }
+
+    pub(crate) fn directories(&self) -> impl Iterator<Item = &Directory> {
+        self.shards.iter().map(|shard| &shard.directory)
+    }
+
+    pub(crate) fn account(&self, id: AccountId) -> Account {
+        self.directory(id).account(id)
+    }
+
     pub(crate) fn device(&self, id: DeviceId) -> Option<&Device> {
-        self.shard(self.layout.device_shard(id)).devices.get(&id).map(Arc::as_ref)
+        self.shard(self.layout.device_shard(id)).directory.device(id)
     }
 
-    pub(crate) fn person(&self, id: DeviceId) -> Option<String> {
-        self.device(id).map(|device| device.parsed().grant.person)
+    /// Whose device this is, whether or not it has ended.
+    pub(crate) fn person(&self, id: DeviceId) -> Option<AccountId> {
+        self.device(id).map(|device| device.account)
     }
 
-    /// Every device that this person has ever enrolled.
-    pub(crate) fn devices_of(&self, person: &str) -> impl Iterator<Item = DeviceId> {
-        let from = self.people.range((person.to_owned(), DeviceId::default())..);
-        from.take_while(move |(other, _)| other == person).map(|(_, id)| *id)
+    /// The certificate that a device enrolled with.
+    pub(crate) fn certificate(&self, device: &Device) -> Certificate {
+        Certificate::decode(self.directory(device.account).certificate(device)).unwrap_or_default()
     }
 
     /// Whether no group of this device takes a message that it could read.
@@ -122,17 +133,22 @@ impl State {
         groups.all(|group| group.is_departing(device))
     }
 
-    pub(crate) fn revocation(&self, id: DeviceId) -> Option<&Revocation> {
-        self.shard(self.layout.device_shard(id)).revoked.get(&id)
+    /// Whether a device has been revoked, or has expired.
+    pub(crate) fn has_ended(&self, id: DeviceId) -> bool {
+        self.device(id).is_some_and(|device| device.ended.is_some())
     }
 
-    /// A device that is enrolled and not revoked.
+    /// The evidence of that, for members.
+    pub(crate) fn revocation(&self, id: DeviceId) -> Option<Revocation> {
+        let device = self.device(id).filter(|device| device.ended.is_some())?;
+        self.account(device.account).revocation(id)
+    }
+
+    /// A device that is enrolled and has not ended.
     pub(crate) fn active(&self, id: DeviceId) -> Result<&Device, Denial> {
-        if self.revocation(id).is_some() {
-            return Err(Reason::Revoked.because(format!("device {id} has been revoked")));
-        }
         let unknown = || Reason::UnknownDevice.because(format!("device {id} is not enrolled"));
-        self.device(id).ok_or_else(unknown)
+        let device = self.device(id).ok_or_else(unknown)?;
+        device.ended.map_or(Ok(device), |ending| Err(ending.denial(id)))
     }
 
     /// The same, for a device that is known to have enrolled, though perhaps not yet to this node.
@@ -161,25 +177,8 @@ impl State {
         self.shard(self.layout.group_shard(group)).memberships.within(device, group)
     }
 
-    pub(crate) fn look_up(&self, lookup: &Lookup) -> Found {
-        let wanted = |person: &str| match lookup.prefix {
-            true => person.starts_with(&lookup.person),
-            false => person == lookup.person,
-        };
-        let mut devices = (self.people.range((lookup.person.clone(), DeviceId::default())..))
-            .take_while(|(person, _)| wanted(person))
-            .filter_map(|(_, id)| Some(self.active(*id).ok()?.certificate.clone()));
-        let certificates = devices.by_ref().take(FOUND_DEVICES).collect();
-        Found { id: lookup.id, certificates, more: devices.next().is_some() }
-    }
-
     /// Replaces a shard's state, and returns the old one.
     pub(crate) fn replace(&mut self, shard: ShardId, new: Shard) -> Shard {
-        for (id, device) in self.shards[usize::from(shard)].devices.iter() {
-            self.people.remove(&(device.parsed().grant.person, *id));
-        }
-        let people = new.devices.iter().map(|(id, device)| (device.parsed().grant.person, *id));
-        self.people.extend(people);
         std::mem::replace(&mut self.shards[usize::from(shard)], new)
     }
 }

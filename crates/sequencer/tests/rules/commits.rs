@@ -1,8 +1,11 @@
 //! Which commits enter the log.
 
+use std::time::Duration;
+
 use hawser_mls::{Group, GroupInfo, Proposal, PublicGroup};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Commit, Entry, Policy, Reason, Who};
+use hawser_protocol::{Identity, Terms};
 
 use crate::dock::Dock;
 use crate::phone::{Phone, upload};
@@ -70,9 +73,19 @@ fn only_an_enrolled_certificate_can_be_added() {
     let invitation = dock.invite();
     let [first, second] = [(); 2].map(|()| dock.unbox(&invitation));
     dock.send(first, dock.hello(first));
-    let add = dock.add(second);
-    let commit = dock.build(0, vec![add]);
-    assert_eq!(dock.refusal(0, commit), Some(Reason::BadCredential));
+    // This one has the enrolled device's key and account, and so its id, but another grant.
+    let terms = Terms::new(invitation.grant.account, &invitation.grant.handle, 0);
+    let another =
+        dock.authority.invite(invitation.federation, terms, &mut dock.phones[0].rng).unwrap();
+    let third = dock.unbox(&another);
+    dock.phones[third].identity =
+        Identity::enrol(&another, dock.phones[first].identity.key().clone()).unwrap();
+    for (phone, reason) in [(second, Reason::Unavailable), (third, Reason::BadCredential)] {
+        let add = dock.add(phone);
+        let commit = dock.build(0, vec![add]);
+        assert_eq!(dock.refusal(0, commit), Some(reason));
+        dock.node.wait(Duration::from_secs(60));
+    }
 }
 
 #[test]

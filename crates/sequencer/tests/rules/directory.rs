@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_protocol::Account;
 use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{
     Certificate, Claim, Hello, Lookup, Message, Reason, Stock, notice::Kind,
@@ -28,9 +29,9 @@ fn a_forged_certificate_does_not_enrol() {
     let invitation = dock.invite();
     let phone = dock.unbox(&invitation);
     let forgeries: [fn(&mut Certificate); 3] = [
-        |certificate| certificate.grant.person = "docker 0".into(),
+        |certificate| certificate.grant.handle = "docker 0".into(),
         |certificate| certificate.grant.enrol_by_ms += 1,
-        |certificate| certificate.device_key = certificate.grant.invitation_key.clone(),
+        |certificate| certificate.device_key = certificate.grant.key.clone(),
     ];
     for forge in forgeries {
         let mut certificate = dock.phones[phone].identity.certificate().clone();
@@ -46,13 +47,21 @@ fn a_device_sponsors_its_owners_next_until_it_is_revoked() {
     let federation = dock.invite().federation;
     let [second, third] = [(); 2].map(|()| {
         let sponsor = &mut dock.phones[1];
-        let invitation = sponsor.identity.sponsor(federation.clone(), u64::MAX, &mut sponsor.rng);
-        dock.unbox(&invitation.unwrap())
+        let invitation = sponsor.identity.sponsor(
+            federation.clone(),
+            u64::MAX,
+            <_>::default(),
+            &mut sponsor.rng,
+        );
+        dock.unbox(&invitation)
     });
     assert_eq!(dock.refusal(second, dock.hello(second)), None);
-    let lookup = Lookup { id: 1, person: "docker 1".into(), prefix: false };
+    let lookup = Lookup { id: 1, handle: "docker 1".into(), prefix: false };
     let [Kind::Found(found)] = &dock.send(0, lookup)[..] else { panic!() };
-    assert_eq!(found.certificates.len(), 2);
+    assert_eq!(
+        Account::verify(&found.lists[0], &dock.authority.trust()).unwrap().valid_devices().count(),
+        2
+    );
 
     assert_eq!(dock.refusal(second, dock.phones[second].identity.revoke(dock.id(1))), None);
     assert_eq!(dock.refusal(third, dock.hello(third)), Some(Reason::Revoked));

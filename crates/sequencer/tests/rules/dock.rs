@@ -5,10 +5,10 @@ use std::ops::Range;
 use hawser_mls::rand_core::SeedableRng;
 use hawser_mls::{Group, Proposal, SigningKey};
 use hawser_protocol::wire::{
-    Ask, Commit, Create, Enter, Entry, Federation, Hello, Invitation, Need, Policy, Reason,
-    Request, Turn, Who, notice::Kind, record::Body,
+    Amendment, Ask, Commit, Create, Enter, Entry, Federation, Hello, Invitation, Need, Policy,
+    Reason, Request, Turn, Who, amendment::Action, notice::Kind, record::Body,
 };
-use hawser_protocol::{Authority, DeviceId, Terms};
+use hawser_protocol::{AccountId, Authority, DeviceId, Terms};
 use rand_chacha::ChaCha20Rng;
 
 use crate::node::Node;
@@ -30,10 +30,10 @@ impl Dock {
     pub(crate) fn new(members: usize, who: Who) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(u64::MAX);
         let authority = Authority::new(SigningKey::generate(&mut rng));
-        let mut dock = Self { node: Node::new(authority.trust()), phones: vec![], authority, rng };
+        let mut dock = Self { node: Node::new(&authority), phones: vec![], authority, rng };
         (0..members).for_each(|_| _ = dock.enrol());
 
-        let (who, admins) = (who.into(), vec!["docker 0".into()]);
+        let (who, admins) = (who.into(), vec![dock.phones[0].identity.account()]);
         let extensions = Policy { add: who, remove: who, post: who, admins }.to_extensions();
         let Phone { identity, trust, rng, .. } = &mut dock.phones[0];
         let group =
@@ -51,11 +51,10 @@ impl Dock {
     pub(crate) fn invite(&mut self) -> Invitation {
         let federation =
             Federation { authority_key: self.authority.public_key(), ..Default::default() };
-        let terms = Terms {
-            person: format!("docker {}", self.phones.len()),
-            enrol_by_ms: self.node.host.now.wall_ms + 1000,
-            valid_until_ms: u64::MAX,
-        };
+        let (handle, now_ms) =
+            (format!("docker {}", self.phones.len()), self.node.host.now.wall_ms);
+        let terms = Terms::new(AccountId::from_seed(&handle, &[]), &handle, now_ms);
+        let terms = Terms { enrol_within_ms: 1000, ..terms };
         self.authority.invite(federation, terms, &mut self.rng).unwrap()
     }
 
@@ -66,7 +65,12 @@ impl Dock {
     }
 
     pub(crate) fn hello(&self, phone: usize) -> Hello {
-        Hello { certificate: self.phones[phone].identity.encoded().clone(), ..Hello::default() }
+        self.phones[phone].identity.hello(&<_>::default())
+    }
+
+    /// The authority's revocation of a phone.
+    pub(crate) fn revocation(&self, phone: usize) -> Amendment {
+        self.authority.amend(self.phones[phone].identity.account(), Action::Revoke(self.id(phone)))
     }
 
     pub(crate) fn enrol(&mut self) -> usize {
@@ -80,7 +84,7 @@ impl Dock {
     pub(crate) fn unbox_sibling(&mut self, phone: usize) -> usize {
         let federation = self.invite().federation;
         let Phone { identity, rng, .. } = &mut self.phones[phone];
-        let invitation = identity.sponsor(federation, u64::MAX, rng).unwrap();
+        let invitation = identity.sponsor(federation, u64::MAX, <_>::default(), rng);
         self.unbox(&invitation)
     }
 

@@ -3,16 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_mls::{
-    AnyCredential, CommitRequest, Group, Held, KeyPackageSecrets, Lifetime, Padding, Proposal,
-    SigningKey,
-};
-use hawser_protocol::limits::{
-    LEAF_OVERHEAD_BYTES, PERSON_BYTES, PERSON_SEATS, SPONSORS, TREE_BYTES,
-};
-use hawser_protocol::rules::unix_time;
+use hawser_mls::{Group, Padding, SigningKey};
+use hawser_protocol::limits::{CREDENTIAL_BYTES, HANDLE_BYTES, PERSON_SEATS, TREE_BYTES};
 use hawser_protocol::wire::{Claim, Create, Policy, Post, Reason, Stock, notice::Kind};
-use hawser_protocol::{GroupId, Identity, Terms, sequence_data};
+use hawser_protocol::{AccountId, GroupId, Identity, Terms, sequence_data};
 
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone};
@@ -121,44 +115,18 @@ fn a_person_founds_only_so_many_groups_whatever_their_devices() {
 }
 
 #[test]
-fn a_tree_that_could_outgrow_a_frame_is_refused() {
+fn no_credential_is_long_enough_for_a_tree_to_outgrow_a_frame() {
     let mut dock = Dock::open(1);
-    let mut group = new_group(&mut dock, 0, 1);
-    let (federation, now) = (dock.invite().federation, unix_time(dock.node.host.now.wall_ms));
+    let (group, federation) = (new_group(&mut dock, 0, 1), dock.invite().federation);
     let rng = &mut dock.phones[0].rng;
-    // The longest certificates that there are.
-    let terms =
-        Terms { person: "x".repeat(PERSON_BYTES), enrol_by_ms: u64::MAX, valid_until_ms: u64::MAX };
+    let handle = "x".repeat(HANDLE_BYTES);
+    let terms = Terms::new(AccountId::random(&handle, rng), &handle, u64::MAX);
+    let terms = Terms { term_ms: u64::MAX, ..terms };
     let mut invitation = dock.authority.invite(federation.clone(), terms, rng).unwrap();
-    let mut sponsor = None;
-    for _ in 0..SPONSORS {
-        let identity =
-            sponsor.insert(Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap());
-        invitation = identity.sponsor(federation.clone(), u64::MAX, rng).unwrap();
-    }
-    let (mut adds, mut room) = (Vec::new(), TREE_BYTES as isize);
-    while room > 0 {
-        let invitation =
-            sponsor.as_ref().unwrap().sponsor(federation.clone(), u64::MAX, rng).unwrap();
+    for _ in 0..10 {
         let identity = Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap();
-        let package = KeyPackageSecrets::generate(&identity.mls(), Lifetime::starting(now, 9), rng);
-        adds.push(Proposal::Add(package.key_package().clone()));
-        room -= (identity.encoded().len() + LEAF_OVERHEAD_BYTES + 160) as isize;
-    }
-    // With a few less, it gets as far as the check that they have enrolled.
-    let last = adds.split_off(adds.len() - 3);
-    for (proposals, reason) in [(adds, Reason::Unavailable), (last, Reason::TooLarge)] {
-        let request = CommitRequest { proposals, ..CommitRequest::default() };
-        let built = group.1.commit(request, now, &AnyCredential, &mut dock.phones[0].rng).unwrap();
-        let commit =
-            group.1.public().validate_commit(&built.commit, &[] as &[Bytes], now, &AnyCredential);
-        group
-            .1
-            .apply(&commit.unwrap(), Held { commits: &[built.pending], ..Held::default() })
-            .unwrap();
-        let create = creation(&group);
-        assert!(create.tree.len() < TREE_BYTES);
-        assert_eq!(dock.refusal(0, create), Some(reason));
+        assert!(identity.mls().credential.len() <= CREDENTIAL_BYTES);
+        invitation = identity.sponsor(federation.clone(), u64::MAX, <_>::default(), rng);
     }
     let create = Create { tree: vec![0; TREE_BYTES + 1].into(), ..creation(&group) };
     assert_eq!(dock.refusal(0, create), Some(Reason::TooLarge));

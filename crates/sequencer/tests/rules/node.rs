@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use hawser_protocol::wire::{Message, Notice, Record, Request, notice::Kind};
-use hawser_protocol::{DeviceId, Trust};
+use hawser_protocol::{Authority, DeviceId};
 use hawser_sequencer::Origin;
 use hawser_sequencer::sim::{Errand, Host};
 
@@ -20,9 +20,9 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(trust: Trust) -> Self {
+    pub(crate) fn new(authority: &Authority) -> Self {
         let (records, online, notices) = Default::default();
-        Self { host: Host::new(trust, 1_800_000_000_000, PAGE), records, online, notices }
+        Self { host: Host::new(authority, 1_800_000_000_000, PAGE), records, online, notices }
     }
 
     pub(crate) fn request(&mut self, device: DeviceId, request: impl Into<Request>) {
@@ -81,6 +81,7 @@ impl Node {
                     let present: Vec<Origin> = self.online.iter().copied().map(origin).collect();
                     self.host.sequencer.handle_present(self.host.now, group, &present);
                 }
+                Errand::Push(..) => {}
                 Errand::Revoked(device) => self.online.retain(|online| *online != device),
             }
         }

@@ -62,7 +62,7 @@ fn assert_harmless(mut dock: Dock, attackers: Range<usize>, attack: Attack) {
 }
 
 fn policy(dock: &Dock) -> Policy {
-    let admins = dock.phones.iter().map(|phone| phone.identity.person().into()).collect();
+    let admins = dock.phones.iter().map(|phone| phone.identity.account()).collect();
     Policy { admins, remove: Who::Admins.into(), ..Policy::default() }
 }
 
@@ -116,8 +116,8 @@ fn rejoins_do_not_starve_a_sender() {
 /// An attacker's spare devices, which are in the group if `seated`.
 fn spares(dock: &Dock, phone: usize, seated: bool) -> Vec<usize> {
     let (person, public) =
-        (dock.phones[phone].identity.person(), dock.phones[phone].mls().public());
-    let is_spare = |it: &usize| *it != phone && dock.phones[*it].identity.person() == person;
+        (dock.phones[phone].identity.account(), dock.phones[phone].mls().public());
+    let is_spare = |it: &usize| *it != phone && dock.phones[*it].identity.account() == person;
     let is_seated = |it: &usize| public.member_by_id(dock.id(*it).into()).is_some();
     (0..dock.phones.len()).filter(is_spare).filter(|it| is_seated(it) == seated).collect()
 }

@@ -6,7 +6,7 @@ use hawser_mls::{CommitRequest, Extensions, Proposal, Welcome};
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::{GROUP_INFO_BYTES, SPARE_TARGETS, WARRANT_BYTES};
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Ask, Commit, Message, Need, Policy, Reason, Who, record::Body};
+use hawser_protocol::wire::{Ask, Commit, Message, Need, Reason, Who, record::Body};
 
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone, upload};
@@ -106,8 +106,11 @@ fn a_commit_may_be_only_as_large_as_what_it_does() {
     let (add, padding) = (dock.add(newcomer), vec![0; GROUP_INFO_BYTES]);
     let adding = || CommitRequest { proposals: vec![add.clone()], ..CommitRequest::default() };
     // Its author's own GroupInfo fits, but leaves too little room for anybody's Welcome.
-    let policy = Policy { admins: vec!["x".repeat(GROUP_INFO_BYTES - 400)], ..Policy::default() };
-    let proposals = vec![Proposal::GroupContextExtensions(policy.to_extensions())];
+    // Protobuf lets a field be repeated, so this is a valid encoding of the default policy.
+    let policy = [8, 0].repeat((GROUP_INFO_BYTES - 400) / 2);
+    let extensions =
+        hawser_mls::Extensions::default().with(hawser_protocol::POLICY_EXTENSION, policy);
+    let proposals = vec![Proposal::GroupContextExtensions(extensions)];
     let requests = [
         CommitRequest { authenticated_data: &padding, ..CommitRequest::default() },
         CommitRequest { proposals, ..CommitRequest::default() },

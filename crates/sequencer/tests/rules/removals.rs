@@ -148,7 +148,7 @@ fn a_revoked_device_halts_its_groups_until_it_is_removed() {
     let mut dock = Dock::new(3, Who::Admins);
     let by_another_person = dock.phones[1].identity.revoke(dock.id(2));
     assert_eq!(dock.refusal(1, by_another_person), Some(Reason::BadCredential));
-    assert_eq!(dock.refusal(1, dock.authority.revoke(dock.id(2))), None);
+    assert_eq!(dock.refusal(1, dock.revocation(2)), None);
     assert_eq!(dock.refusal(2, dock.hello(2)), Some(Reason::Revoked));
 
     dock.node.online = vec![dock.id(1)];
@@ -163,7 +163,7 @@ fn a_revoked_device_halts_its_groups_until_it_is_removed() {
 fn a_revocation_is_confirmed_only_once_the_halt_is_committed() {
     let mut dock = Dock::open(3);
     dock.node.host.stalled = true;
-    dock.node.request(dock.id(1), dock.authority.revoke(dock.id(2)));
+    dock.node.request(dock.id(1), dock.revocation(2));
     let mut steps = Vec::new();
     while dock.node.commit_one() {
         let halted = dock.node.records.iter().any(|it| matches!(it.body, Some(Body::Departure(_))));

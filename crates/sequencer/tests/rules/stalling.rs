@@ -113,7 +113,7 @@ fn a_commit_that_leaves_a_departure_behind_may_change_nothing_else() {
     let newcomer = dock.enrol();
     dock.ask_to_remove(0, 3);
     let (_, turn) = dock.only_turn();
-    dock.node.request(dock.id(1), dock.authority.revoke(dock.id(2)));
+    dock.node.request(dock.id(1), dock.revocation(2));
     let add = dock.add(newcomer);
     let commit = dock.phones[0].commit(vec![add], &turn, dock.node.host.now.wall_ms);
     let [Kind::Refusal(refusal), Kind::Turn(turn)] = &dock.send(0, commit)[..] else { panic!() };

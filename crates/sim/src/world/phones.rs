@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use hawser_client::{Batch, Config, Device, Event};
 use hawser_mls::rand_core::SeedableRng;
-use hawser_protocol::Terms;
 use hawser_protocol::wire::{Invitation, Message, RelayFrame, notice::Kind};
+use hawser_protocol::{AccountId, Terms};
 use rand_chacha::ChaCha20Rng;
 
 use super::{Alarm, PhoneStep, World};
@@ -37,8 +37,8 @@ pub(crate) struct Phone {
 impl World {
     /// The authority's invitation for one device of this person.
     pub(super) fn invite(&mut self, person: String) -> Invitation {
-        let until_ms = self.true_ms() + 900 * DAY_MS;
-        let terms = Terms { person, enrol_by_ms: until_ms, valid_until_ms: until_ms };
+        let terms = Terms::new(AccountId::from_seed(&person, &[]), &person, self.true_ms());
+        let terms = Terms { enrol_within_ms: 900 * DAY_MS, term_ms: 900 * DAY_MS, ..terms };
         let mut rng = ChaCha20Rng::from_seed(self.dice.seed());
         self.authority.invite(self.federation.clone(), terms, &mut rng).expect("the name is sound")
     }

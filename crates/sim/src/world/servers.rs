@@ -146,7 +146,7 @@ impl World {
             pulse_ms: shape.pulse_ms..=40,
             layout: shape.layout,
             regions: (0..shape.layout.regions).map(|region| format!("region{region}")).collect(),
-            trust: self.authority.trust(),
+            keys: (&self.authority).into(),
             backlog_bytes: shape.backlog_bytes,
             stamp_key: hawser_relay::StampKey([server as u8; 32]),
             daily_bytes: hawser_relay::DAILY_BYTES,

@@ -101,8 +101,9 @@ fn a_person_cannot_sponsor_devices_without_end() {
     let eve = Phone::enrol(&fleet, 0, "eve");
     let federation = fleet.invite(&["anyone"]).federation;
     let sponsor = |_| {
-        let invitation = eve.identity.sponsor(federation.clone(), u64::MAX, &mut rand::rng());
-        Line::dial(&fleet, 0).unwrap().greet(&identity(&invitation.unwrap()), Vec::new())
+        let invitation =
+            eve.identity.sponsor(federation.clone(), u64::MAX, <_>::default(), &mut rand::rng());
+        Line::dial(&fleet, 0).unwrap().greet(&identity(&invitation), Vec::new())
     };
     assert!((1..PERSON_DEVICES).map(sponsor).all(|outcome| outcome.is_ok()));
     assert_eq!(sponsor(0), Err(Reason::TooLarge));

@@ -23,8 +23,12 @@ use crate::phone::identity;
 fn strict(members: usize) -> Quay {
     let mut quay = Quay::open(members);
     let admins = Who::Admins.into();
-    let policy =
-        Policy { add: admins, remove: admins, admins: vec!["p0".into()], ..Policy::default() };
+    let policy = Policy {
+        add: admins,
+        remove: admins,
+        admins: vec![quay.handsets[0].identity.account()],
+        ..Policy::default()
+    };
     assert!(matches!(quay.grant(0, Wish::SetPolicy(policy)), Outcome::Done { .. }));
     quay.agree(0..members);
     quay
@@ -32,7 +36,7 @@ fn strict(members: usize) -> Quay {
 
 fn sponsor(quay: &Quay, by: usize) -> Invitation {
     let federation = quay.handsets[by].device.federation().clone();
-    quay.handsets[by].identity.sponsor(federation, u64::MAX, &mut rand::rng()).unwrap()
+    quay.handsets[by].identity.sponsor(federation, u64::MAX, <_>::default(), &mut rand::rng())
 }
 
 fn package(who: &Identity) -> KeyPackage {
@@ -168,7 +172,9 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
         packages.push(KeyPackage::from_bytes(&claimed.key_package).unwrap());
     }
     let spares: Vec<_> = (0..32)
-        .map(|_| identity(&mallory.sponsor(invitation.federation.clone(), u64::MAX, rng).unwrap()))
+        .map(|_| {
+            identity(&mallory.sponsor(invitation.federation.clone(), u64::MAX, <_>::default(), rng))
+        })
         .inspect(|it| Line::dial(&fleet, 0).unwrap().greet(it, Vec::new()).unwrap())
         .collect();
     packages.extend(spares.iter().map(package));

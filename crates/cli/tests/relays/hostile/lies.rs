@@ -255,7 +255,7 @@ fn a_relay_that_only_pretends_to_revoke_does_not_keep_the_lost_phone_in_a_shared
     let device = quay.id(lost);
     quay.grant(1, Wish::Add(vec![device]));
     quay.say(1, "before", [0, 2, lost].into_iter());
-    quay.handsets[1].passes = |request| !matches!(request.kind, Some(request::Kind::Revoke(_)));
+    quay.handsets[1].passes = |request| !matches!(request.kind, Some(request::Kind::Amend(_)));
     quay.handsets[1].tamper = Box::new(move |notice| match notice {
         Kind::Found(_) => vec![notice, Kind::Revoked(Revoked { device })],
         notice => vec![notice],

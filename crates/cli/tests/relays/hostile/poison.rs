@@ -174,7 +174,7 @@ fn false_reports_evict_nobody_and_cause_one_reseat_however_often_they_are_made()
     for at in 2..AWAY {
         assert_eq!((reseats(&quay, at), quay.gaps(at).len()), (1, 0));
         assert_eq!(quay.view(at).member_count(), MEMBERS);
-        assert_eq!(quay.view(at).policy().unwrap().admins, ["p0"]);
+        assert_eq!(quay.view(at).admins(), ["p0"]);
     }
 }
 

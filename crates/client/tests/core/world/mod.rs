@@ -12,7 +12,7 @@ use hawser_client::{CommandError, Config, Device, GroupView, Outcome, Wish, Wish
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::{Rng, SeedableRng};
 use hawser_protocol::wire::{self, Federation, Invitation, Notice, Policy, Request};
-use hawser_protocol::{Authority, DeviceId, GroupId, Terms};
+use hawser_protocol::{AccountId, Authority, DeviceId, GroupId, Terms};
 use rand_chacha::ChaCha20Rng;
 
 pub(crate) use network::Health;
@@ -21,6 +21,11 @@ pub(crate) use phone::{Crash, Disk, Phone};
 use relay::Relay;
 
 pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// The account that [`World::invite`] gives this person.
+pub(crate) fn account(person: &str) -> AccountId {
+    AccountId::from_seed(person, &[])
+}
 
 type Tamper = Box<dyn FnMut(usize, Notice) -> Vec<Notice>>;
 type Intercept = Box<dyn FnMut(&mut Request) -> Option<Vec<Notice>>>;
@@ -31,6 +36,7 @@ pub(crate) struct World {
     pub(crate) phones: Vec<Phone>,
     /// For the phones that are made next.
     pub(crate) config: Config,
+    pub(crate) term_ms: u64,
     pub(crate) federation: Federation,
     pub(crate) invitations: Vec<Invitation>,
     /// Every request that left a phone.
@@ -45,7 +51,7 @@ pub(crate) struct World {
     pub(crate) witness: usize,
     pub(crate) rng: ChaCha20Rng,
     fresh_keys: BTreeMap<u64, hawser_mls::Group>,
-    authority: Authority,
+    pub(crate) authority: Authority,
     health: [Health; 9],
     links: BTreeMap<u64, Link>,
     sessions: u64,
@@ -66,10 +72,11 @@ impl World {
         let (authority_key, relays) = (authority.public_key(), (0..9).map(node).collect());
         Self {
             now_ms,
-            relay: Relay::new(authority.trust(), now_ms),
+            relay: Relay::new(&authority, now_ms),
             phones: Vec::new(),
             config: Config { key_packages: Some(2), rotate_every_ms: None, ..Config::default() },
             federation: Federation { authority_key, relays, ..Federation::default() },
+            term_ms: 900 * DAY_MS,
             invitations: Vec::new(),
             requests: Vec::new(),
             tamper: Box::new(|_, notice| vec![notice]),
@@ -115,8 +122,8 @@ impl World {
     }
 
     pub(crate) fn invite(&mut self, person: &str) -> Invitation {
-        let (enrol_by_ms, valid_until_ms) = (self.now_ms + DAY_MS, self.now_ms + 900 * DAY_MS);
-        let terms = Terms { person: person.into(), enrol_by_ms, valid_until_ms };
+        let terms = Terms::new(account(person), person, self.now_ms);
+        let terms = Terms { enrol_within_ms: DAY_MS, term_ms: self.term_ms, ..terms };
         self.authority.invite(self.federation.clone(), terms, &mut self.rng).unwrap()
     }
 
@@ -129,7 +136,7 @@ impl World {
 
     /// Enrols another device of a phone's owner.
     pub(crate) fn enrol_sibling(&mut self, phone: usize) -> usize {
-        let invitation = self.phones[phone].device.sponsor(DAY_MS, self.now_ms).unwrap();
+        let invitation = self.phones[phone].device.sponsor(DAY_MS, self.now_ms);
         let sibling = self.unbox(invitation);
         self.go_online(sibling);
         self.settle();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hawser_protocol::wire::request::Kind;
 use hawser_protocol::wire::*;
-use hawser_protocol::{About, Trust};
+use hawser_protocol::{About, Authority, Trust};
 use hawser_sequencer::sim::{Errand, Host};
 use hawser_sequencer::{Now, Origin, Stream};
 
@@ -29,10 +29,9 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub(super) fn new(trust: Trust, now_ms: u64) -> Self {
-        let (host, (outbound, sessions)) =
-            (Host::new(trust.clone(), now_ms, 64), Default::default());
-        Self { start: host.now, host, outbound, sessions, trust }
+    pub(super) fn new(authority: &Authority, now_ms: u64) -> Self {
+        let (host, (outbound, sessions)) = (Host::new(authority, now_ms, 64), Default::default());
+        Self { start: host.now, host, outbound, sessions, trust: authority.trust() }
     }
 
     pub(crate) fn records(&self, group: GroupId) -> Vec<Record> {
@@ -191,6 +190,13 @@ impl Relay {
                 let present = self.ready_sessions().into_iter().filter(present);
                 let present: Vec<Origin> = present.map(|id| self.origin(id)).collect();
                 self.host.sequencer.handle_present(self.host.now, group, &present);
+            }
+            Errand::Push(device, notice) => {
+                for id in self.ready_sessions() {
+                    if self.sessions[&id].device == device {
+                        self.tell(id, Notice::clone(&notice));
+                    }
+                }
             }
             Errand::Revoked(device) => {
                 for id in self.ready_sessions() {

@@ -1,19 +1,20 @@
 //! What each person has used of something that comes back with time.
 
+use hawser_protocol::AccountId;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// For each person, the time until which their allowance is spent.
 #[derive(Default)]
-pub(super) struct Allowances(BTreeMap<String, Instant>);
+pub(super) struct Allowances(BTreeMap<AccountId, Instant>);
 
 impl Allowances {
-    pub(super) fn debt(&self, person: &str, now: Instant) -> Duration {
-        self.0.get(person).map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
+    pub(super) fn debt(&self, person: AccountId, now: Instant) -> Duration {
+        self.0.get(&person).map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
 
-    pub(super) fn spend(&mut self, person: &str, cost: Duration, now: Instant) {
-        self.0.insert(person.into(), now + self.debt(person, now) + cost);
+    pub(super) fn spend(&mut self, person: AccountId, cost: Duration, now: Instant) {
+        self.0.insert(person, now + self.debt(person, now) + cost);
     }
 
     pub(super) fn forget_rested(&mut self, now: Instant) {

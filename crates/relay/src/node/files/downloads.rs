@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_archive::{BlobName, ShardId, Unavailable};
-use hawser_protocol::Denial;
 use hawser_protocol::limits::SLICE_BYTES;
 use hawser_protocol::wire::{Fetch, Notice, Reason, Request, Slice};
+use hawser_protocol::{AccountId, Denial};
 use hawser_sequencer::Origin;
 
 use super::BUSY;
@@ -33,11 +33,11 @@ impl Node {
             return self.notify(origin, slice(fetch, &part));
         }
         let (files, now) = (&mut self.files, self.now.instant);
-        let may_read = files.readers.len() < READS && files.read.debt(&person, now) < READ_BURST;
+        let may_read = files.readers.len() < READS && files.read.debt(person, now) < READ_BURST;
         match files.readers.get_mut(&name) {
             Some(readers) if readers.len() < READERS => readers.push((origin, fetch)),
             None if may_read => {
-                files.read.spend(&person, READ_COST, now);
+                files.read.spend(person, READ_COST, now);
                 files.readers.insert(name, vec![(origin, fetch)]);
                 self.archive.read_blob(shard, name);
             }
@@ -66,7 +66,7 @@ impl Node {
         &self,
         origin: Origin,
         fetch: &Fetch,
-    ) -> Result<(String, ShardId, BlobName), Denial> {
+    ) -> Result<(AccountId, ShardId, BlobName), Denial> {
         let (shard, name) = self.locate_part(fetch.group, &fetch.digest)?;
         if self.sequencer.head(fetch.group).unwrap_or(0) < fetch.cursor {
             return Err(Reason::Unavailable.because("this node has not come so far in that group"));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hawser_archive::{Blob, BlobName, ShardId, SpaceLevel};
 use hawser_protocol::limits::{PART_BYTES, PERSON_UPLOADS, SLICE_BYTES};
 use hawser_protocol::wire::{Reason, Receipt, Request, Upload};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 use hawser_sequencer::Origin;
 
 use super::{BUSY, FRESH_MS, GRACE_MS};
@@ -27,7 +27,7 @@ pub(super) struct Uploads(BTreeMap<UploadId, Arrival>);
 
 struct Arrival {
     shard: ShardId,
-    person: String,
+    person: AccountId,
     /// The latest request, without its slice, and where it came from.
     upload: Upload,
     origin: Origin,
@@ -51,7 +51,7 @@ impl Uploads {
     }
 
     /// Whether this person may begin an upload, if need be in the room of some that are idle.
-    fn make_room(&mut self, person: &str, wanted: usize, limit: usize, now: Instant) -> bool {
+    fn make_room(&mut self, person: AccountId, wanted: usize, limit: usize, now: Instant) -> bool {
         let is_idle =
             |it: &Arrival| matches!(it.stage, Stage::Receiving(_)) && now >= it.advanced + IDLE;
         let is_crowded =
@@ -107,7 +107,7 @@ impl Node {
             if offset > 0 || slice.is_empty() {
                 return Ok((0, 0));
             }
-            self.admit_upload(&person, upload)?;
+            self.admit_upload(person, upload)?;
         }
         let arrival = self.files.uploads.0.entry(id).or_insert_with(|| {
             let stage = Stage::Receiving(Vec::with_capacity(size));
@@ -137,7 +137,7 @@ impl Node {
         Ok((upload.size, 0))
     }
 
-    fn admit_upload(&mut self, person: &str, upload: &Upload) -> Result<(), Denial> {
+    fn admit_upload(&mut self, person: AccountId, upload: &Upload) -> Result<(), Denial> {
         let (limits, now) = (&self.settings.files, self.now.instant);
         if self.space_level() >= SpaceLevel::NoFiles
             || self.archive.blob_bytes() >= u64::from(limits.total_gib) << 30
@@ -169,7 +169,7 @@ impl Node {
         let daily = u64::from(self.settings.files.person_mib_per_day) << 20;
         let share =
             Duration::from_millis(DAY.as_millis() as u64 * cost(&arrival.upload) as u64 / daily);
-        self.files.stored.spend(&arrival.person, share, self.now.instant);
+        self.files.stored.spend(arrival.person, share, self.now.instant);
         arrival.stage = Stage::Storing(hashed.clone());
         self.deposit(id);
     }

@@ -1,6 +1,8 @@
 //! Carrying out an operator's orders.
 
 use hawser_cluster::{Change, NodeId};
+use hawser_protocol::wire::Request;
+use hawser_protocol::wire::list_entry::Event;
 
 use super::http::Response;
 use super::report::Report;
@@ -28,6 +30,10 @@ pub(super) fn obey(
             None => Response::text(409, "the cluster has never had that node"),
         })
     };
+    let submit = |event, request: Request| match config.federation.trust().verify_event(&event) {
+        Ok(()) => Some(Response::json(&shared.visit(|node| node.submit_for_operator(request))?)),
+        Err(error) => Some(Response::text(409, error)),
+    };
     match order {
         Order::Status => Some(Response::json(&report()?.status)),
         Order::Add(node) if !config.federation.regions.contains(&node.region) => {
@@ -45,20 +51,14 @@ pub(super) fn obey(
         Order::Group(id) => {
             Some(Response::json(&shared.visit(move |node| node.inspect_group(id))?))
         }
-        Order::Device(id) => {
-            Some(Response::json(&shared.visit(move |node| node.inspect_device(id))?))
+        Order::Accounts(query) => {
+            Some(Response::json(&shared.visit(move |node| node.inspect_accounts(&query))?))
         }
-        Order::Person(name) => {
-            Some(Response::json(&shared.visit(|node| node.inspect_person(name))?))
-        }
-        Order::Revoke(revocation) => {
-            match config.federation.trust().verify_revocation(&revocation, None) {
-                Ok(()) => {
-                    tracing::info!(device = %revocation.device, "an operator asked for a revocation");
-                    Some(Response::json(&shared.visit(|node| node.revoke(revocation))?))
-                }
-                Err(error) => Some(Response::text(409, error)),
-            }
+        Order::Register(grant) => submit(Event::Invited(grant.clone()), grant.into()),
+        Order::Amend(amendment) => {
+            let (account, action) = (amendment.account, &amendment.action);
+            tracing::info!(%account, ?action, "an operator asked to change an account");
+            submit(Event::Amended(amendment.clone()), amendment.into())
         }
     }
 }

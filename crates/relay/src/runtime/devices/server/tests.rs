@@ -6,7 +6,7 @@ use hawser_mls::SigningKey;
 use hawser_protocol::wire::{
     DeviceFrame, Federation, Follow, Hello, Message, Ready, RelayFrame, notice::Kind,
 };
-use hawser_protocol::{Authority, GroupId, Identity, PATH, Terms, VERSION};
+use hawser_protocol::{AccountId, Authority, GroupId, Identity, PATH, Terms, VERSION};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::server::ResolvesServerCertUsingSni;
 use tungstenite::handshake::HandshakeError;
@@ -104,7 +104,7 @@ impl Bench {
         let Kind::Challenge(challenge) = self.read(&mut socket) else { panic!("no Challenge") };
         let federation =
             Federation { authority_key: self.authority.public_key(), ..Default::default() };
-        let terms = Terms { person: "ana".into(), enrol_by_ms: 0, valid_until_ms: u64::MAX >> 8 };
+        let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", 0);
         let invitation = self.authority.invite(federation, terms, &mut rand::rng()).unwrap();
         let who = Identity::enrol(&invitation, SigningKey::from_seed(&[seed; 32])).unwrap();
         let hello = Hello {

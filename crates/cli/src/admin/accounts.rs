@@ -1,0 +1,340 @@
+//! The operator's commands for people, their invitations and their devices.
+//!
+//! The cluster's directory is the only record of them, so every copy of the federation's folder
+//! gives the same answers. An order does not wait for its effect: each command repeats its order
+//! until the account shows it.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use hawser_protocol::wire::amendment::Action;
+use hawser_protocol::wire::{Close, Invitation};
+use hawser_protocol::{AccountId, Authority, DeviceId, Ending, InvitationState, Terms, handle};
+use hawser_relay::admin::{AccountQuery, AccountReport, DeviceReport, InvitationReport, Order};
+use hawser_relay::federation::{Member, load_authority};
+use serde_json::{Value, json};
+
+use super::console::Console;
+use crate::exit::{Stop, usage};
+
+/// How long to wait for a node that is ready, and then for an order's effect.
+const TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The directory, as one up-to-date node has it.
+pub(crate) struct Accounts {
+    console: Console,
+    node: Member,
+}
+
+/// What `hawser invite` is asked for.
+pub(crate) struct Invitee<'a> {
+    pub(crate) name: &'a str,
+    /// Whether the name must be that of an existing account. Otherwise it must not be.
+    pub(crate) is_another_device: bool,
+    pub(crate) expires_in: Duration,
+    pub(crate) valid_for: Duration,
+}
+
+impl Accounts {
+    pub(super) fn new(mut console: Console) -> Result<Self> {
+        let began = Instant::now();
+        loop {
+            let survey = console.reconcile(&[])?;
+            let (node, status) =
+                survey.best().context("accounts are kept by the running cluster")?;
+            if status.ready {
+                return Ok(Self { node: node.clone(), console });
+            }
+            ensure!(began.elapsed() < TIMEOUT, "no node is ready; see `hawser admin status`");
+            sleep(10 * POLL_INTERVAL);
+        }
+    }
+
+    /// Makes an invitation, and returns it only once the directory has recorded it.
+    pub(crate) fn invite(&self, invitee: &Invitee) -> Result<Invitation> {
+        let (name, rng) = (handle::normalize(invitee.name), &mut rand::rng());
+        handle::check(&name).map_err(|why| usage(why.to_string()))?;
+        let query = AccountQuery::Handle(name.clone());
+        let account = match (self.find(&query)?, invitee.is_another_device) {
+            (None, false) => AccountId::random(&name, rng),
+            (Some(other), false) => return Err(taken(&name, &other)),
+            (_, true) => self.open_account(&name)?.account,
+        };
+        let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u64::MAX);
+        let terms = Terms {
+            enrol_within_ms: millis(invitee.expires_in),
+            term_ms: millis(invitee.valid_for),
+            ..Terms::new(account, &name, millis(SystemTime::UNIX_EPOCH.elapsed()?))
+        };
+        let federation = self.console.directory.federation.for_devices();
+        let invitation = self.authority()?.invite(federation, terms, rng)?;
+        let grant = &invitation.grant;
+        let is_listed = |it: &AccountReport| it.invitations.iter().any(|it| it.key == grant.key);
+        // Another operator may be taking the handle, or closing the account, at this moment.
+        let report = self.carry_out(&Order::Register(grant.clone()), &query, |report| {
+            is_listed(report) || report.account != account || report.is_closed
+        })?;
+        if is_listed(&report) { Ok(invitation) } else { Err(taken(&name, &report)) }
+    }
+
+    pub(super) fn people(&self) -> Result<()> {
+        let after = |last: &AccountReport| AccountQuery::After(Some(last.handle.clone()));
+        self.each(AccountQuery::After(None), after, |it| self.console.say(shape(it), summary(it)))
+    }
+
+    pub(super) fn invitations(&self) -> Result<()> {
+        self.each_open_invitation(|account, invitation| {
+            let (id, handle) = (invitation_id(&invitation.key), &account.handle);
+            let text = format!("{id}  {handle}  until {}", date(invitation.enrol_by_ms));
+            let mut object = shape_invitation(invitation);
+            (object["person"], object["account"]) =
+                (json!(handle), json!(account.account.to_string()));
+            self.console.say(object, text)
+        })
+    }
+
+    pub(super) fn cancel(&self, id: &str) -> Result<()> {
+        let mut found = None;
+        self.each_open_invitation(|account, invitation| {
+            if invitation_id(&invitation.key) == id {
+                found = Some((account.account, invitation.key.clone()));
+            }
+            Ok(())
+        })?;
+        let (account, key) = found.ok_or_else(|| {
+            usage(format!("no open invitation is {id}; `hawser admin invitations` lists them"))
+        })?;
+        let is = |report: &AccountReport, state| {
+            report.invitations.iter().any(|it| it.key == key && it.state == state)
+        };
+        let report = self.amend(account, Action::Cancel(key.clone().into()), |report| {
+            is(report, InvitationState::Cancelled) || is(report, InvitationState::Used)
+        })?;
+        let handle = &report.handle;
+        ensure!(
+            is(&report, InvitationState::Cancelled),
+            "a device has just used it; see `hawser admin person {handle:?}`, and revoke that"
+        );
+        let text = format!("Cancelled invitation {id} for {handle}.");
+        self.console.say(json!({ "cancelled": id, "person": handle }), text)
+    }
+
+    pub(super) fn person(&self, name: &str) -> Result<()> {
+        self.show(&self.named(name)?)
+    }
+
+    pub(super) fn offboard(&self, name: &str) -> Result<()> {
+        let report = self.amend(self.named(name)?.account, Action::Close(Close {}), |report| {
+            report.is_closed && report.devices.iter().all(|device| device.is_shut_out)
+        })?;
+        self.show(&report)
+    }
+
+    pub(super) fn device(&self, id: DeviceId) -> Result<()> {
+        self.show_device(&self.owner(id)?, id)
+    }
+
+    pub(super) fn revoke(&self, id: DeviceId) -> Result<()> {
+        let report = self.amend(self.owner(id)?.account, Action::Revoke(id), |report| {
+            report.devices.iter().any(|device| device.device == id && device.is_shut_out)
+        })?;
+        self.show_device(&report, id)
+    }
+
+    fn show(&self, report: &AccountReport) -> Result<()> {
+        let mut text = summary(report);
+        text.extend(report.devices.iter().map(|device| format!("\n{}", describe(device))));
+        text.extend(open_invitations(report).map(|it| {
+            format!("\nInvitation {}, open until {}", invitation_id(&it.key), date(it.enrol_by_ms))
+        }));
+        self.console.say(shape(report), text)
+    }
+
+    fn show_device(&self, report: &AccountReport, id: DeviceId) -> Result<()> {
+        let mut devices = report.devices.iter().filter(|device| device.device == id);
+        devices.try_for_each(|device| self.console.say(shape_device(device), describe(device)))
+    }
+
+    fn authority(&self) -> Result<Authority> {
+        Ok(load_authority(&self.console.directory.path, &self.console.directory.federation)?)
+    }
+
+    fn query(&self, query: &AccountQuery) -> Result<Vec<AccountReport>> {
+        Ok(self.console.order(&self.node, &Order::Accounts(query.clone()))?)
+    }
+
+    fn find(&self, query: &AccountQuery) -> Result<Option<AccountReport>> {
+        Ok(self.query(query)?.pop())
+    }
+
+    fn owner(&self, device: DeviceId) -> Result<AccountReport> {
+        let unknown = || usage(format!("no device {device} has enrolled"));
+        self.find(&AccountQuery::Device(device))?.ok_or_else(unknown)
+    }
+
+    /// The account with exactly this id or handle. A handle that only looks alike is no match.
+    fn named(&self, name: &str) -> Result<AccountReport> {
+        let by_id = name.parse().ok().map(|id| self.find(&AccountQuery::Id(id))).transpose()?;
+        if let Some(report) = by_id.flatten() {
+            return Ok(report);
+        }
+        let name = handle::normalize(name);
+        match self.find(&AccountQuery::Handle(name.clone()))? {
+            Some(report) if report.handle == name => Ok(report),
+            Some(other) => {
+                Err(usage(format!("nobody is {name:?}, but there is {:?}", other.handle)))
+            }
+            None => Err(usage(format!("nobody is {name:?}; `hawser admin people` lists everyone"))),
+        }
+    }
+
+    fn open_account(&self, name: &str) -> Result<AccountReport> {
+        let report = self.named(name)?;
+        if report.is_closed { Err(taken(name, &report)) } else { Ok(report) }
+    }
+
+    /// Visits every account of a query that is answered a page at a time.
+    fn each(
+        &self,
+        mut query: AccountQuery,
+        after: impl Fn(&AccountReport) -> AccountQuery,
+        mut visit: impl FnMut(&AccountReport) -> Result<()>,
+    ) -> Result<()> {
+        loop {
+            let page = self.query(&query)?;
+            page.iter().try_for_each(&mut visit)?;
+            let Some(last) = page.last() else { return Ok(()) };
+            query = after(last);
+        }
+    }
+
+    fn each_open_invitation(
+        &self,
+        mut visit: impl FnMut(&AccountReport, &InvitationReport) -> Result<()>,
+    ) -> Result<()> {
+        let after = |last: &AccountReport| AccountQuery::InvitingAfter(Some(last.account));
+        self.each(AccountQuery::InvitingAfter(None), after, |account| {
+            open_invitations(account).try_for_each(|invitation| visit(account, invitation))
+        })
+    }
+
+    fn amend(
+        &self,
+        account: AccountId,
+        action: Action,
+        is_done: impl Fn(&AccountReport) -> bool,
+    ) -> Result<AccountReport> {
+        let order = Order::Amend(self.authority()?.amend(account, action));
+        self.carry_out(&order, &AccountQuery::Id(account), is_done)
+    }
+
+    fn carry_out(
+        &self,
+        order: &Order,
+        query: &AccountQuery,
+        is_done: impl Fn(&AccountReport) -> bool,
+    ) -> Result<AccountReport> {
+        let (began, mut resend_at) = (Instant::now(), Instant::now());
+        while began.elapsed() < TIMEOUT {
+            if resend_at <= Instant::now() {
+                self.console.order::<()>(&self.node, order)?;
+                resend_at = Instant::now() + RESEND_INTERVAL;
+            }
+            sleep(POLL_INTERVAL);
+            if let Some(report) = self.find(query)?.filter(&is_done) {
+                return Ok(report);
+            }
+        }
+        bail!(
+            anyhow::Error::from(Stop::Offline)
+                .context("the cluster has not confirmed this; repeat it")
+        )
+    }
+}
+
+fn taken(name: &str, other: &AccountReport) -> anyhow::Error {
+    let handle = &other.handle;
+    let whose =
+        if handle == name { "is taken".into() } else { format!("looks too much like {handle:?}") };
+    usage(match other.is_closed {
+        true => format!(
+            "{name:?} {whose}. That account was off-boarded, and its handle is never reused"
+        ),
+        false => format!(
+            "{name:?} {whose}. Choose another, or for that same person: hawser invite {handle:?} --another-device"
+        ),
+    })
+}
+
+/// The name by which an operator knows an invitation: the start of its public key.
+pub(crate) fn invitation_id(key: &[u8]) -> String {
+    key.iter().take(8).map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn open_invitations(report: &AccountReport) -> impl Iterator<Item = &InvitationReport> {
+    report.invitations.iter().filter(|invitation| invitation.state == InvitationState::Open)
+}
+
+fn date(time_ms: u64) -> String {
+    let time = time_ms.try_into().ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.map_or("the far future".into(), |time| time.strftime("%Y-%m-%d %H:%M UTC").to_string())
+}
+
+fn summary(report: &AccountReport) -> String {
+    let AccountReport { account, handle, display_name, .. } = report;
+    let named = if display_name.is_empty() { String::new() } else { format!(" {display_name:?}") };
+    let valid = report.devices.iter().filter(|device| device.ended.is_none()).count();
+    let state = match report.is_closed {
+        true => "OFF-BOARDED".into(),
+        false => {
+            format!("devices: {valid}, open invitations: {}", open_invitations(report).count())
+        }
+    };
+    format!("{account}  {handle}{named}  {state}")
+}
+
+fn describe(report: &DeviceReport) -> String {
+    let DeviceReport { device, handle, sponsor, groups, .. } = report;
+    let state = match report.ended {
+        None => format!("valid until {} unless it renews", date(report.valid_until_ms)),
+        Some(Ending::Revoked) => "REVOKED".into(),
+        Some(Ending::Expired) => "EXPIRED".into(),
+    };
+    let how = sponsor.map_or("invited by the operator".into(), |it| format!("linked by {it}"));
+    let mut text = format!("Device {device}, of {handle:?}: {state}");
+    text += &format!("\n  enrolled {}, {how}", date(report.enrolled_ms));
+    text.extend(groups.iter().map(|group| format!("\n  in group {group}")));
+    text
+}
+
+fn shape(report: &AccountReport) -> Value {
+    json!({
+        "account": report.account.to_string(),
+        "person": report.handle,
+        "display_name": report.display_name,
+        "offboarded": report.is_closed,
+        "devices": Value::from_iter(report.devices.iter().map(shape_device)),
+        "invitations": Value::from_iter(open_invitations(report).map(shape_invitation)),
+    })
+}
+
+fn shape_device(report: &DeviceReport) -> Value {
+    json!({
+        "device": report.device.to_string(),
+        "account": report.account.to_string(),
+        "person": report.handle,
+        "linked_by": report.sponsor.map(|it| it.to_string()),
+        "enrolled_ms": report.enrolled_ms,
+        "valid_until_ms": report.valid_until_ms,
+        "revoked": report.ended == Some(Ending::Revoked),
+        "expired": report.ended == Some(Ending::Expired),
+        "groups": Value::from_iter(report.groups.iter().map(|group| group.to_string())),
+    })
+}
+
+fn shape_invitation(report: &InvitationReport) -> Value {
+    json!({ "invitation": invitation_id(&report.key), "expires_ms": report.enrol_by_ms })
+}

@@ -1,0 +1,300 @@
+//! The device's own account: its copy of the device list, and the changes that it is asking for.
+//!
+//! The relay sends the list on connecting, and each new entry as it is appended. Every entry is
+//! checked, so the relay can delay news of another device, but cannot invent or rewrite any.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use hawser_protocol::wire::amendment::Action;
+use hawser_protocol::wire::{DeviceList, Found, Lookup, Refusal, Renew};
+use hawser_protocol::{Account, AccountId, Denial, DeviceId, ListedDevice};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::event::{Event, LookupId};
+use crate::repeat::Repeat;
+use crate::store::{Key, LoadError, decode, encode};
+
+/// What a person must be told about their account. It stands until it is
+/// [dismissed](crate::Device::dismiss_announcements).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Announcement {
+    /// A device has enrolled that this one did not invite. If the person does not know it, they
+    /// should revoke it.
+    NewDevice {
+        /// Which.
+        device: DeviceId,
+        /// The device that linked it, unless the federation's authority invited it.
+        sponsor: Option<DeviceId>,
+        /// When, by the log's time.
+        time_ms: u64,
+    },
+    /// The relays now show a device list that lacks something which they showed or confirmed before.
+    ListRewritten,
+}
+
+/// What is saved besides the list.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Saved {
+    /// The devices that are to be revoked, and the display name that is to be set.
+    revocations: BTreeSet<DeviceId>,
+    display_name: Option<String>,
+    /// The other devices that the user has been shown.
+    announced: BTreeSet<DeviceId>,
+    is_rewritten: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct OwnAccount {
+    list: Account,
+    saved: Saved,
+    /// The amendment that has been sent on this connection, with its number. One goes at a time.
+    sent: Option<(Action, u64)>,
+    /// A renewal was refused for good, so there is no other until the next connection.
+    is_renewal_refused: bool,
+    /// The Lookup of the whole list, if it is in doubt, and whether that has been sent.
+    refresh: Option<(LookupId, bool)>,
+    pub(crate) repeat: Repeat,
+}
+
+impl OwnAccount {
+    pub(crate) fn new(id: AccountId) -> Self {
+        let (saved, sent, is_renewal_refused, refresh, repeat) = Default::default();
+        Self { list: Account::new(id), saved, sent, is_renewal_refused, refresh, repeat }
+    }
+
+    pub(crate) fn save(&self) -> Vec<u8> {
+        encode(&(self.list.entries(), &self.saved))
+    }
+
+    pub(crate) fn load(&mut self, bytes: &[u8]) -> Result<(), LoadError> {
+        let (entries, saved): (Vec<Bytes>, _) = decode(bytes)?;
+        self.list = Account::replay(self.list.id(), &entries).map_err(|_| LoadError::Damaged)?;
+        self.saved = saved;
+        Ok(())
+    }
+
+    pub(crate) fn list(&self) -> &Account {
+        &self.list
+    }
+
+    /// Whether the user is waiting for something here.
+    pub(crate) fn has_errands(&self) -> bool {
+        !self.saved.revocations.is_empty() || self.saved.display_name.is_some()
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        !self.has_errands() && self.sent.is_none() && self.refresh.is_none()
+    }
+
+    pub(crate) fn revoke(&mut self, device: DeviceId, cx: &mut Context) {
+        self.saved.revocations.insert(device);
+        // A revocation does not wait behind anything else.
+        self.sent.take_if(|(action, _)| !matches!(action, Action::Revoke(_)));
+        cx.outlet.touch(Key::Account);
+    }
+
+    pub(crate) fn set_display_name(&mut self, name: &str, cx: &mut Context) {
+        self.saved.display_name = Some(name.into());
+        cx.outlet.touch(Key::Account);
+    }
+
+    pub(crate) fn announcements(&self, me: DeviceId) -> impl Iterator<Item = Announcement> {
+        let devices = self.unannounced(me).map(|it| Announcement::NewDevice {
+            device: it.id,
+            sponsor: it.sponsor,
+            time_ms: it.enrolled_ms,
+        });
+        devices.chain(self.saved.is_rewritten.then_some(Announcement::ListRewritten))
+    }
+
+    pub(crate) fn dismiss(&mut self, shown: &[Announcement], cx: &mut Context) {
+        for announcement in shown {
+            match announcement {
+                Announcement::NewDevice { device, .. } => _ = self.saved.announced.insert(*device),
+                Announcement::ListRewritten => self.saved.is_rewritten = false,
+            }
+            cx.outlet.touch(Key::Account);
+        }
+    }
+
+    fn unannounced(&self, me: DeviceId) -> impl Iterator<Item = &ListedDevice> {
+        let later = self.list.devices().iter().skip_while(move |it| it.id != me).skip(1);
+        later.filter(move |it| it.sponsor != Some(me) && !self.saved.announced.contains(&it.id))
+    }
+
+    /// Forgets what has been sent, so that it is sent again.
+    pub(crate) fn rewind(&mut self) {
+        self.sent = None;
+        self.refresh.iter_mut().for_each(|(_, sent)| *sent = false);
+    }
+
+    pub(crate) fn reconnect(&mut self) {
+        self.rewind();
+        self.repeat.reset();
+        self.is_renewal_refused = false;
+    }
+
+    /// When the device should renew, by its own clock, if that is still to come.
+    pub(crate) fn renewal_ms(&self, cx: &Context) -> Option<u64> {
+        let wait_ms = self.list.device(cx.id)?.renew_from_ms().checked_sub(cx.log_ms())?;
+        (wait_ms > 0).then(|| cx.now_ms.saturating_add(wait_ms))
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        if let Some((id, sent @ false)) = &mut self.refresh {
+            *sent = true;
+            let lookup = Lookup { id: *id, handle: cx.identity.handle().into(), prefix: false };
+            cx.request(lookup, &mut self.repeat);
+        }
+        if self.sent.is_none()
+            && self.refresh.is_none()
+            && let Some(action) = self.next_action(cx)
+        {
+            let amendment = cx.identity.amend(action.clone(), self.list.head());
+            self.sent = Some((action, amendment.number()));
+            cx.request(amendment, &mut self.repeat);
+        }
+        if !self.is_settled() {
+            cx.arm(&mut self.repeat);
+        }
+    }
+
+    fn next_action(&self, cx: &Context) -> Option<Action> {
+        let revocation = self.saved.revocations.first().copied().map(Action::Revoke);
+        let renewal = self.is_renewal_due(cx).then_some(Action::Renew(Renew {}));
+        revocation.or(renewal).or_else(|| self.saved.display_name.clone().map(Action::DisplayName))
+    }
+
+    fn is_renewal_due(&self, cx: &Context) -> bool {
+        let is_due = |device: &ListedDevice| device.renew_from_ms() <= cx.log_ms();
+        !self.is_renewal_refused && self.list.device(cx.id).is_some_and(is_due)
+    }
+
+    /// Takes some of the list. If that does not fit what the device has, it asks for the whole.
+    pub(crate) fn handle_list(&mut self, list: &DeviceList, cx: &mut Context) {
+        if list.account == self.list.id() && !self.extend(list, cx) {
+            self.doubt(cx);
+        }
+        self.review(cx);
+    }
+
+    /// The same for the list in a Ready, which should reach at least as far as the device's own.
+    pub(crate) fn handle_ready(&mut self, list: &DeviceList, cx: &mut Context) {
+        if list.from.saturating_add(list.entries.len() as u64) < self.list.head().length {
+            self.doubt(cx);
+        }
+        self.handle_list(list, cx);
+    }
+
+    fn extend(&mut self, list: &DeviceList, cx: &mut Context) -> bool {
+        let Some(known) =
+            usize::try_from(list.from).ok().and_then(|at| self.list.entries().get(at..))
+        else {
+            return false;
+        };
+        let overlap = known.len().min(list.entries.len());
+        if known[..overlap] != list.entries[..overlap] {
+            return false;
+        }
+        list.entries[overlap..].iter().all(|entry| {
+            cx.outlet.touch(Key::Account);
+            self.list.extend(entry.clone(), &cx.trust).is_ok()
+        })
+    }
+
+    /// A node may only be behind, so the verdict waits for a Lookup, whose answer is up to date.
+    fn doubt(&mut self, cx: &mut Context) {
+        self.refresh.get_or_insert_with(|| (cx.chance.number(), false));
+    }
+
+    pub(crate) fn is_asking(&self, id: LookupId) -> bool {
+        self.refresh.is_some_and(|(asked, _)| asked == id)
+    }
+
+    /// Takes the answer to its own Lookup. Only amendments over the relay's list can succeed, so a
+    /// sound list that differs is adopted, and the revocations that it lacks are made again.
+    pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
+        self.refresh = None;
+        self.repeat.progress();
+        let own = found.lists.iter().find(|list| list.account == self.list.id());
+        let list = own.and_then(|list| Account::verify(list, &cx.trust).ok());
+        let is_whole = |list: &Account| {
+            list.entries().starts_with(self.list.entries())
+                && !list.valid_devices().any(|device| cx.revoked.contains(&device.id))
+        };
+        if !list.as_ref().is_some_and(is_whole) {
+            self.saved.is_rewritten = true;
+        }
+        if let Some(list) = list {
+            let was_ended =
+                |id: &DeviceId| self.list.device(*id).is_some_and(|it| it.ended.is_some());
+            self.saved.revocations.extend(list.valid_devices().map(|it| it.id).filter(was_ended));
+            self.list = list;
+        }
+        cx.outlet.touch(Key::Account);
+        self.review(cx);
+    }
+
+    /// Ends whatever the list now shows to be done.
+    fn review(&mut self, cx: &mut Context) {
+        if let Some(name) = self.saved.display_name.take_if(|it| it == self.list.display_name()) {
+            cx.outlet.touch(Key::Account);
+            cx.outlet.event(Event::Named { name, result: Ok(()) });
+        }
+        let is_done = match &self.sent {
+            Some((Action::Renew(_), _)) => !self.is_renewal_due(cx),
+            Some((Action::DisplayName(name), _)) => name == self.list.display_name(),
+            _ => false,
+        };
+        if is_done {
+            self.answered();
+        }
+    }
+
+    pub(crate) fn handle_revoked(
+        &mut self,
+        device: DeviceId,
+        result: Result<(), Denial>,
+        cx: &mut Context,
+    ) {
+        if self.saved.revocations.remove(&device) {
+            self.answered();
+            cx.outlet.touch(Key::Account);
+            if result.is_ok() {
+                cx.revoked.insert(device);
+                cx.outlet.touch(Key::Revocations);
+                if self.list.device(device).is_none_or(|it| it.ended.is_none()) {
+                    self.doubt(cx);
+                }
+            }
+            cx.outlet.event(Event::Revoked { device, result });
+        }
+    }
+
+    pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
+        let denial = refusal.reason().because(&refusal.detail);
+        if !denial.reason.is_final() {
+            return cx.put_off(refusal, &mut self.repeat);
+        }
+        if self.is_asking(refusal.number) {
+            self.refresh = None;
+        }
+        match self.sent.take_if(|(_, number)| *number == refusal.number) {
+            Some((Action::Revoke(device), _)) => self.handle_revoked(device, Err(denial), cx),
+            Some((Action::DisplayName(name), _)) => {
+                self.saved.display_name.take_if(|wanted| *wanted == name);
+                cx.outlet.touch(Key::Account);
+                cx.outlet.event(Event::Named { name, result: Err(denial) });
+            }
+            Some(_) => self.is_renewal_refused = true,
+            None => {}
+        }
+    }
+
+    fn answered(&mut self) {
+        self.sent = None;
+        self.repeat.reset();
+    }
+}

@@ -1,0 +1,46 @@
+//! The key with which a relay countersigns revocations.
+
+use bytes::Bytes;
+use hawser_mls::SigningKey;
+
+use crate::certificate::BadCredential;
+use crate::statement::{Statement, public_key};
+use crate::wire::{Amendment, Countersignature};
+
+/// A relay's signing key, endorsed by the authority. It can vouch that a device list took an
+/// amendment which a device signed, and nothing else.
+#[derive(Debug, Clone)]
+pub struct DirectoryKey {
+    key: SigningKey,
+    endorsement: Bytes,
+}
+
+impl DirectoryKey {
+    pub(crate) fn endorsed_by(authority: &SigningKey, key: SigningKey) -> Self {
+        Self { endorsement: Statement::endorsement(&public_key(&key)).sign(authority), key }
+    }
+
+    /// The secret key, and then its endorsement.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.key.to_bytes()[..], &self.endorsement].concat()
+    }
+
+    /// Reads [`Self::to_bytes`], and checks that the authority with this public key endorsed it.
+    pub fn from_bytes(bytes: &[u8], authority_key: &[u8]) -> Result<Self, BadCredential> {
+        let (key, endorsement) = bytes.split_last_chunk::<64>().ok_or(BadCredential::Malformed)?;
+        let key = SigningKey::from_bytes(key).ok_or(BadCredential::Malformed)?;
+        if !Statement::endorsement(&public_key(&key)).is_signed_by(authority_key, endorsement) {
+            return Err(BadCredential::Forged);
+        }
+        Ok(Self { key, endorsement: Bytes::copy_from_slice(endorsement) })
+    }
+
+    /// Vouches for an amendment. The result must be shown to nobody unless the list takes it.
+    pub fn countersign(&self, amendment: &Amendment) -> Countersignature {
+        Countersignature {
+            key: public_key(&self.key),
+            endorsement: self.endorsement.clone(),
+            signature: Statement::countersignature(amendment).sign(&self.key),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Handles: the unique names by which people are found.
+//!
+//! Two handles are the same if they have the same *skeleton*, which folds case and look-alike
+//! characters together (Unicode Technical Standard 39, section 4).
+
+use unicode_normalization::UnicodeNormalization;
+use unicode_security::GeneralSecurityProfile;
+
+use crate::certificate::BadCredential;
+use crate::limits::HANDLE_BYTES;
+
+/// A name as it was typed, in the normal form (NFKC) that a handle must have.
+pub fn normalize(typed: &str) -> String {
+    typed.trim().nfkc().collect()
+}
+
+/// Checks that a handle is normalised, and has only visible characters that UTS 39 allows in
+/// identifiers, with single spaces between words.
+pub fn check(handle: &str) -> Result<(), BadCredential> {
+    let is_visible = |it: char| unicode_security::skeleton(it.encode_utf8(&mut [0; 4])).count() > 0;
+    let is_word = |word: &str| {
+        word.starts_with(char::is_alphanumeric)
+            && word.chars().all(|it| it.identifier_allowed() && is_visible(it))
+    };
+    let is_sound = handle.len() <= HANDLE_BYTES
+        && handle.split(' ').all(is_word)
+        && unicode_normalization::is_nfkc(handle);
+    if is_sound { Ok(()) } else { Err(BadCredential::BadHandle) }
+}
+
+/// What all handles that could be mistaken for this one have in common.
+///
+/// Look-alikes are folded before the case is, as many letters resemble others in one case only,
+/// and again after each change of case.
+pub fn skeleton(handle: &str) -> String {
+    let fold = |text: &str| String::from_iter(unicode_security::skeleton(text));
+    fold(&fold(&fold(handle).to_uppercase()).to_lowercase())
+}
+
+/// The [partition](crate::AccountId::partition) of the account whose handle has this skeleton.
+pub fn partition(skeleton: &str) -> u16 {
+    let digest = hawser_mls::hash(&[skeleton.as_bytes()]);
+    u16::from_be_bytes([digest[0], digest[1]])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handles_that_look_alike_have_one_skeleton() {
+        let families: [&[&str]; 6] = [
+            &["ada", "Ada", "ADA", "\u{430}da", "\u{410}da", "\u{ff41}da", "a\u{200b}da"],
+            &["Bram", "bram", "\u{412}ram", "Brarn"],
+            &["Ian", "ian", "lan", "1an"],
+            &["Mar\u{ed}a", "Mari\u{301}a", "MAR\u{cd}A"],
+            &["vo", "\u{3bd}\u{3bf}", "V0"],
+            &["John Smith", "john smith", "John\u{a0}Smith"],
+        ];
+        let of = |typed: &&str| skeleton(&normalize(typed));
+        for family in families {
+            assert!(family.iter().all(|it| of(it) == of(&family[0])), "{family:?}");
+        }
+        let distinct: std::collections::BTreeSet<_> = families.map(|it| of(&it[0])).into();
+        assert_eq!(distinct.len(), families.len());
+    }
+
+    #[test]
+    fn a_handle_has_nothing_invisible_and_is_normalised() {
+        for sound in [
+            "ada",
+            "Bram de Vries",
+            "O'Neill-2",
+            "Mar\u{ed}a",
+            "\u{674e}\u{660e}",
+            "\u{639}\u{644}\u{64a}",
+        ] {
+            assert_eq!(check(sound), Ok(()), "{sound}");
+        }
+        let long = "a".repeat(HANDLE_BYTES + 1);
+        let unsound = ["", " a", "a ", "a  b", "a\u{200b}", "a\u{200d}b", "a\u{202e}", "a\n", "-a"];
+        for unsound in unsound.into_iter().chain(["Mari\u{301}a", "\u{ff41}", &long]) {
+            assert_eq!(check(unsound), Err(BadCredential::BadHandle), "{unsound:?}");
+        }
+    }
+}

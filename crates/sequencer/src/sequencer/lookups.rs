@@ -1,0 +1,64 @@
+//! Reading the directory. Any node can, as far as it has applied the logs.
+
+use bytes::Bytes;
+use hawser_protocol::limits::{FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES};
+use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
+use hawser_protocol::{AccountId, Denial, handle};
+
+use crate::state::State;
+
+/// A search by prefix leaves out a list that is longer than this, so that one account cannot fill
+/// every answer. It can still be found by its whole handle.
+const SEARCHED_LIST_BYTES: usize = LIST_BYTES / FOUND_ACCOUNTS;
+
+pub(super) fn look_up(state: &State, lookup: &Lookup) -> Result<Found, Denial> {
+    let mut found = Found { id: lookup.id, ..Found::default() };
+    if lookup.handle.len() > HANDLE_BYTES {
+        return Ok(found);
+    }
+    let skeleton = handle::skeleton(&lookup.handle);
+    let limit = if lookup.prefix { FOUND_ACCOUNTS + 1 } else { 1 };
+    let mut accounts = accounts_from(state, &skeleton, limit);
+    accounts.retain(|(other, _)| other.starts_with(&skeleton));
+    found.more = accounts.len() > FOUND_ACCOUNTS;
+    for (_, id) in accounts.into_iter().take(FOUND_ACCOUNTS) {
+        let (directory, entries) = (state.directory(id), state.directory(id).entries(id));
+        let bytes: usize = entries.iter().map(Bytes::len).sum();
+        if directory.handle(id).is_some_and(|handle| handle == lookup.handle) {
+            if bytes > LIST_BYTES {
+                return Err(Reason::TooLarge.because("this account's device list is too long"));
+            }
+        } else if !lookup.prefix {
+            continue;
+        } else if bytes > SEARCHED_LIST_BYTES {
+            found.more = true;
+            continue;
+        }
+        found.lists.push(list_from(id, entries, 0));
+    }
+    Ok(found)
+}
+
+/// The first accounts of all shards whose handles' skeletons are at least this, in that order.
+pub(super) fn accounts_from<'a>(
+    state: &'a State,
+    skeleton: &str,
+    limit: usize,
+) -> Vec<(&'a str, AccountId)> {
+    let each = state.directories().flat_map(|it| it.accounts_from(skeleton).take(limit));
+    let mut accounts = Vec::from_iter(each);
+    accounts.sort_unstable();
+    accounts.truncate(limit);
+    accounts
+}
+
+/// As many of an account's entries from this position on as fit in a notice.
+pub(super) fn list_from(account: AccountId, entries: &[Bytes], from: u64) -> DeviceList {
+    let mut bytes = 0;
+    let fits = |entry: &&Bytes| {
+        bytes += entry.len();
+        bytes <= LIST_BYTES
+    };
+    let rest = entries.iter().skip(from.try_into().unwrap_or(usize::MAX));
+    DeviceList { account, from, entries: rest.take_while(fits).cloned().collect() }
+}

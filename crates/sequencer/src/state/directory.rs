@@ -1,0 +1,150 @@
+//! One shard's accounts: their device lists, their handles, and their devices' key packages.
+//!
+//! An account, all its devices and every handle that looks like its own are in one shard, so one
+//! log orders every change to them, and no rule here depends on another shard.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::wire::{Certificate, DeviceList, ListEntry, Message, Reason};
+use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
+use serde::{Deserialize, Serialize};
+
+use super::device::Device;
+use crate::paged_map::PagedMap;
+
+/// Only the lists are kept of accounts. What every request needs is copied into each [`Device`], and
+/// the rest is worked out from the list when it is wanted.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    lists: PagedMap<AccountId, Arc<[Bytes]>>,
+    /// By the skeleton of the handle. A handle is never given to another account.
+    handles: PagedMap<Box<str>, AccountId>,
+    devices: PagedMap<DeviceId, Arc<Device>>,
+    /// The valid devices, by the end of their terms.
+    terms: PagedMap<(u64, DeviceId), ()>,
+    /// The accounts that had an open invitation when they last changed.
+    inviting: PagedMap<AccountId, ()>,
+}
+
+/// What an entry that was appended to a device list did.
+pub(crate) struct Appended {
+    /// The new entry, and the devices that were valid before it and still are.
+    pub(crate) news: DeviceList,
+    pub(crate) audience: Vec<DeviceId>,
+    pub(crate) ended: Vec<DeviceId>,
+}
+
+impl Directory {
+    pub(crate) fn device(&self, id: DeviceId) -> Option<&Device> {
+        self.devices.get(&id).map(Arc::as_ref)
+    }
+
+    pub(crate) fn device_mut(&mut self, id: DeviceId) -> Option<&mut Device> {
+        self.devices.get_mut(&id).map(Arc::make_mut)
+    }
+
+    /// An account's encoded entries: none if there is no such account.
+    pub(crate) fn entries(&self, id: AccountId) -> &[Bytes] {
+        self.lists.get(&id).map_or(&[], Arc::as_ref)
+    }
+
+    /// An account, in time proportional to its list.
+    pub(crate) fn account(&self, id: AccountId) -> Account {
+        Account::replay(id, self.entries(id)).unwrap_or_else(|_| Account::new(id))
+    }
+
+    /// The encoded certificate that a device enrolled with.
+    pub(crate) fn certificate(&self, device: &Device) -> Bytes {
+        let entry = self.entries(device.account).get(device.position as usize);
+        match entry.and_then(|entry| ListEntry::decode(entry.clone()).ok()?.event) {
+            Some(Event::Enrolled(enrolment)) => enrolment.certificate,
+            _ => Bytes::new(),
+        }
+    }
+
+    /// The handle of an account, without replaying its list.
+    pub(crate) fn handle(&self, id: AccountId) -> Option<String> {
+        match ListEntry::decode(self.entries(id).first()?.clone()).ok()?.event? {
+            Event::Invited(grant) => Some(grant.handle),
+            Event::Enrolled(it) => Some(Certificate::decode(it.certificate).ok()?.grant.handle),
+            Event::Amended(_) | Event::Expired(_) => None,
+        }
+    }
+
+    /// The accounts in order of their handles' skeletons, from this one on.
+    pub(crate) fn accounts_from<'a>(
+        &'a self,
+        skeleton: &str,
+    ) -> impl Iterator<Item = (&'a str, AccountId)> + use<'a> {
+        self.handles.iter_from(skeleton).map(|(skeleton, id)| (&**skeleton, *id))
+    }
+
+    /// The accounts that may have an open invitation, from this one on.
+    pub(crate) fn inviting_from(&self, id: AccountId) -> impl Iterator<Item = AccountId> {
+        self.inviting.iter_from(&id).map(|(id, ())| *id)
+    }
+
+    /// The valid devices whose terms ended before this time.
+    pub(crate) fn overdue(&self, time_ms: u64) -> impl Iterator<Item = DeviceId> {
+        let terms = self.terms.iter().map(|(term, ())| term);
+        terms.take_while(move |(until_ms, _)| *until_ms < time_ms).map(|(_, device)| *device)
+    }
+
+    /// Appends to an account's list, if its rules allow. `skeleton` is that of the handle in the
+    /// entry, if it has one. Returns `None` for a repeat.
+    pub(super) fn append(
+        &mut self,
+        id: AccountId,
+        entry: ListEntry,
+        skeleton: &str,
+        time_ms: u64,
+    ) -> Result<Option<Appended>, Denial> {
+        let mut account = self.account(id);
+        let position = account.head().length;
+        if position == 0 && self.handles.get(skeleton).is_some() {
+            return Err(
+                Reason::HandleTaken.because("another account has this handle, or one like it")
+            );
+        }
+        if !account.append(entry, time_ms)? {
+            return Ok(None);
+        }
+        if position == 0 {
+            self.handles.insert(skeleton.into(), id);
+        }
+        self.lists.insert(id, account.entries().into());
+        match account.invitations(time_ms).find(|(_, state)| *state == InvitationState::Open) {
+            Some(_) => self.inviting.insert(id, ()),
+            None => self.inviting.remove(&id),
+        };
+        let ends_here = |device: &&ListedDevice| device.ended.is_some_and(|(_, at)| at == position);
+        let ended = || account.devices().iter().filter(ends_here);
+        account.valid_devices().chain(ended()).for_each(|device| self.index(id, device));
+        let audience = account.valid_devices().filter(|device| device.position < position);
+        let entries = account.entries()[position as usize..].into();
+        Ok(Some(Appended {
+            news: DeviceList { account: id, from: position, entries },
+            audience: audience.map(|device| device.id).collect(),
+            ended: ended().map(|device| device.id).collect(),
+        }))
+    }
+
+    /// Brings a device's record, and its place among the terms, in line with the list.
+    fn index(&mut self, account: AccountId, listed: &ListedDevice) {
+        let &ListedDevice { id, position, valid_until_ms, ended, .. } = listed;
+        if self.device(id).is_none() {
+            self.devices.insert(id, Arc::new(Device::new(account, position)));
+        }
+        let device = self.device_mut(id).expect("it was just inserted");
+        let old_until_ms = std::mem::replace(&mut device.valid_until_ms, valid_until_ms);
+        if let Some((ending, _)) = ended {
+            device.end(ending);
+        }
+        self.terms.remove(&(old_until_ms, id));
+        if ended.is_none() {
+            self.terms.insert((valid_until_ms, id), ());
+        }
+    }
+}
