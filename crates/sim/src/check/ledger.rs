@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_adversary::is_hostile_group;
+use hawser_mls::wire::{Content, Proposal, ProposalOrRef, PublicMessage};
 use hawser_protocol::limits::{FRAME_BYTES, RETENTION_MS};
-use hawser_protocol::wire::{Message, Record, record::Body};
+use hawser_protocol::wire::{Message, Policy, Record, record::Body};
 use hawser_protocol::{DeviceId, GroupId};
 use hawser_relay::link::Publication;
 
@@ -108,6 +109,25 @@ impl Ledger {
     /// Whether the first policy may have been closed to some. No event shows that one.
     pub(super) fn began_restricted(&self, group: GroupId) -> bool {
         self.restricted == Some(group) || is_hostile_group(group)
+    }
+
+    /// The policies that the log's commits set, including any that expired before a member read it.
+    pub(super) fn policies(&self, group: GroupId) -> impl Iterator<Item = Policy> {
+        let commits = self.records(group, 0).filter_map(|record| match &record.body {
+            Some(Body::Commit(body)) => PublicMessage::from_bytes(&body.commit).ok(),
+            _ => None,
+        });
+        let proposals = commits.flat_map(|message| match message.content.content {
+            Content::Commit(commit) => commit.proposals,
+            _ => Vec::new(),
+        });
+        proposals.filter_map(|it| match it {
+            ProposalOrRef::Proposal(proposal) => match *proposal {
+                Proposal::GroupContextExtensions(extensions) => Policy::of(&extensions).ok(),
+                _ => None,
+            },
+            ProposalOrRef::Reference(_) => None,
+        })
     }
 
     pub(super) fn is_hostile_message(&self, group: GroupId, number: u64) -> bool {

@@ -182,7 +182,8 @@ fn has_file(diary: &Diary, group: GroupId, id: MessageId) -> bool {
 
 /// Whether any of the group's policies was not open to all.
 pub(super) fn is_restricted(epochs: &Epochs) -> bool {
-    let mut policies = epochs.all.values().filter_map(|epoch| epoch.change?.policy.as_ref());
+    let seen = epochs.all.values().filter_map(|epoch| epoch.change?.policy.clone());
+    let mut policies = seen.chain(epochs.ledger.policies(epochs.group));
     epochs.ledger.began_restricted(epochs.group)
         || policies.any(|policy| [policy.add, policy.remove, policy.post] != [0; 3])
 }
