@@ -36,6 +36,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Every node votes in every shard, on an unmodified Raft whose clock we keep](every-node-votes.md)
 - [A replica's id lives only in memory](every-restart-is-suspect.md)
 - [A cold start is an election that must be unanimous](cold-starts-are-unanimous.md)
+- [All damage to a log is found when the node starts, and costs it only that log](damage-is-found-at-the-start.md)
 - [Replicas compare logs before anyone stands](candidates-stand-in-turn.md)
 - [Votes change only when history has moved, and the nodes decide when that is](votes-wait-for-history.md)
 - [A verdict on history is dated, and the operator waits for one newer than the question](verdicts-are-dated.md)

@@ -313,6 +313,20 @@ tests:
           - { value: 1, labels: '{alertname="HawserDiskFailing", severity="ticket", instance="a"}' }
           - { value: 1, labels: '{alertname="HawserDiskFailing", severity="ticket", instance="b"}' }
 
+  - name: a damaged log is set aside, and later deleted
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_damaged_logs{job="hawser", instance="a"}', values: 1x5 0x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserLogDamaged", severity="ticket", instance="a"}' }
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: []
+
   - name: a ready node cannot fetch history
     interval: 1m
     input_series:

@@ -78,6 +78,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The disk of {{ $labels.instance }} is failing"
+      - alert: HawserLogDamaged
+        expr: hawser_damaged_logs > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found its log damaged, and took it afresh from its peers"
       - alert: HawserHistoryUnreadable
         expr: rate(hawser_archive_failed_reads_total[5m]) > 0 and hawser_ready == 1
         for: 10m

@@ -34,15 +34,15 @@ pub(crate) fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     start_logging(&config.file.log)?;
-    // A node that limps on without one of its threads is worse than one that is down.
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+    let Some(relay) = start_when_there_is_room(&config, &mut signals)? else { return Ok(()) };
+    // A node that limps on without one of its threads is worse than one that is down. This comes
+    // after the start, which recovers from a damaged log that makes its engine panic.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         std::process::exit(101);
     }));
-
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let Some(relay) = start_when_there_is_room(&config, &mut signals)? else { return Ok(()) };
     let remote = relay.remote();
     std::thread::spawn(move || {
         for signal in signals.forever() {

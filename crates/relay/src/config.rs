@@ -169,6 +169,11 @@ impl Config {
         self.federation.node(&self.file.name).expect("loading has checked the name")
     }
 
+    /// The directory for the cluster's logs.
+    pub fn log_dir(&self) -> PathBuf {
+        self.file.data_dir.join("log")
+    }
+
     /// How many gateway threads to run.
     pub fn gateways(&self) -> u8 {
         or_cores(self.file.threads.gateways, 2, 4)

@@ -22,4 +22,5 @@ mod operating;
 mod phone;
 mod retention;
 mod rollback;
+mod rot;
 mod talking;

@@ -1,8 +1,10 @@
 //! The data directory, and the two threads that work on it.
 //!
 //! ```text
+//! log/identity     whose log this is
 //! log/entries/     raft-engine's files
 //! log/mark         how far they had got
+//! log/rewritten    likewise, for those to which it copies old records
 //! log/snapshots/
 //! damaged/         the last log that was set aside, for the operator to examine and delete
 //! ```
@@ -16,6 +18,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use super::engine::{Engine, EngineWriter, failed};
+use super::identity;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
 use crate::cluster::{Cluster, StartError};
@@ -23,8 +26,6 @@ use crate::config::Config;
 use crate::ids::ShardId;
 use crate::storage::{DiskError, Done, Job, Recovered, StoredShard, Write};
 
-/// The version of everything under `log/`. Any other is refused.
-const FORMAT: u8 = 2;
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.
 const PURGE_INTERVAL: Duration = Duration::from_secs(15);
@@ -67,24 +68,25 @@ pub(super) fn recover(
     }
 }
 
-fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
-    let (mut writer, snapshots) = (Engine::open(dir)?, SnapshotFiles::open(dir)?);
-    let engine = writer.engine().clone();
-    let (id, count) = (config.id, config.homes.len());
-    let (uid, homes) = (config.uid(), config.homes_checksum());
-    let identity = format!(
-        "format {FORMAT}, node {id} (uid {uid:016x}), {count} shards (regions {homes:08x})"
-    );
-    match engine.identity() {
-        None => writer.set_identity(identity.into())?,
-        Some(found) if found == identity.as_bytes() => {}
-        Some(found) => {
-            let found = String::from_utf8_lossy(&found);
-            return Err(DiskError::Unsuitable(format!("it is for {found}, not {identity}")));
-        }
+/// Whether a node could start from its data directory, as far as can be told without locking it.
+pub(super) fn check(dir: &Path, config: &Config) -> Result<(), DiskError> {
+    match identity::check(&dir.join("log"), config) {
+        Ok(_) | Err(DiskError::Damaged(_)) => Ok(()),
+        Err(error) => Err(error),
     }
+}
+
+/// Whether a damaged log has been set aside, and is still there.
+pub(super) fn has_damaged_log(dir: &Path) -> bool {
+    dir.join("damaged").exists()
+}
+
+fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
+    identity::claim(dir, config)?;
+    let (writer, snapshots) = (Engine::open(dir)?, SnapshotFiles::open(dir)?);
+    let engine = writer.engine().clone();
     let mut shards = BTreeMap::new();
-    for shard in (0..count as u16).map(ShardId) {
+    for shard in (0..config.homes.len() as u16).map(ShardId) {
         let snapshot = match engine.snapshot(shard)? {
             Some(meta) => Some((meta.clone(), snapshots.load(shard, meta.index)?)),
             None => None,
@@ -167,7 +169,16 @@ fn write_log(
     answer: &impl Fn(Done),
 ) -> Result<(), DiskError> {
     let mut marked = Instant::now();
-    for write in queue {
+    loop {
+        let write = match queue.recv_timeout(MARK_INTERVAL) {
+            Ok(write) => write,
+            // The last writes before a pause must not stay unmarked for as long as it lasts.
+            Err(_) => {
+                writer.mark()?;
+                let Ok(write) = queue.recv() else { return Ok(()) };
+                write
+            }
+        };
         writer.write(write)?;
         answer(Done::Written);
         if marked.elapsed() > MARK_INTERVAL {
@@ -175,7 +186,6 @@ fn write_log(
             writer.mark()?;
         }
     }
-    writer.mark()
 }
 
 fn tend(

@@ -1,20 +1,19 @@
 //! The logs of all shards, in one `raft-engine`.
 //!
-//! `raft-engine` cuts its last file at the first bad checksum, whether that is a torn write or rot
-//! in the middle. To tell them apart every write carries a serial number, and a *mark* beside the
-//! log says how far those had got. The mark only ever trails the log, so a log that ends short of
-//! it has lost something that was synced.
+//! Every write carries a serial number, which a [`Mark`] trails. Opening the log reports all damage
+//! that could later stop the node, except in the entries after each snapshot: the core reads those.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use raft::eraftpb::Entry;
 use raft_engine::{Command, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 
+use super::mark::{Mark, rewrite_end};
 use super::space::{self, RetryingFiles};
 use crate::codec::{Malformed, Reader, Writer};
 use crate::ids::ShardId;
@@ -22,9 +21,8 @@ use crate::storage::{DiskError, LogReader, ShardState, SnapshotMeta, Write};
 
 const STATE_KEY: &[u8] = b"state";
 const SNAPSHOT_KEY: &[u8] = b"snapshot";
-/// The engine's group for what belongs to no shard, and its keys.
+/// The engine's group for what belongs to no shard, and its key.
 const NODE_GROUP: u64 = 1 << 32;
-const IDENTITY_KEY: &[u8] = b"identity";
 const SERIAL_KEY: &[u8] = b"serial";
 
 struct Entries;
@@ -37,14 +35,19 @@ impl MessageExt for Entries {
     }
 }
 
-pub(super) struct Engine(raft_engine::Engine<RetryingFiles>);
+pub(super) struct Engine {
+    log: raft_engine::Engine<RetryingFiles>,
+    dir: PathBuf,
+    /// Where the rewrite queue ended after the last purge.
+    rewritten: Mark,
+}
 
 /// The one handle by which the engine is written.
 pub(super) struct EngineWriter {
     engine: Arc<Engine>,
     batch: LogBatch,
     serial: u64,
-    mark: File,
+    mark: Mark,
     files: RetryingFiles,
     sync: bool,
 }
@@ -52,11 +55,15 @@ pub(super) struct EngineWriter {
 impl Engine {
     /// Opens the log in `dir`, cutting off a torn tail.
     pub(super) fn open(dir: &Path) -> Result<EngineWriter, DiskError> {
+        fs::create_dir_all(dir).map_err(failed)?;
+        // Trimmed entries are freed a file at a time, so a small disk needs small files.
+        let [capacity, _] = space::measure(dir).map_err(failed)?;
+        Self::open_with(dir, (capacity / 128).clamp(1 << 20, 32 << 20))
+    }
+
+    fn open_with(dir: &Path, file_bytes: u64) -> Result<EngineWriter, DiskError> {
         let entries = dir.join("entries");
         fs::create_dir_all(&entries).map_err(failed)?;
-        // Trimmed entries are freed a file at a time, so a small disk needs small files.
-        let [capacity, _] = space::measure(&entries).map_err(failed)?;
-        let file_bytes = (capacity / 128).clamp(1 << 20, 32 << 20);
         let config = raft_engine::Config {
             dir: entries.to_string_lossy().into_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
@@ -73,28 +80,22 @@ impl Engine {
         });
         let opened =
             opened.map_err(|_| DiskError::Damaged("its records do not fit together".into()));
-        let engine = Arc::new(Self(opened?.map_err(unreadable)?));
+        let log = opened?.map_err(unreadable)?;
+        let rewritten = Mark::open(&dir.join("rewritten")).map_err(failed)?;
+        let engine = Arc::new(Self { log, dir: entries.clone(), rewritten });
 
         let serial = engine.value(NODE_GROUP, SERIAL_KEY, Reader::varint)?.unwrap_or(0);
-        let mark = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(dir.join("mark"));
-        let mark = mark.map_err(failed)?;
-        if let Some(marked) = read_mark(&mark).filter(|marked| *marked > serial) {
+        let mark = Mark::open(&dir.join("mark")).map_err(failed)?;
+        let marked = mark.get();
+        if marked > serial {
             return Err(DiskError::Damaged(format!("it ends at write {serial} of {marked}")));
         }
+        engine.verify()?;
         // A killed process may have left entries that can be read but are not durable, and this
         // node is about to acknowledge them. A sync needs no room on the disk, as a write would.
         sync_files(&entries).map_err(failed)?;
         let (batch, sync) = (LogBatch::default(), !skips_sync());
         Ok(EngineWriter { engine, batch, serial, mark, files, sync })
-    }
-
-    pub(super) fn identity(&self) -> Option<Vec<u8>> {
-        self.0.get(NODE_GROUP, IDENTITY_KEY)
     }
 
     pub(super) fn state(&self, shard: ShardId) -> Result<Option<ShardState>, DiskError> {
@@ -106,12 +107,31 @@ impl Engine {
     }
 
     pub(super) fn last_index(&self, shard: ShardId) -> u64 {
-        self.0.last_index(group(shard)).unwrap_or(0)
+        self.log.last_index(group(shard)).unwrap_or(0)
     }
 
     /// Deletes the files that trimming has emptied.
     pub(super) fn purge(&self) -> Result<(), DiskError> {
-        guarded(|| self.0.purge_expired_files()).map(drop)
+        guarded(|| self.log.purge_expired_files())?;
+        rewrite_end(&self.dir).and_then(|end| self.rewritten.set(end)).map_err(failed)
+    }
+
+    /// Checks the rewrite queue's length, and the entries that snapshots cover. Nothing else reads
+    /// those before a purge does, which would stop the node again after every restart.
+    fn verify(&self) -> Result<(), DiskError> {
+        if rewrite_end(&self.dir).map_err(failed)? < self.rewritten.get() {
+            return Err(DiskError::Damaged("its rewritten records are cut short".into()));
+        }
+        for group in self.log.raft_groups().into_iter().filter(|group| *group != NODE_GROUP) {
+            let shard = ShardId((group - 1) as u16);
+            let covered = self.snapshot(shard)?.map_or(0, |meta| meta.index);
+            let end = covered.min(self.last_index(shard)) + 1;
+            let mut next = self.log.first_index(group).unwrap_or(end);
+            while next < end {
+                next += self.entries(shard, next..end, 4 << 20)?.len().max(1) as u64;
+            }
+        }
+        Ok(())
     }
 
     fn value<T>(
@@ -120,7 +140,7 @@ impl Engine {
         key: &[u8],
         decode: impl FnOnce(&mut Reader) -> Result<T, Malformed>,
     ) -> Result<Option<T>, DiskError> {
-        Ok(self.0.get(group, key).map(|value| decode(&mut Reader(value.into()))).transpose()?)
+        Ok(self.log.get(group, key).map(|value| decode(&mut Reader(value.into()))).transpose()?)
     }
 }
 
@@ -134,7 +154,7 @@ impl LogReader for Engine {
         let (mut entries, Range { start, end }) = (Vec::new(), range);
         // The engine lists the whole range before it looks at the size.
         let end = end.min(start + 16_384);
-        self.0
+        self.log
             .fetch_entries_to::<Entries>(group(shard), start, end, Some(max_bytes), &mut entries)
             .map_err(unreadable)?;
         Ok(entries)
@@ -148,11 +168,6 @@ impl EngineWriter {
 
     pub(super) fn files(&self) -> &RetryingFiles {
         &self.files
-    }
-
-    pub(super) fn set_identity(&mut self, identity: Vec<u8>) -> Result<(), DiskError> {
-        self.batch.put(NODE_GROUP, IDENTITY_KEY.into(), identity).map_err(failed)?;
-        self.write(Write(Vec::new()))
     }
 
     /// Makes the changes in one record, with one sync.
@@ -175,30 +190,19 @@ impl EngineWriter {
                 batch.put(group, STATE_KEY.into(), encoded(|out| part.state.encode(out)))?;
             }
             batch.put(NODE_GROUP, SERIAL_KEY.into(), encoded(|out| out.varint(*serial)))?;
-            engine.0.write(batch, *sync).map(drop)
+            engine.log.write(batch, *sync).map(drop)
         })
     }
 
-    /// Notes how far the log has got. The mark needs no sync: an older one is only less use.
+    /// Notes how far the log has got.
     pub(super) fn mark(&self) -> Result<(), DiskError> {
-        let record = [self.serial.to_le_bytes(), (!self.serial).to_le_bytes()];
-        match self.mark.write_all_at(record.as_flattened(), 0) {
-            Err(error) if !space::is_full(&error) => Err(failed(error)),
-            _ => Ok(()),
-        }
+        self.mark.set(self.serial).map_err(failed)
     }
 }
 
 fn sync_files(dir: &Path) -> std::io::Result<()> {
     fs::read_dir(dir)?.try_for_each(|file| File::open(file?.path())?.sync_all())?;
     File::open(dir)?.sync_all()
-}
-
-fn read_mark(file: &File) -> Option<u64> {
-    let mut record = [[0; 8]; 2];
-    file.read_exact_at(record.as_flattened_mut(), 0).ok()?;
-    let [serial, check] = record.map(u64::from_le_bytes);
-    (serial == !check).then_some(serial)
 }
 
 #[cfg(feature = "planted-bugs")]
@@ -234,6 +238,11 @@ pub(super) fn failed(error: impl ToString) -> DiskError {
 fn unreadable(error: raft_engine::Error) -> DiskError {
     use raft_engine::Error::{Io, Other, TryAgain};
     match error {
+        // The engine tries to cut off a bad last record even in an older file, which it has opened
+        // for reading only.
+        Io(error) if error.kind() == ErrorKind::InvalidInput => {
+            DiskError::Damaged(format!("an older file ends in a bad record: {error}"))
+        }
         // `Other` is how the engine says that another process has the directory.
         Io(_) | Other(_) | TryAgain(_) => failed(error),
         _ => DiskError::Damaged(error.to_string()),
@@ -243,6 +252,8 @@ fn unreadable(error: raft_engine::Error) -> DiskError {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::ReplicaId;
+    use crate::membership::Membership;
     use crate::storage::ShardWrite;
 
     const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
@@ -283,5 +294,84 @@ mod tests {
                 assert_eq!(SHARDS.map(|shard| engine.last_index(shard)), [1, 1], "at byte {at}");
             }
         }
+    }
+
+    /// Small enough that a few writes fill a file.
+    const FILE_BYTES: u64 = 300;
+
+    /// Makes a log of several files. Shard 0 falls idle, so that purges copy all of it to the rewrite
+    /// queue. Shard 1 has entries on both sides of its snapshot.
+    fn write_varied_log(dir: &Path) {
+        let mut writer = Engine::open_with(dir, FILE_BYTES).unwrap();
+        let write = |writer: &mut EngineWriter, shard, index| {
+            let entries = vec![Entry { index, data: vec![7; 20].into(), ..Entry::default() }];
+            let state = ShardState { term: 1, commit: index - 1, whole: true };
+            let voters = [ReplicaId(1)].into();
+            let membership = Membership { voters, ..Membership::default() }.into();
+            let snapshot = (index == 14).then_some(SnapshotMeta { index: 13, term: 1, membership });
+            let part = ShardWrite { entries, state, snapshot, ..ShardWrite::default() };
+            writer.write(Write(vec![(shard, part)])).unwrap();
+        };
+        for index in 1..=16 {
+            if [1, 2, 6].contains(&index) {
+                write(&mut writer, SHARDS[0], index.min(3));
+            }
+            write(&mut writer, SHARDS[1], index);
+            if [5, 11].contains(&index) {
+                writer.engine.purge().unwrap();
+            }
+        }
+        writer.mark().unwrap();
+    }
+
+    /// What a node that starts would find. It reads the entries after the snapshot by itself.
+    fn recover(dir: &Path) -> Result<String, DiskError> {
+        let (engine, mut found) = (Engine::open_with(dir, FILE_BYTES)?.engine, String::new());
+        for shard in SHARDS {
+            let base = engine.snapshot(shard)?.map_or(0, |meta| meta.index);
+            let entries =
+                engine.entries(shard, base + 1..engine.last_index(shard) + 1, usize::MAX)?;
+            // A purge may read the earlier ones at any time, and the node stops if it cannot.
+            let earlier = engine.entries(shard, 1..base + 1, usize::MAX).map_err(failed)?;
+            found += &format!("{earlier:?} {entries:?} {:?}", engine.state(shard)?);
+        }
+        Ok(found)
+    }
+
+    #[test]
+    fn a_bit_flipped_in_any_byte_of_any_file_is_harmless_or_is_reported_as_damage() {
+        let sound = tempfile::tempdir().unwrap();
+        write_varied_log(sound.path());
+        let files = [sound.path().into(), sound.path().join("entries")].map(fs::read_dir);
+        let files = files.into_iter().flatten().flatten().map(|file| file.unwrap().path());
+        let files: Vec<_> = (files.filter(|path| path.is_file()))
+            .map(|path| (path.strip_prefix(&sound).unwrap().to_owned(), fs::read(&path).unwrap()))
+            .collect();
+        let count = |kind| files.iter().filter(|it| it.0.extension() == Some(kind)).count();
+        assert!(count("raftlog".as_ref()) > 1 && count("rewrite".as_ref()) > 0);
+        let expected = recover(sound.path()).unwrap();
+
+        let mut wrong = Vec::new();
+        for (rotten, bytes) in &files {
+            for at in 0..bytes.len() {
+                let dir = tempfile::tempdir().unwrap();
+                fs::create_dir(dir.path().join("entries")).unwrap();
+                for (name, bytes) in &files {
+                    let mut bytes = bytes.clone();
+                    if name == rotten {
+                        bytes[at] ^= 1 << (at % 7);
+                    }
+                    fs::write(dir.path().join(name), bytes).unwrap();
+                }
+                // The engine caches the last block that each thread has read, by its position.
+                match std::thread::spawn(move || recover(dir.path())).join().unwrap() {
+                    Ok(found) if found == expected => {}
+                    Err(DiskError::Damaged(_)) => {}
+                    Ok(_) => wrong.push(format!("{rotten:?} at {at}: the log has changed")),
+                    Err(error) => wrong.push(format!("{rotten:?} at {at}: {error}")),
+                }
+            }
+        }
+        assert!(wrong.is_empty(), "{}", wrong.join("\n"));
     }
 }

@@ -8,6 +8,8 @@ mod dialer;
 mod disk;
 mod engine;
 pub(crate) mod hello;
+mod identity;
+mod mark;
 mod network;
 mod snapshots;
 mod space;
@@ -16,7 +18,7 @@ mod tls;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -82,7 +84,8 @@ pub enum DriverError {
 
 impl Driver {
     /// Recovers the log, listens for peers, and starts a node. A damaged log is set aside, and the
-    /// node rejoins empty.
+    /// node rejoins empty. Some damage makes the log's engine panic, which this catches: a panic
+    /// hook that ends the process must be installed only afterwards.
     pub fn open(config: Config, site: Site) -> Result<(Self, Cluster), DriverError> {
         config.validate()?;
         let poll = mio::Poll::new()?;
@@ -96,6 +99,18 @@ impl Driver {
         let wake = waker.clone();
         let disk = Disk::start(store, move || wake.wake())?;
         Ok((Self { network, disk, waker }, cluster))
+    }
+
+    /// Checks that a configuration makes sense, and that `data_dir` is not another node's or another
+    /// cluster's. It changes nothing, and is safe while the node runs.
+    pub fn check(config: &Config, data_dir: &Path) -> Result<(), DriverError> {
+        config.validate()?;
+        Ok(disk::check(data_dir, config)?)
+    }
+
+    /// Whether `data_dir` holds a damaged log that was set aside, for the operator to delete.
+    pub fn has_damaged_log(data_dir: &Path) -> bool {
+        disk::has_damaged_log(data_dir)
     }
 
     /// Sends and writes what `cluster` has ready.

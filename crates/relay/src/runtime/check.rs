@@ -4,7 +4,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 
-use hawser_cluster::DriverError;
+use hawser_cluster::Driver;
 use rustix::fs::{Access, access};
 use rustls::pki_types::UnixTime;
 
@@ -24,9 +24,9 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
     let certificate = Certificate::load(config)?;
     Site::load(&file.web)?;
-    config.cluster().validate().map_err(DriverError::from)?;
     check_writable(&file.data_dir)
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
+    Driver::check(&config.cluster(), &config.log_dir())?;
 
     let ports = [
         ("devices", file.listen.devices, &member.address),
@@ -49,7 +49,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if days < 30 {
         warnings.push(format!("the certificate expires in {days} days"));
     }
-    if config.cluster().may_found && file.data_dir.join("log").exists() {
+    if config.cluster().may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }
     Ok(warnings)

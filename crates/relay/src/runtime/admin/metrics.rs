@@ -64,6 +64,8 @@ const NODE: &[Metric<Report>] = &[
     ("unreadable_trees_total", "Times that a group's members were asked for a tree that history had lost.",
         |it| it.node.unreadable_trees),
     ("snapshots_total", "Snapshots saved.", |it| it.node.snapshots),
+    ("damaged_logs", "Logs that were found damaged and set aside, and are yet to be deleted.",
+        |it| it.has_damaged_log.into()),
     ("archive_disk_faults_total", "Failures of the archive's disk.", |it| it.node.disk_faults),
     ("archive_unsettled_shards", "Shards whose history is not known to outlast any minority.",
         |it| shards(it, |shard| !shard.history.is_some_and(|health| health.settled))),

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Share, SpaceLevel};
-use hawser_cluster::{ColdStart, NodeId};
+use hawser_cluster::{ColdStart, Driver, NodeId};
 use rustls::pki_types::UnixTime;
 
 use crate::admin::{NodeStatus, Rollback, ShardStatus, Status};
@@ -22,6 +22,7 @@ pub(super) struct Report {
     pub(super) gateways: Vec<Figures>,
     pub(super) shut_out: u64,
     pub(super) log_blocked: bool,
+    pub(super) has_damaged_log: bool,
     pub(super) machine: Machine,
     pub(super) egress_delay: Duration,
     pub(super) write_limit: Option<f64>,
@@ -84,6 +85,7 @@ impl Report {
         };
         let Inside { node, archive, egress_delay, log_blocked, .. } = inside;
         let (machine, write_limit) = (Machine::measure(), shared.write_limit());
+        let has_damaged_log = Driver::has_damaged_log(&config.log_dir());
         let shut_out = shared.shut_out.load(Relaxed);
         Some(Self {
             status,
@@ -92,6 +94,7 @@ impl Report {
             gateways,
             shut_out,
             log_blocked,
+            has_damaged_log,
             machine,
             egress_delay,
             write_limit,
