@@ -27,6 +27,8 @@ export interface Summary {
   /** What whoever added this device calls the group, if no admin has signed that. */
   unverifiedName: string | null;
   status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed";
+  /** Why this group alone is making no progress. */
+  trouble: string | null;
   muted: boolean;
   unread: number;
   mentioned: boolean;
@@ -201,6 +203,7 @@ export interface Commands {
   remove(_: In<{ people: string[] }>): void;
   leave(_: In): void;
   confirm(_: In<{ number: number }>): void;
+  retry(_: In): void;
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;
   admins(_: In<{ people: string[]; admin: boolean }>): void;

@@ -41,6 +41,8 @@ pub(crate) enum Enrolled {
     Groups,
     /// Show a group's members and rules
     Show(groups::Which),
+    /// Try a group that was set aside for trouble again now, and show it
+    Retry(groups::Which),
     Chat(chat::Args),
     Send(send::Args),
     Attach(files::Attach),
@@ -111,6 +113,7 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Create(args) => groups::create(args, session).await,
         Enrolled::Groups => groups::list(session).await,
         Enrolled::Show(which) => groups::show(which.find(session).await?, session).await,
+        Enrolled::Retry(which) => groups::retry(which.find(session).await?, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,
         Enrolled::Attach(args) => files::attach(args, session).await,

@@ -4,6 +4,7 @@
 //! wrongly costs a dial and interrupts nothing. Dials race up to the Challenge. Only the winner
 //! is sent a Hello, so the cluster never has two opinions of where the device is.
 
+mod handover;
 mod pulse;
 mod route;
 mod search;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::{DeviceFrame, Federation, Message, Ping, Relay, Request};
 
 use crate::chance::Chance;
+use handover::Handovers;
 use pulse::Pulse;
 pub(crate) use pulse::Wait;
 use route::Routes;
@@ -90,6 +92,7 @@ pub(crate) struct Connection {
     homing_ms: Option<u64>,
     /// No referral is followed before this.
     staying_until_ms: u64,
+    handovers: Handovers,
     links_made: u32,
     actions: VecDeque<Action>,
 }
@@ -108,6 +111,7 @@ impl Connection {
             stall: None,
             homing_ms: None,
             staying_until_ms: 0,
+            handovers: Handovers::default(),
             links_made: 0,
             actions: VecDeque::new(),
         }
@@ -251,6 +255,16 @@ impl Connection {
     pub(crate) fn move_on(&mut self, chance: &mut Chance, now_ms: u64) {
         if let Some(link) = self.current.filter(|_| self.stall.is_none()) {
             self.abandon(link.id, 0, chance, now_ms);
+        }
+    }
+
+    /// Dials another relay for the sake of one group, and keeps this link until that one answers.
+    pub(crate) fn try_elsewhere(&mut self, chance: &mut Chance, now_ms: u64) {
+        let free = self.stall.is_none() && self.search.is_none() && self.dials.is_empty();
+        if let Some(relay) = self.relay().filter(|_| free && self.handovers.allow(now_ms)) {
+            self.routes.shun(relay, now_ms);
+            let relay = self.choose(self.free_relays(), chance, now_ms);
+            self.dial(relay, now_ms);
         }
     }
 

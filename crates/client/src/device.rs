@@ -19,8 +19,9 @@ use crate::connection::{Action, Connection, LinkId, Wait};
 use crate::context::{Context, Scope};
 use crate::directory::Directory;
 use crate::downloads::Downloads;
-use crate::event::Event;
+use crate::event::{Event, Trouble};
 use crate::group::Group;
+use crate::isolation::Isolation;
 use crate::outlet::Outlet;
 use crate::shelf::Shelf;
 use crate::store::Key;
@@ -59,6 +60,7 @@ pub struct Device {
     account: OwnAccount,
     directory: Directory,
     downloads: Downloads,
+    isolation: Isolation,
     /// The groups that the current call has changed.
     stirred: Vec<GroupId>,
     /// The groups that need something from the relay, and those in which the user is waiting.
@@ -147,6 +149,7 @@ impl Device {
             shelf: Shelf::default(),
             directory: Directory::default(),
             downloads: Downloads::default(),
+            isolation: Isolation::default(),
             stirred: Vec::new(),
             unsettled: BTreeSet::new(),
             errands: BTreeSet::new(),
@@ -233,6 +236,33 @@ impl Device {
         self.settle();
     }
 
+    /// The relay began a frame that is larger than the transport allows, which ended the link.
+    /// A driver that reports only [`Self::handle_closed`] would be sent that frame for ever.
+    pub fn handle_oversized(&mut self, link: LinkId, now_ms: u64) {
+        self.set_time(now_ms);
+        self.abandon_unreadable(link);
+        self.settle();
+    }
+
+    /// Gives up a link for a frame that names no group, and looks for the group that caused it.
+    fn abandon_unreadable(&mut self, link: LinkId) {
+        if self.connection.is_current(link) {
+            let waiting = self.groups.iter().filter(|(_, it)| !it.is_settled() && !it.is_paused());
+            let mut suspects: Vec<GroupId> = waiting.map(|(id, _)| *id).collect();
+            // A group that has done this before is the likeliest, and is failing its retry.
+            if let Some(known) = suspects.iter().find(|id| self.groups[*id].broke_connection()) {
+                suspects = vec![*known];
+            }
+            if let [culprit] = suspects[..] {
+                self.tell(culprit, |group, cx| group.set_aside(Trouble::Undeliverable, cx));
+            } else {
+                suspects.iter().for_each(|id| self.tell(*id, |group, _| group.set_suspected(true)));
+                self.isolation.suspect(suspects);
+            }
+        }
+        self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms);
+    }
+
     fn set_time(&mut self, now_ms: u64) {
         self.cx.now_ms = self.cx.now_ms.max(now_ms);
     }
@@ -252,9 +282,15 @@ impl Device {
         if self.directory.repeat.expire(now_ms) {
             self.directory.rewind();
         }
-        let silences = self.groups.values_mut().map(|group| group.expire(now_ms)).max();
-        if silences.unwrap_or(0).max(self.repeat_files()) >= SILENCES {
-            self.connection.move_on(&mut self.cx.chance, now_ms);
+        let mut ignored = self.repeat_files() >= SILENCES;
+        for group in self.groups.values_mut() {
+            if group.expire(now_ms) >= SILENCES && !self.connection.is_stalled() {
+                group.note_unanswered();
+                ignored = true;
+            }
+        }
+        if ignored {
+            self.connection.try_elsewhere(&mut self.cx.chance, now_ms);
         }
         self.stirred.extend(self.groups.keys());
     }
@@ -268,6 +304,12 @@ impl Device {
         Some((group, self.cx.scope(id)))
     }
 
+    fn tell(&mut self, id: GroupId, handle: impl FnOnce(&mut Group, &mut Scope)) {
+        if let Some((group, mut cx)) = self.stir(id) {
+            handle(group, &mut cx);
+        }
+    }
+
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
         self.notice_disconnection();
@@ -277,6 +319,13 @@ impl Device {
             self.advance_group(id);
         }
         if self.cx.connected {
+            while let Some(id) =
+                self.isolation.release(|id| self.unsettled.contains(&id), self.cx.now_ms)
+            {
+                self.groups.entry(id).and_modify(|group| group.set_suspected(false));
+                self.advance_group(id);
+            }
+            self.repeat_by(self.isolation.deadline());
             self.shelf.advance(&mut self.cx);
             self.account.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);
@@ -307,7 +356,10 @@ impl Device {
         let list =
             |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
         list(&mut self.unsettled, !group.is_settled());
-        list(&mut self.errands, group.has_errands());
+        list(&mut self.errands, group.has_errands() && !group.is_paused());
+        if group.take_need_for_other_relay() {
+            self.connection.try_elsewhere(&mut self.cx.chance, self.cx.now_ms);
+        }
         let deadline = group.deadline(self.cx.now_ms);
         self.repeat_by(deadline);
     }

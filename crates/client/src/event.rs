@@ -4,6 +4,7 @@
 
 mod lie;
 mod transfer;
+mod trouble;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 
 pub use self::lie::Lie;
 pub use self::transfer::{FetchError, Task, Transfer};
+pub use self::trouble::Trouble;
 use crate::wish::{Hold, Outcome, WishId};
 
 /// Counts a device's messages to one group from 1, across all its seats there.
@@ -168,6 +170,10 @@ pub enum GroupEvent {
         /// What was wrong.
         lie: Lie,
     },
+    /// The device is making no progress in this group. The user should be told.
+    Troubled(Trouble),
+    /// That has passed.
+    Recovered,
     /// The device sent a commit or proposals, whether for the first time or again.
     Uploaded(Upload),
     /// The relay refused a commit for good.

@@ -5,6 +5,7 @@
 //! are all the same thing: forgetting what was told.
 
 mod agenda;
+mod breaker;
 mod claims;
 mod content;
 mod doubt;
@@ -16,6 +17,7 @@ mod name;
 mod newcomers;
 mod offers;
 mod outbox;
+mod pause;
 mod planted;
 mod refusals;
 mod reseat;
@@ -38,6 +40,7 @@ use crate::event::{GroupEvent, MessageId};
 use crate::repeat::Repeat;
 use crate::roster::Roster;
 use crate::wish::{Hold, Wish, WishId};
+use breaker::Breaker;
 use claims::Claims;
 pub(crate) use content::Content;
 use doubt::Known;
@@ -77,6 +80,9 @@ pub(crate) struct Group {
     delving: bool,
     /// Why it may reseat the others, until it sees anyone do so.
     evidence: Option<Evidence>,
+    breaker: Breaker,
+    /// Whether it waits for its turn in an [`Isolation`](crate::isolation::Isolation).
+    suspected: bool,
     senders: Senders,
     outbox: Outbox,
     wishes: Wishes,
@@ -170,7 +176,9 @@ impl Group {
         self.feed.restart();
         self.rewind();
         self.repeats().into_iter().for_each(Repeat::reset);
+        self.breaker.expire(cx.device.now_ms);
         match &self.standing {
+            _ if self.is_paused() => None,
             Standing::Member(member) if member.footing.creating => None,
             Standing::Member(_) | Standing::Watching { .. } | Standing::Removed => {
                 Some(self.feed.follow(cx))
@@ -193,9 +201,16 @@ impl Group {
     /// Sends whatever is now needed and has not been sent.
     pub(crate) fn advance(&mut self, cx: &mut Scope) {
         self.feed.report(cx);
-        if !cx.device.connected {
-            return;
+        if self.is_paused() {
+            self.pause(cx);
+        } else if cx.device.connected {
+            self.make_requests(cx);
         }
+        let idle = cx.device.connected && self.is_idle();
+        self.breaker.review(self.feed.cursor, idle, cx);
+    }
+
+    fn make_requests(&mut self, cx: &mut Scope) {
         self.seek_seat(cx);
         if !self.is_caught_up() {
             return;
@@ -216,7 +231,7 @@ impl Group {
             }
             if self.outbox.first() != waiting {
                 // Letters have failed, and a leave may have been waiting for them.
-                return self.advance(cx);
+                return self.make_requests(cx);
             }
         }
         self.take_turns(cx);
@@ -276,8 +291,13 @@ impl Group {
             || matches!(&self.standing, Standing::Member(member) if member.footing.creating)
     }
 
-    /// Whether nothing is needed from the relay.
+    /// Whether there is nothing to wait for: the group is idle, or has been set aside.
     pub(crate) fn is_settled(&self) -> bool {
+        self.is_idle() || (self.breaker.is_open() && self.breaker.is_persistent())
+    }
+
+    /// Whether nothing is needed from the relay.
+    fn is_idle(&self) -> bool {
         !self.has_errands()
             && match self.standing {
                 Standing::Member(_) | Standing::Watching { .. } if self.feed.is_refused() => true,
@@ -296,12 +316,14 @@ impl Group {
             Standing::Member(member) => member.rotate_ms.filter(|time_ms| *time_ms > now_ms),
             _ => None,
         };
-        self.repeats().into_iter().filter_map(|repeat| repeat.deadline()).chain(rotate_ms).min()
+        let others = [rotate_ms, self.breaker.deadline()];
+        self.repeats().map(|repeat| repeat.deadline()).into_iter().chain(others).flatten().min()
     }
 
     /// Forgets the requests that have waited too long. Returns the most repeats in a row that
     /// the relay has now ignored.
     pub(crate) fn expire(&mut self, now_ms: u64) -> u8 {
+        self.breaker.expire(now_ms);
         let mut silences = 0;
         if self.feed.repeat.expire(now_ms) {
             self.feed.restart();

@@ -28,6 +28,7 @@ mod event;
 mod flight;
 mod group;
 pub mod habits;
+mod isolation;
 mod label;
 #[cfg(feature = "native")]
 pub mod native;
@@ -49,7 +50,7 @@ pub use device::{Device, PAYLOAD_BYTES};
 pub use error::CommandError;
 pub use event::{
     Change, Doubt, Entered, Event, Failure, FetchError, FetchId, GapCause, GroupEvent, Lie,
-    Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Upload, Via,
+    Listing, LookupId, MessageId, Peer, Received, Task, Transfer, Trouble, Upload, Via,
 };
 pub use group::{GroupView, NAME_BYTES, Status};
 pub use label::Label;

@@ -6,8 +6,9 @@
 use bytes::Bytes;
 use hawser_mls::ValidatedCommit;
 
+use crate::limits::FRAME_BYTES;
 use crate::refusal::Denial;
-use crate::wire::{Message, Notice, Reason, Warrants};
+use crate::wire::{GroupId, Message, Notice, Reason, Warrants};
 
 /// A message may have this many large items in its lists, and one more for so many bytes. Every
 /// real one has a name, a key or a signature, and is longer.
@@ -51,14 +52,40 @@ impl Lists {
     }
 }
 
-/// The notices of a RelayFrame, decoded one at a time. Stop at the first error.
-pub fn notices(frame: &Bytes) -> impl Iterator<Item = Result<Notice, Denial>> {
+/// A part of a RelayFrame that cannot be decoded.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BadNotice {
+    /// The group that it is about, if it is a whole Record, Entry or Turn and that much can be read.
+    pub group: Option<GroupId>,
+    /// What is wrong with it.
+    pub denial: Denial,
+}
+
+/// The notices of a RelayFrame, decoded one at a time. Stop at the first error that names no group.
+pub fn notices(frame: &Bytes) -> impl Iterator<Item = Result<Notice, BadNotice>> {
     let notices = fields(frame).filter(|field| !matches!(field, Ok((key, _)) if key >> 3 != 1));
     notices.map(|field| {
-        let (_, notice) = field?;
-        NOTICE.check(notice)?;
-        Notice::decode(frame.slice_ref(notice)).map_err(|error| Reason::Malformed.because(error))
+        let (_, notice) = field.map_err(|denial| BadNotice { group: None, denial })?;
+        decode(frame.slice_ref(notice))
+            .map_err(|denial| BadNotice { group: group_of(notice), denial })
     })
+}
+
+fn decode(notice: Bytes) -> Result<Notice, Denial> {
+    if notice.len() > FRAME_BYTES {
+        return Err(Reason::TooLarge.because("it is larger than a frame may be"));
+    }
+    NOTICE.check(&notice)?;
+    Notice::decode(notice).map_err(|error| Reason::Malformed.because(error))
+}
+
+/// The group of an encoded notice of a kind that holds what members sent: a Record, an Entry or a
+/// Turn. It is the first field of each.
+fn group_of(notice: &[u8]) -> Option<GroupId> {
+    let (_, body) =
+        fields(notice).next()?.ok().filter(|(key, _)| [1, 8, 10].contains(&(key >> 3)))?;
+    let (_, group) = fields(body).next()?.ok().filter(|(key, _)| key >> 3 == 1)?;
+    GroupId::decode(group).ok()
 }
 
 impl Warrants {
@@ -131,7 +158,7 @@ mod tests {
 
     fn decoded(sent: &[Notice]) -> Vec<Result<Notice, Reason>> {
         let frame = RelayFrame { notices: sent.into() }.encode_to_vec().into();
-        notices(&frame).map(|notice| notice.map_err(|denial| denial.reason)).collect()
+        notices(&frame).map(|notice| notice.map_err(|bad| bad.denial.reason)).collect()
     }
 
     #[test]

@@ -87,6 +87,7 @@ impl Request {
                 (Subject::Post, post.group, post.header().map_or(0, |header| header.sequence))
             }
             Some(Kind::Follow(follow)) => (Subject::Follow, follow.group, 0),
+            Some(Kind::Unfollow(unfollow)) => (Subject::Follow, unfollow.group, 0),
             Some(Kind::Enter(enter)) => (Subject::Enter, enter.group, enter.epoch),
             Some(Kind::Create(create)) => (Subject::Create, create.group, 0),
             Some(Kind::Ask(ask)) => (Subject::Ask, ask.group, 0),

@@ -40,6 +40,7 @@ pub(crate) enum Request {
     Remove { group: String, people: Vec<String> },
     Leave { group: String },
     Confirm { group: String, number: u32 },
+    Retry { group: String },
     Rotate { group: String },
     Rule { group: String, rule: Rule, admins_only: bool },
     Admins { group: String, people: Vec<String>, admin: bool },
@@ -126,6 +127,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
         Request::Confirm { group, number } => {
             phone.device.confirm(group.parse()?, number, now_ms)?.into()
+        }
+        Request::Retry { group } => {
+            phone.device.retry_group(group.parse()?, now_ms)?;
+            Value::Null
         }
         Request::Rotate { group } => wish(phone, &group, Wish::Rotate)?,
         Request::Rule { group, rule, admins_only } => {

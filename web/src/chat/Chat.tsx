@@ -1,11 +1,13 @@
-import { ChevronLeft, Megaphone, ShieldAlert, ShieldCheck, UserX } from "lucide-react";
+import { ChevronLeft, Megaphone, ShieldAlert, ShieldCheck, TriangleAlert, UserX } from "lucide-react";
 import { useState } from "react";
+import { call } from "../app/device";
 import { hasKeyboard, useArrival } from "../app/focus";
 import { isIn, may } from "../app/rights";
 import { count, title } from "../app/words";
 import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
+import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
 import { Composer, type Intent } from "./Composer";
 import { Timeline } from "./Timeline";
@@ -49,6 +51,15 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           <a className="button quiet" href={`#/group/${group.id}/check`}>
             Check it
           </a>
+        </p>
+      )}
+      {group.trouble && (
+        <p className="banner" role="alert">
+          <TriangleAlert size={22} /> This group is held up: {group.trouble}. Your other groups are
+          not affected, and what you write waits here.
+          <button className="quiet" onClick={() => attempt(call("retry", { group: group.id }))}>
+            Try again
+          </button>
         </p>
       )}
       <Timeline {...{ group, at, sent, posting }} onChoose={setChosen} />

@@ -1,4 +1,4 @@
-import { AtSign, BellOff, SearchX, ShieldAlert, SquarePen, Users } from "lucide-react";
+import { AtSign, BellOff, SearchX, ShieldAlert, SquarePen, TriangleAlert, Users } from "lucide-react";
 import { useState } from "react";
 import { useQuery } from "../app/device";
 import { useArrival } from "../app/focus";
@@ -64,6 +64,9 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
           <strong>{title(group)}</strong>
           {group.status === "unconfirmed" && (
             <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
+          )}
+          {group.trouble && (
+            <TriangleAlert size={15} className="danger" role="img" aria-label="Held up" />
           )}
           {muted && <BellOff size={15} role="img" aria-label="Muted" />}
           {last && <time>{when(last.timeMs)}</time>}

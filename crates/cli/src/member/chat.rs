@@ -65,7 +65,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     editor.should_print_line_on(false, false);
     let (mut chat, mut state) = (Chat { session, group, screen, pending }, client.state());
     loop {
-        editor.update_prompt(&prompt(&state.borrow_and_update(), chat.pending.len()))?;
+        editor.update_prompt(&prompt(&state.borrow_and_update(), group, chat.pending.len()))?;
         tokio::select! {
             biased;
             typed = editor.readline() => match typed? {
@@ -184,12 +184,13 @@ impl Chat<'_> {
     }
 }
 
-fn prompt(state: &State, pending: usize) -> String {
+fn prompt(state: &State, group: GroupId, pending: usize) -> String {
     let (done, total) = progress(state);
     let notes = [
         (state.running && state.relay.is_none()).then(|| "connecting".into()),
         state.relays_full.then(|| "the relays' disks are full".into()),
         (total > 0).then(|| format!("catching up: {done} of {total}")),
+        state.troubled.get(&group).map(|trouble| text::line(&trouble.to_string())),
         (pending > 0).then(|| format!("{pending} waiting")),
     ];
     let notes: Vec<String> = notes.into_iter().flatten().collect();

@@ -99,7 +99,8 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     session.freshen().await?;
     let describe = |group: GroupView| {
         let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
-        let (status, devices) = (group.status().name().into(), group.member_count());
+        let status = if group.trouble().is_some() { "in trouble" } else { group.status().name() };
+        let (status, devices) = (status.into(), group.member_count());
         let row = [text::title(group), short(group.id()), status, devices.to_string(), epoch];
         (row, group.id(), shape::group(group))
     };
@@ -131,7 +132,13 @@ pub(super) async fn show(group: GroupId, session: &Session) -> Result<()> {
         (object, describe(group))
     };
     let (object, text) = session.view(group, look).await?;
+    session.warn(group).await?;
     session.say(object, text)
+}
+
+pub(super) async fn retry(group: GroupId, session: &Session) -> Result<()> {
+    session.client.retry_group(group).await?;
+    show(group, session).await
 }
 
 pub(super) fn describe(group: GroupView) -> String {

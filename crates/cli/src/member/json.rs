@@ -29,6 +29,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "unverified_name": group.unverified_name(),
         "topic": group.topic(),
         "status": group.status().name(),
+        "trouble": group.trouble().map(ToString::to_string),
         "epoch": group.epoch(),
         "devices": group.member_count(),
         "unsent": group.unsent().count(),

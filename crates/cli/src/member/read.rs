@@ -40,6 +40,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     if !args.follow {
         session.freshen().await?;
     }
+    session.warn(group).await?;
     // What was deleted or has disappeared must not be printed.
     client.conversation(group).await?;
     let mut position = match args {

@@ -90,6 +90,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         });
     }
     if let Some(first) = tickets.first() {
+        session.warn(group).await?;
         session.explain_hold(*first).await?;
     }
     // Each message has its own fate: one may be refused, and the next saved.

@@ -79,6 +79,14 @@ impl Session {
         self.say(json!({ "group": group, "changed": epoch.is_some(), "epoch": epoch }), text)
     }
 
+    /// Tells the user if a group may be out of date, or cannot send, for a reason of its own.
+    pub(super) async fn warn(&self, group: GroupId) -> Result<()> {
+        if let Some(warning) = self.view(group, super::text::warning).await? {
+            eprintln!("hawser: {warning}");
+        }
+        Ok(())
+    }
+
     /// Tells the user why a message will not go at once, if it waits for an earlier change.
     pub(super) async fn explain_hold(&self, ticket: Ticket) -> Result<()> {
         if let Errand::Message(id) = ticket.errand
@@ -104,7 +112,7 @@ impl Session {
     /// Gives what earlier commands left queued its chance to go out.
     pub(super) async fn flush(&self) -> Result<()> {
         for ticket in self.client.inspect(queued).await? {
-            if self.view(ticket.group, |group| group.is_rolled_back()).await? {
+            if self.view(ticket.group, |it| it.is_rolled_back() || it.is_set_aside()).await? {
                 continue;
             }
             match self.wait(SHORT_PATIENCE, self.client.outcome(ticket)).await {

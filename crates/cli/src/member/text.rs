@@ -205,6 +205,18 @@ pub(super) fn title(group: GroupView) -> String {
     group.unverified_name().map_or_else(|| line(group.name()), unverified)
 }
 
+/// What the user should know before relying on what a group shows, if anything.
+pub(super) fn warning(group: GroupView) -> Option<String> {
+    let trouble = line(&group.trouble()?.to_string());
+    Some(match group.is_set_aside() {
+        true => format!(
+            "this group is set aside, as {trouble}. To try again now: hawser retry {}",
+            short(group.id())
+        ),
+        false => format!("this group is held up, as {trouble}"),
+    })
+}
+
 /// Why a message has not gone yet.
 pub(super) fn hold(hold: Hold) -> &'static str {
     match hold {

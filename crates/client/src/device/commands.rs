@@ -105,6 +105,14 @@ impl Device {
         self.command(group, now_ms, |group, cx| group.confirm(doubt, cx))
     }
 
+    /// Tries a group that was [set aside](GroupView::is_set_aside) for trouble again at once.
+    pub fn retry_group(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        self.command(group, now_ms, |group, _| {
+            group.retry();
+            Ok(())
+        })
+    }
+
     /// Searches the directory for a person, or for all whose names begin so. It ends in
     /// [`Found`](crate::Event::Found), and is not saved.
     pub fn lookup(&mut self, person: &str, prefix: bool, now_ms: u64) -> LookupId {
@@ -208,6 +216,7 @@ impl Device {
             && self.account.is_settled()
             && !self.directory.is_waiting()
             && self.cx.outlet.is_saved()
+            && self.groups().all(|group| group.trouble().is_none())
     }
 
     /// Every group that it knows, including those that it is no longer in.

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::fields::notices;
-use hawser_protocol::limits::FRAME_BYTES;
+use hawser_protocol::fields::{BadNotice, notices};
 use hawser_protocol::wire::record::Body;
 use hawser_protocol::wire::{
-    Challenge, Hello, Notice, Ready, Reason, Refusal, Relay, Subject, notice::Kind,
+    Challenge, Hello, Ready, Reason, Refusal, Relay, Subject, notice::Kind,
 };
 use hawser_protocol::{GroupId, relays_digest};
 
 use super::Device;
 use crate::connection::LinkId;
 use crate::context::Scope;
-use crate::event::Event;
+use crate::event::{Event, Trouble};
 use crate::group::Group;
 use crate::shelf::Shelf;
 use crate::store::Key;
@@ -24,11 +23,19 @@ impl Device {
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
         self.set_time(now_ms);
         let bytes = frame.len();
-        let mut handle = |notice: Notice| {
-            notice.kind.into_iter().for_each(|kind| self.handle_notice(link, kind));
-        };
-        if bytes > FRAME_BYTES || notices(&frame).try_for_each(|it| it.map(&mut handle)).is_err() {
-            self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms);
+        for notice in notices(&frame) {
+            match notice {
+                Ok(notice) => notice.kind.into_iter().for_each(|it| self.handle_notice(link, it)),
+                Err(BadNotice { group: Some(id), denial }) if self.connection.is_current(link) => {
+                    if !self.is_paused(id) {
+                        self.tell(id, |it, cx| it.set_aside(Trouble::Unusable(denial.detail), cx));
+                    }
+                }
+                Err(_) => {
+                    self.abandon_unreadable(link);
+                    break;
+                }
+            }
         }
         if self.connection.is_current(link) {
             self.debt_bytes += bytes as u64;
@@ -58,6 +65,9 @@ impl Device {
     }
 
     fn dispatch(&mut self, kind: Kind) {
+        if followed_group(&kind).is_some_and(|id| self.is_paused(id)) {
+            return;
+        }
         match kind {
             Kind::Record(record) => {
                 if matches!(record.body, Some(Body::Message(_))) {
@@ -121,6 +131,10 @@ impl Device {
             Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),
             Kind::Challenge(_) | Kind::Ready(_) => {}
         }
+    }
+
+    fn is_paused(&self, id: GroupId) -> bool {
+        self.groups.get(&id).is_some_and(|group| group.is_paused())
     }
 
     fn retry(&mut self) {
@@ -235,16 +249,27 @@ impl Device {
         }
     }
 
-    fn tell(&mut self, id: GroupId, handle: impl FnOnce(&mut Group, &mut Scope)) {
-        if let Some((group, mut cx)) = self.stir(id) {
-            handle(group, &mut cx);
-        }
-    }
-
     /// The group that sent the Claim or Lookup with this id.
     fn asker(&self, id: u64) -> Option<GroupId> {
         let asked =
             |group: &GroupId| self.groups.get(group).is_some_and(|group| group.is_asking(id));
         self.errands.iter().copied().find(asked)
+    }
+}
+
+/// The group of a notice that is only for a device which is following or entering that group.
+fn followed_group(notice: &Kind) -> Option<GroupId> {
+    match notice {
+        Kind::Record(it) => Some(it.group),
+        Kind::Head(it) => Some(it.group),
+        Kind::Gap(it) => Some(it.group),
+        Kind::Entry(it) => Some(it.group),
+        Kind::Collect(it) => Some(it.group),
+        Kind::TreeWanted(it) => Some(it.group),
+        Kind::Turn(it) => Some(it.group),
+        Kind::Refusal(it) if matches!(it.subject(), Subject::Follow | Subject::Enter) => {
+            Some(it.group)
+        }
+        _ => None,
     }
 }

@@ -1,6 +1,6 @@
 //! Following one group's log on the current connection.
 
-use hawser_protocol::wire::{Follow, Stamp};
+use hawser_protocol::wire::{Follow, Stamp, Unfollow};
 
 use crate::context::Scope;
 use crate::event::{GroupEvent, Lie};
@@ -25,8 +25,6 @@ pub(super) struct Feed {
     head: Option<u64>,
     /// Where the backlog began, and how far it was last reported to be done.
     backlog: Option<(u64, Option<u64>)>,
-    /// The cursor at which the relay last served something that could not be taken.
-    balked: Option<u64>,
     pub(super) repeat: Repeat,
 }
 
@@ -37,7 +35,7 @@ impl Feed {
 
     /// Whether the device has all that the log held when it began to follow.
     pub(super) fn is_caught_up(&self) -> bool {
-        self.head.is_some_and(|head| head <= self.cursor) && !self.is_balked()
+        self.head.is_some_and(|head| head <= self.cursor)
     }
 
     pub(super) fn has_head(&self) -> bool {
@@ -61,7 +59,7 @@ impl Feed {
             let follow = self.follow(cx);
             cx.device.outlet.request(follow.into());
         }
-        if !self.refused && (self.head.is_none() || self.is_balked()) {
+        if !self.refused && self.head.is_none() {
             cx.device.arm(&mut self.repeat);
         } else {
             self.repeat.reset();
@@ -79,6 +77,15 @@ impl Feed {
     /// Whether nothing more will come on this connection, because the log has been rolled back.
     pub(super) fn is_refused(&self) -> bool {
         self.refused
+    }
+
+    /// Has the relay send no more records.
+    pub(super) fn unfollow(&mut self, cx: &mut Scope) {
+        if self.following && cx.device.connected {
+            cx.device.outlet.request(Unfollow { group: cx.group }.into());
+        }
+        self.finish(cx);
+        self.restart();
     }
 
     pub(super) fn handle_head(&mut self, next: u64) {
@@ -100,23 +107,11 @@ impl Feed {
         self.backlog = (done < total).then_some((start, Some(done)));
     }
 
-    /// The seat has ended, and so has its backlog.
+    /// Reports that no more of the backlog is to come.
     pub(super) fn finish(&mut self, cx: &mut Scope) {
         if let (Some(head), Some((start, _))) = (self.head, self.backlog.take()) {
             let total = head.saturating_sub(start);
             cx.event(GroupEvent::Progress { done: total, total });
         }
-    }
-
-    /// What was served at the cursor cannot be taken. It will be asked for again, in the end
-    /// from another relay, but the user is told only once.
-    pub(super) fn balk(&mut self, record: u64, lie: Lie, cx: &mut Scope) {
-        if self.balked.replace(self.cursor) != Some(self.cursor) {
-            cx.alarm(record, lie);
-        }
-    }
-
-    fn is_balked(&self) -> bool {
-        self.balked == Some(self.cursor)
     }
 }

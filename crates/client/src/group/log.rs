@@ -29,7 +29,7 @@ impl Group {
         if record.number > expected {
             // Before the Head, this is only what an earlier Follow left in flight.
             if self.feed.has_head() {
-                self.feed.balk(record.number, Lie::SkippedRecords { expected }, cx);
+                self.reject(record.number, Lie::SkippedRecords { expected }, cx);
             }
             return;
         }
@@ -37,7 +37,7 @@ impl Group {
             Some(Body::Message(message)) => self.take_message(record, message, cx),
             Some(Body::Commit(commit)) => match cx.judge(roster, commit, record.time_ms) {
                 Ok(verdict) => self.take_commit(record, commit, &verdict, shelf, cx),
-                Err(denial) => return self.feed.balk(record.number, Lie::BadCommit(denial), cx),
+                Err(denial) => return self.reject(record.number, Lie::BadCommit(denial), cx),
             },
             Some(Body::Departure(warrants)) => self.take_departure(record, warrants, cx),
             Some(Body::Creation(_)) => self.take_creation(record, cx),

@@ -13,7 +13,7 @@ use super::claims::{Claims, Question, has_expired};
 use super::{Group, NO_EPOCH, Standing};
 use crate::context::Scope;
 use crate::directory;
-use crate::event::{Failure, GapCause, GroupEvent, Lie};
+use crate::event::{Failure, GapCause, GroupEvent, Lie, Trouble};
 use crate::roster::Roster;
 use crate::wish::WishId;
 
@@ -110,6 +110,9 @@ impl Group {
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
         let denial = refusal.reason().because(&refusal.detail);
         let epoch = self.roster().map(Roster::epoch);
+        if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
+            self.note_refusal(refusal);
+        }
         match (refusal.subject(), denial.reason.is_final()) {
             (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),
             (Subject::Follow | Subject::Enter | Subject::Create, _) => {
@@ -172,6 +175,11 @@ impl Group {
             // A seat is forgotten along with the records that ended it.
             (Subject::Follow, _) if denied && self.read_ms + RETENTION_MS < cx.device.log_ms() => {
                 self.lose(self.feed.cursor, cx);
+            }
+            (Subject::Follow | Subject::Enter, _)
+                if denial.reason.is_final() && denial.reason != Reason::Expired =>
+            {
+                self.set_aside(Trouble::Refused(denial.detail), cx);
             }
             _ => cx.device.put_off(refusal, &mut self.feed.repeat),
         }

@@ -7,6 +7,7 @@ use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Stamp;
 use serde::{Deserialize, Serialize};
 
+use super::breaker::Failures;
 use super::feed::Feed;
 use super::member::{Footing, Member};
 use super::name::Name;
@@ -31,6 +32,7 @@ struct Header {
     last_wish: WishId,
     departing: BTreeSet<DeviceId>,
     evidence: Option<Evidence>,
+    failures: Option<Box<Failures>>,
     standing: SavedStanding,
 }
 
@@ -88,6 +90,7 @@ impl Group {
             last_wish,
             departing,
             evidence,
+            failures,
             standing,
         } = decode(header)?;
         let mut group = Self {
@@ -101,6 +104,7 @@ impl Group {
         };
         (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
         (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
+        group.breaker.failures = failures;
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
             match part {
@@ -154,6 +158,7 @@ impl Group {
             last_wish: self.wishes.last_id,
             departing: self.departing.clone(),
             evidence: self.evidence,
+            failures: self.breaker.failures.clone(),
             standing,
         }
     }

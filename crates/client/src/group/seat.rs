@@ -66,11 +66,11 @@ impl Group {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
             let is_recent = |now_ms: u64, ms| now_ms.saturating_sub(ms) < RETENTION_MS / 2;
             if is_recent(cx.device.now_ms, self.current_ms) {
-                self.feed.balk(self.feed.cursor, Lie::EarlyGap, cx);
                 // The device's clock may be wrong, but not if the relay's own agrees with it.
                 if is_recent(cx.device.log_ms(), self.read_ms) {
-                    return;
+                    return self.reject(self.feed.cursor, Lie::EarlyGap, cx);
                 }
+                cx.alarm(self.feed.cursor, Lie::EarlyGap);
             }
             self.stand_lost(epoch, self.feed.cursor, first_kept, cx);
         }
@@ -117,12 +117,12 @@ impl Group {
         }
         let roster = match cx.import(entry) {
             Ok(roster) => roster,
-            Err(denial) => return self.feed.balk(entry.record, Lie::BadEntry(denial), cx),
+            Err(denial) => return self.reject(entry.record, Lie::BadEntry(denial), cx),
         };
         let is_old = |known: &Known| entry.epoch < known.epoch() + u64::from(!lost);
         if self.known.as_deref().is_some_and(is_old) {
             let denial = Reason::Invalid.because("it is older than what this device has seen");
-            return self.feed.balk(entry.record, Lie::BadEntry(denial), cx);
+            return self.reject(entry.record, Lie::BadEntry(denial), cx);
         }
         self.believe_if(|known| known.accepts(entry, &roster), cx);
         if lost && self.known.is_some() && entry.asked == 0 {

@@ -8,7 +8,7 @@ use hawser_protocol::{DeviceId, GroupId};
 
 use super::content::Content;
 use super::{Group, Standing};
-use crate::event::{Doubt, MessageId, Peer};
+use crate::event::{Doubt, MessageId, Peer, Trouble};
 use crate::label::Label;
 use crate::roster::Roster;
 use crate::wish::{Hold, WishId};
@@ -100,6 +100,16 @@ impl<'a> GroupView<'a> {
     /// What the user is to judge, while the status is [`Status::Unconfirmed`].
     pub fn doubt(&self) -> Option<Doubt> {
         self.group.doubt()
+    }
+
+    /// Why the device is making no progress here, if that has gone on for some time.
+    pub fn trouble(&self) -> Option<&'a Trouble> {
+        self.group.breaker.trouble()
+    }
+
+    /// Whether the device is not reading the group for now, and nobody should wait for it to.
+    pub fn is_set_aside(&self) -> bool {
+        self.group.is_paused() && self.group.is_settled()
     }
 
     /// The number of the next record to read.

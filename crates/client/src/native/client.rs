@@ -161,6 +161,11 @@ impl Client {
         self.run(move |device, now| device.confirm(group, doubt, now)).await
     }
 
+    /// See [`Device::retry_group`].
+    pub async fn retry_group(&self, group: GroupId) -> Result<(), Error> {
+        self.run(move |device, now| device.retry_group(group, now)).await
+    }
+
     /// Waits until the relays have saved what a ticket stands for, and returns the entry that
     /// says so. It is done whether or not anyone waits.
     pub async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {

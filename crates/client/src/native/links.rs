@@ -19,8 +19,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
-use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{self, Message};
 
 use crate::{Action, LinkId};
 
@@ -36,6 +36,8 @@ pub(super) type Bell = Arc<dyn Fn() + Send + Sync>;
 pub(super) enum News {
     /// The permit bounds the memory that a relay can fill by ignoring its credit.
     Frame(Bytes, #[expect(dead_code, reason = "it is held to be dropped")] OwnedSemaphorePermit),
+    /// The link has ended because of a frame that is too large.
+    Oversized,
     Closed,
 }
 
@@ -114,6 +116,9 @@ impl Links {
         let task = self.runtime.spawn(async move {
             if let Err(error) = carry(&relay, tls, flag, outgoing, &report).await {
                 tracing::debug!(relay = relay.name, %error, "a link broke");
+                if let Some(tungstenite::Error::Capacity(_)) = error.downcast_ref() {
+                    report(News::Oversized);
+                }
             }
             report(News::Closed);
         });

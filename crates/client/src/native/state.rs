@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hawser_protocol::GroupId;
 
 use super::Error;
-use crate::Transfer;
 use crate::timeline::Position;
+use crate::{Transfer, Trouble};
 
 /// How a [`Client`](super::Client) stands, for a status line or a progress bar.
 #[derive(Debug, Clone, Default)]
@@ -21,6 +21,8 @@ pub struct State {
     pub relays_full: bool,
     /// For each group that is catching up: the records done, and how many there were.
     pub backlogs: BTreeMap<GroupId, (u64, u64)>,
+    /// The groups that are in [trouble](crate::GroupView::trouble).
+    pub troubled: BTreeMap<GroupId, Trouble>,
     /// The files that this process is sending or fetching.
     pub transfers: Vec<Transfer>,
     /// How many [announcements](crate::Device::announcements) the user has yet to see.
@@ -34,5 +36,6 @@ impl State {
         (self.newest, self.running, &self.relay, &self.backlogs, self.failure.is_some())
             != (other.newest, other.running, &other.relay, &other.backlogs, other.failure.is_some())
             || (&self.transfers, self.relays_full) != (&other.transfers, other.relays_full)
+            || self.troubled != other.troubled
     }
 }

@@ -150,6 +150,7 @@ impl Tenure {
         for (link, news) in self.links.take_news() {
             match news {
                 News::Frame(frame, _) => self.device.handle_frame(link, frame, self.now_ms()),
+                News::Oversized => self.device.handle_oversized(link, self.now_ms()),
                 News::Closed => self.device.handle_closed(link, self.now_ms()),
             }
         }
@@ -176,6 +177,10 @@ impl Tenure {
                 state.backlogs.insert(group, (done, total));
                 state.backlogs.retain(|_, (done, total)| done < total);
             }
+            Event::Group(group, GroupEvent::Troubled(why)) => {
+                drop(state.troubled.insert(group, why))
+            }
+            Event::Group(group, GroupEvent::Recovered) => drop(state.troubled.remove(&group)),
             Event::Found { id, result } => {
                 let asked = self.questions.extract_if(.., |it| it.lookup() == Some(id)).next();
                 match asked {
@@ -226,10 +231,16 @@ impl Tenure {
     /// leave, for one, waits until another member is online.
     fn is_caught_up(&self) -> bool {
         let read = |group: GroupView| {
-            group.is_caught_up() || group.is_rolled_back() || group.status() == Status::Removed
+            group.is_caught_up()
+                || group.is_rolled_back()
+                || group.is_set_aside()
+                || group.status() == Status::Removed
         };
-        let busy =
-            |group: GroupView| group.unsent().next().is_some() || group.wishes().next().is_some();
+        let busy = |group: GroupView| {
+            group.trouble().is_some()
+                || group.unsent().next().is_some()
+                || group.wishes().next().is_some()
+        };
         let device = &self.device;
         device.is_settled()
             || (device.relay().is_some() && device.groups().all(read) && device.groups().any(busy))

@@ -122,6 +122,8 @@ impl Scribe {
             }
             GroupEvent::Progress { .. }
             | GroupEvent::Held { .. }
+            | GroupEvent::Troubled(_)
+            | GroupEvent::Recovered
             | GroupEvent::Uploaded(_)
             | GroupEvent::CommitRefused { .. } => return None,
         };

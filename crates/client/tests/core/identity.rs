@@ -107,6 +107,6 @@ fn a_damaged_store_is_an_error_and_never_a_panic() {
         assert_eq!(load(cut), Some(LoadError::Damaged), "{key:?}");
     }
     let mut newer = disk.clone();
-    newer.insert(vec![0], vec![9]);
-    assert_eq!(load(newer), Some(LoadError::Format(9)));
+    newer.insert(vec![0], vec![99]);
+    assert_eq!(load(newer), Some(LoadError::Format(99)));
 }

@@ -218,6 +218,8 @@ impl Seat {
             GroupEvent::Gap { .. }
             | GroupEvent::CommitRefused { commit: None, .. }
             | GroupEvent::Held { .. }
+            | GroupEvent::Troubled(_)
+            | GroupEvent::Recovered
             | GroupEvent::Renamed { .. }
             | GroupEvent::Progress { .. } => {}
         }

@@ -56,10 +56,14 @@ impl Gateway {
                     self.dismiss(now, id, About::subject(Subject::Hello).refusal(denial));
                 }
             }
-            (Some(kind @ (Kind::Credit(_) | Kind::Ping(_) | Kind::Hello(_))), ..) => {
+            (
+                Some(kind @ (Kind::Credit(_) | Kind::Ping(_) | Kind::Unfollow(_) | Kind::Hello(_))),
+                ..,
+            ) => {
                 session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
                 match kind {
                     Kind::Credit(credit) => session.grant(credit.bytes),
+                    Kind::Unfollow(unfollow) => self.feed.unsubscribe(session, unfollow.group),
                     Kind::Ping(_) => self.tell(now, id, Pong {}.into()),
                     _ => {}
                 }

@@ -187,7 +187,7 @@ impl Sequencer {
                 self.notify(origin, lookups::look_up(&self.state, &lookup)?);
                 Ok(())
             }
-            Some(Kind::Ping(_) | Kind::Credit(_))
+            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_))
             | Some(Kind::Upload(_) | Kind::Fetch(_))
             | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }

@@ -47,6 +47,8 @@ pub(crate) struct World {
     pub(crate) intercept: Intercept,
     /// How long a notice takes to download.
     pub(crate) transfer_ms: fn(&Notice) -> u64,
+    /// A larger frame ends the link unread, as it does on the native transport.
+    pub(crate) largest_frame: usize,
     /// A phone whose keys are copied at the start of each epoch.
     pub(crate) witness: usize,
     pub(crate) rng: ChaCha20Rng,
@@ -82,6 +84,7 @@ impl World {
             tamper: Box::new(|_, notice| vec![notice]),
             intercept: Box::new(|_| None),
             transfer_ms: |_| 0,
+            largest_frame: usize::MAX,
             witness: usize::MAX,
             rng,
             fresh_keys: BTreeMap::new(),

@@ -224,7 +224,11 @@ impl World {
             Step::Hangup(session) => self.relay.close(session),
             Step::Down(session, frame) => {
                 let Some(&Link { phone, id, .. }) = self.links.get(&session) else { return };
-                self.phones[phone].device.handle_frame(id, frame, self.now_ms);
+                if frame.len() > self.largest_frame {
+                    self.phones[phone].device.handle_oversized(id, self.now_ms);
+                } else {
+                    self.phones[phone].device.handle_frame(id, frame, self.now_ms);
+                }
                 self.pump(phone);
                 self.witness(phone);
             }

@@ -87,6 +87,7 @@ impl Relay {
                 self.host.sequencer.handle_request(self.host.now, self.origin(id), request);
             }
             _ if !session.ready => panic!("a request before Ready: {request:?}"),
+            Some(Kind::Unfollow(unfollow)) => drop(session.cursors.remove(&unfollow.group)),
             Some(Kind::Follow(follow)) => self.follow(id, *follow),
             _ => self.host.sequencer.handle_request(self.host.now, self.origin(id), request),
         }

@@ -1,0 +1,21 @@
+//! Why a device is making no progress in one group.
+
+use serde::{Deserialize, Serialize};
+
+/// What is holding up one group. The device's connection and its other groups carry on, nothing
+/// that is queued is lost, and the device tries again by itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Trouble {
+    /// A record or tree cannot be decoded or applied. The group is set aside.
+    #[error("the relay sent something that cannot be used ({0})")]
+    Unusable(String),
+    /// A record or tree breaks the connection that carries it. The group is set aside.
+    #[error("the relay sent something that cannot be received")]
+    Undeliverable,
+    /// The relay has refused for good, or for about a minute.
+    #[error("the relay keeps refusing ({0})")]
+    Refused(String),
+    /// The relay is there, but ignores this group's requests.
+    #[error("the relay does not answer")]
+    Unanswered,
+}

@@ -1,0 +1,67 @@
+//! Not following a group for a while.
+//!
+//! A paused group keeps its cursor, its keys and all that is queued, so it loses nothing that the
+//! relay still has when it resumes. To the other members the device is simply offline.
+
+use hawser_protocol::wire::Refusal;
+
+use super::Group;
+use crate::context::Scope;
+use crate::event::{Lie, Trouble};
+use crate::repeat::Repeat;
+
+/// The user is told once a request has been repeated this often, which takes about a minute.
+const REFUSALS: u8 = 36;
+
+impl Group {
+    pub(crate) fn is_paused(&self) -> bool {
+        self.breaker.is_open() || self.suspected
+    }
+
+    /// Stops the group's records, and every request that would be repeated.
+    pub(super) fn pause(&mut self, cx: &mut Scope) {
+        self.feed.unfollow(cx);
+        self.rewind();
+        self.repeats().into_iter().for_each(Repeat::reset);
+    }
+
+    /// Pauses the group while the device looks for the one that breaks its connection, or ends that.
+    pub(crate) fn set_suspected(&mut self, suspected: bool) {
+        self.suspected = suspected;
+    }
+
+    pub(crate) fn broke_connection(&self) -> bool {
+        self.breaker.broke_connection()
+    }
+
+    pub(crate) fn set_aside(&mut self, trouble: Trouble, cx: &mut Scope) {
+        self.breaker.trip(trouble, self.feed.cursor, cx);
+    }
+
+    /// What the relay served at the cursor is invalid. It will be asked for again, in the end from
+    /// another relay, but the alarm is raised only once.
+    pub(super) fn reject(&mut self, record: u64, lie: Lie, cx: &mut Scope) {
+        if self.breaker.trip(Trouble::Unusable(lie.to_string()), self.feed.cursor, cx) {
+            cx.alarm(record, lie);
+        }
+    }
+
+    /// Tries a group that was set aside again at once.
+    pub(crate) fn retry(&mut self) {
+        self.breaker.half_open();
+    }
+
+    pub(super) fn note_refusal(&mut self, refusal: &Refusal) {
+        if self.repeats().iter().any(|repeat| repeat.tries() >= REFUSALS) {
+            self.breaker.note_stuck(Trouble::Refused(refusal.detail.clone()));
+        }
+    }
+
+    pub(crate) fn note_unanswered(&mut self) {
+        self.breaker.note_stuck(Trouble::Unanswered);
+    }
+
+    pub(crate) fn take_need_for_other_relay(&mut self) -> bool {
+        self.breaker.take_need_for_other_relay()
+    }
+}
