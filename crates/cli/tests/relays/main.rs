@@ -20,6 +20,7 @@ mod monitoring;
 mod nodes;
 mod operating;
 mod phone;
+mod rebuild;
 mod retention;
 mod rollback;
 mod rot;
