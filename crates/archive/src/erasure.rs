@@ -4,16 +4,18 @@
 //! lie within one of them. The other rows are parity. Every [`COLUMN`] bytes across the rows are
 //! coded on their own, so a range decodes from the same range of any `needed` rows. When `needed`
 //! is one, every row is a plain copy.
+//!
+//! The code is extensible: a parity row does not depend on how many others there are. So a node that
+//! joins is given one more row, and no other node's row changes. The library's low-rate code has
+//! that property, as it evaluates one polynomial at successive points. Its high-rate code does not.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use reed_solomon_simd::{
-    ReedSolomonEncoder,
     engine::{DefaultEngine, Engine},
-    rate::{DefaultRateDecoder, RateDecoder},
+    rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder},
 };
-use serde::{Deserialize, Serialize};
 
 use crate::locator::{self, SmallEngine};
 
@@ -22,39 +24,23 @@ pub(crate) const COLUMN: usize = 64;
 /// Rows are coded this many bytes at a time, so that the work stays in the processor's cache.
 const STRIDE: usize = 4096;
 
-/// Any `needed` of `total` rows give the segment back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Shape {
-    pub needed: u16,
-    pub total: u16,
-}
+/// The most rows that a segment may have.
+pub(crate) const MAX_ROWS: u16 = 4096;
 
-impl Shape {
-    pub(crate) fn is_valid(self) -> bool {
-        (self.needed == 1 && self.total >= 1)
-            || (self.needed < self.total
-                && ReedSolomonEncoder::supports(self.needed.into(), self.parity()))
-    }
-
-    /// The width of each row, for a segment of this length.
-    pub(crate) fn width(self, length: usize) -> usize {
-        match self.needed {
-            1 => length,
-            needed => length.div_ceil(needed.into()).next_multiple_of(COLUMN),
-        }
-    }
-
-    fn parity(self) -> usize {
-        (self.total - self.needed).into()
+/// The width of each row, for a segment of this length that any `needed` rows give back.
+pub(crate) fn width(length: usize, needed: u16) -> usize {
+    match needed {
+        1 => length,
+        needed => length.div_ceil(needed.into()).next_multiple_of(COLUMN),
     }
 }
 
 /// The rows at `positions`.
-pub(crate) fn encode(segment: &Bytes, shape: Shape, positions: Range<u16>) -> Vec<Bytes> {
-    if shape.needed == 1 {
+pub(crate) fn encode(segment: &Bytes, needed: u16, positions: Range<u16>) -> Vec<Bytes> {
+    if needed == 1 {
         return vec![segment.clone(); positions.len()];
     }
-    let width = shape.width(segment.len());
+    let width = width(segment.len(), needed);
     let plain = |position: u16| {
         let start = segment.len().min(usize::from(position) * width);
         let row = segment.slice(start..segment.len().min(start + width));
@@ -66,27 +52,23 @@ pub(crate) fn encode(segment: &Bytes, shape: Shape, positions: Range<u16>) -> Ve
         padded.resize(width, 0);
         padded.into()
     };
-    let mut rows: Vec<Bytes> =
-        (positions.start..positions.end.min(shape.needed)).map(plain).collect();
-    if positions.end > shape.needed {
-        let originals: Vec<Bytes> = (0..shape.needed).map(plain).collect();
-        let wanted = positions.start.saturating_sub(shape.needed)..positions.end - shape.needed;
-        rows.extend(parity(&originals, shape, wanted).expect("the shape is valid"));
+    let mut rows: Vec<Bytes> = (positions.start..positions.end.min(needed)).map(plain).collect();
+    if positions.end > needed {
+        let originals: Vec<Bytes> = (0..needed).map(plain).collect();
+        let wanted = positions.start.saturating_sub(needed)..positions.end - needed;
+        rows.extend(parity(&originals, wanted).expect("there are at most `MAX_ROWS`"));
     }
     rows
 }
 
-fn parity(
-    originals: &[Bytes],
-    shape: Shape,
-    wanted: Range<u16>,
-) -> Result<Vec<Bytes>, reed_solomon_simd::Error> {
+fn parity(originals: &[Bytes], wanted: Range<u16>) -> Result<Vec<Bytes>, reed_solomon_simd::Error> {
     let width = originals[0].len();
     let mut rows: Vec<Vec<u8>> = wanted.clone().map(|_| Vec::with_capacity(width)).collect();
-    let mut encoder = ReedSolomonEncoder::new(originals.len(), shape.parity(), COLUMN)?;
+    let (plain, parity) = (originals.len(), usize::from(wanted.end));
+    let mut encoder = LowRateEncoder::new(plain, parity, COLUMN, DefaultEngine::new(), None)?;
     for start in (0..width).step_by(STRIDE) {
         let columns = start..width.min(start + STRIDE);
-        encoder.reset(originals.len(), shape.parity(), columns.len())?;
+        encoder.reset(plain, parity, columns.len())?;
         for original in originals {
             encoder.add_original_shard(&original[columns.clone()])?;
         }
@@ -99,20 +81,27 @@ fn parity(
 }
 
 /// Given the same whole columns of at least `needed` rows, adds the plain rows that are missing.
-pub(crate) fn restore(rows: &mut BTreeMap<u16, Bytes>, shape: Shape) -> Option<()> {
-    if shape.needed == 1 {
-        rows.insert(0, rows.values().next()?.clone());
+pub(crate) fn restore(rows: &mut BTreeMap<u16, Bytes>, needed: u16) -> Option<()> {
+    let (last, row) = rows.last_key_value()?;
+    let parity = (last + 1).saturating_sub(needed).max(1);
+    if needed == 1 {
+        rows.insert(0, row.clone());
         Some(())
-    } else if shape.total <= locator::MAX_ROWS {
-        decode(rows, shape, SmallEngine::default())
+    } else if needed + parity <= locator::MAX_ROWS {
+        decode(rows, needed.into(), parity.into(), SmallEngine::default())
     } else {
-        decode(rows, shape, DefaultEngine::new())
+        decode(rows, needed.into(), parity.into(), DefaultEngine::new())
     }
 }
 
-fn decode(rows: &mut BTreeMap<u16, Bytes>, shape: Shape, engine: impl Engine) -> Option<()> {
-    let (needed, width) = (usize::from(shape.needed), rows.values().next()?.len());
-    let mut decoder = DefaultRateDecoder::new(needed, shape.parity(), width, engine, None).ok()?;
+fn decode(
+    rows: &mut BTreeMap<u16, Bytes>,
+    needed: usize,
+    parity: usize,
+    engine: impl Engine,
+) -> Option<()> {
+    let width = rows.values().next()?.len();
+    let mut decoder = LowRateDecoder::new(needed, parity, width, engine, None).ok()?;
     for (&position, row) in rows.iter() {
         match usize::from(position).checked_sub(needed) {
             None => decoder.add_original_shard(position.into(), row).ok()?,
@@ -134,17 +123,31 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         for total in 1..=locator::MAX_ROWS + 1 {
             for needed in 1..total.max(2) {
-                let shape = Shape { needed, total };
                 let mut segment = vec![0; 2 * COLUMN * usize::from(needed) - 1];
                 rng.fill(&mut segment);
-                let coded = encode(&segment.into(), shape, 0..total);
+                let coded = encode(&segment.into(), needed, 0..total);
                 let columns =
                     |position: u16| (position, coded[usize::from(position)].slice(COLUMN..));
                 let chosen = rng.choose_multiple(0..total, needed.into());
                 let mut rows = chosen.into_iter().map(columns).collect();
-                restore(&mut rows, shape).unwrap();
-                assert!((0..needed).map(columns).all(|(at, row)| rows[&at] == row), "{shape:?}");
+                restore(&mut rows, needed).unwrap();
+                assert!(
+                    (0..needed).map(columns).all(|(at, row)| rows[&at] == row),
+                    "{needed} of {total}"
+                );
             }
+        }
+    }
+
+    #[test]
+    fn a_row_is_the_same_however_many_rows_are_coded_with_it() {
+        let mut rng = fastrand::Rng::with_seed(2);
+        for needed in 1..=33 {
+            let mut segment = vec![0; 3 * COLUMN * usize::from(needed) - 5];
+            rng.fill(&mut segment);
+            let segment = Bytes::from(segment);
+            let alone = |position| encode(&segment, needed, position..position + 1).remove(0);
+            assert!((0..150).map(alone).eq(encode(&segment, needed, 0..150)), "{needed}");
         }
     }
 }

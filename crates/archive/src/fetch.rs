@@ -148,7 +148,7 @@ impl Fetches {
         match pieces {
             Ok(pieces) => drop(attempt.gathered.bands[band].rows.insert(position, pieces)),
             Err(miss) => {
-                search.target = attempt.gathered.template.shape.needed.into();
+                search.target = attempt.gathered.template.needed.into();
                 search.silent += usize::from(miss == Miss::Unknown);
             }
         }
@@ -205,7 +205,7 @@ impl Fetches {
         let Some(Attempt { gathered, holders, searches }) = &mut fetch.attempt else { return };
         let (mut complete, mut hopeless, mut failure) = (true, false, Failure::Unavailable);
         for (index, (band, search)) in gathered.bands.iter().zip(searches).enumerate() {
-            if band.is_complete(gathered.template.shape) {
+            if band.is_complete(gathered.template.needed) {
                 continue;
             }
             while band.rows.len() + search.transfers.len() < search.target
@@ -225,7 +225,7 @@ impl Fetches {
             complete = false;
             hopeless |= search.transfers.is_empty();
             if search.transfers.is_empty()
-                && band.rows.len() + search.silent < gathered.template.shape.needed.into()
+                && band.rows.len() + search.silent < gathered.template.needed.into()
             {
                 failure = Failure::Lost;
             }
@@ -274,7 +274,7 @@ impl Fetches {
 impl Search {
     /// The band's own rows if all their holders are up. Otherwise any rows, nearest first.
     fn new(band: &Band, template: &Fragment, holders: &[NodeId], context: &Context) -> Self {
-        let needed = usize::from(template.shape.needed);
+        let needed = usize::from(template.needed);
         let is_up = |position: u16| context.roster.is_live(holders[usize::from(position)]);
         let direct = needed > 1 && band.positions.clone().all(is_up);
         let mut ranked: Vec<_> = (0u16..)

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    erasure::Shape,
+    erasure::{self, MAX_ROWS},
     format,
     ids::{Extent, SegmentId, ShardId},
 };
@@ -40,7 +40,8 @@ pub(crate) struct Fragment {
     pub segment: SegmentId,
     /// One for the first coding, and one more for each after it. Zero is a keeper's copy.
     pub generation: u32,
-    pub shape: Shape,
+    /// How many rows of this coding give the segment back.
+    pub needed: u16,
     pub position: u16,
     pub content: Content,
 }
@@ -82,7 +83,7 @@ pub(crate) fn bucket_directory(shard: ShardId, bucket: u64) -> String {
 impl Fragment {
     /// The whole segment, as a keeper holds it.
     pub(crate) fn kept(segment: SegmentId, content: Content) -> Self {
-        Self { segment, generation: 0, shape: Shape { needed: 1, total: 1 }, position: 0, content }
+        Self { segment, generation: 0, needed: 1, position: 0, content }
     }
 
     pub(crate) fn is_kept(&self) -> bool {
@@ -90,7 +91,7 @@ impl Fragment {
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        self.shape.is_valid() && self.position < self.shape.total && self.content.length > 0
+        (1..MAX_ROWS).contains(&self.needed) && self.position < MAX_ROWS && self.content.length > 0
     }
 
     pub(crate) fn at(self, position: u16) -> Self {
@@ -98,7 +99,7 @@ impl Fragment {
     }
 
     pub(crate) fn width(&self) -> usize {
-        self.shape.width(self.content.length as usize)
+        erasure::width(self.content.length as usize, self.needed)
     }
 
     pub(crate) fn file_length(&self) -> usize {
@@ -106,10 +107,9 @@ impl Fragment {
     }
 
     pub(crate) fn path(&self) -> String {
-        let Self { segment: SegmentId { shard, number }, generation, position, .. } = *self;
-        let Shape { needed, total } = self.shape;
+        let Self { segment: SegmentId { shard, number }, generation, needed, position, .. } = *self;
         let Content { length, checksum } = self.content;
-        let name = format!("{number}-{generation}-{needed}-{total}-{position}-{length}-{checksum}");
+        let name = format!("{number}-{generation}-{needed}-{position}-{length}-{checksum}");
         if self.is_kept() {
             format!("kept/{}-{name}", shard.0)
         } else {
@@ -126,7 +126,7 @@ impl Fragment {
         let fragment = Self {
             segment: SegmentId { shard, number: next(fields)? },
             generation: next(fields)?,
-            shape: Shape { needed: next(fields)?, total: next(fields)? },
+            needed: next(fields)?,
             position: next(fields)?,
             content: Content { length: next(fields)?, checksum: next(fields)? },
         };

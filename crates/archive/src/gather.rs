@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 
 use crate::{
-    erasure::{self, COLUMN, Shape},
+    erasure::{self, COLUMN},
     format,
     fragment::Fragment,
     ids::Extent,
@@ -46,8 +46,8 @@ impl Band {
         self.positions.clone().all(|position| self.rows.contains_key(&position))
     }
 
-    pub(crate) fn is_complete(&self, shape: Shape) -> bool {
-        self.is_plain() || self.rows.len() >= shape.needed.into()
+    pub(crate) fn is_complete(&self, needed: u16) -> bool {
+        self.is_plain() || self.rows.len() >= needed.into()
     }
 }
 
@@ -60,7 +60,7 @@ pub(crate) struct Gathered {
 
 impl Gathered {
     pub(crate) fn needs_decoding(&self) -> bool {
-        self.template.shape.needed > 1 && !self.bands.iter().all(Band::is_plain)
+        self.template.needed > 1 && !self.bands.iter().all(Band::is_plain)
     }
 
     /// The extent's bytes, in a buffer of their own, if they match its checksum.
@@ -71,7 +71,7 @@ impl Gathered {
             let plain = band.is_plain();
             let mut rows = band.rows.into_iter().map(|(at, pieces)| (at, join(pieces))).collect();
             if !plain {
-                erasure::restore(&mut rows, self.template.shape)?;
+                erasure::restore(&mut rows, self.template.needed)?;
             }
             for position in band.positions {
                 let row: &Bytes = rows.get(&position)?;

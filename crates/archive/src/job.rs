@@ -37,6 +37,7 @@ pub(crate) enum Work {
     },
     Encode {
         template: Fragment,
+        rows: u16,
         segment: Bytes,
     },
     Serve {
@@ -118,8 +119,8 @@ impl Job {
             Work::Write { fragment, source } => {
                 Outcome::Written { fragment, result: write(disk, &fragment, source) }
             }
-            Work::Encode { template, segment } => {
-                let fragments = erasure::encode(&segment, template.shape, 0..template.shape.total);
+            Work::Encode { template, rows, segment } => {
+                let fragments = erasure::encode(&segment, template.needed, 0..rows);
                 Outcome::Encoded { template, fragments }
             }
             Work::Serve { to, piece } => {
@@ -164,9 +165,9 @@ fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io
     if disk.space().is_some_and(|space| !space.has_room_for_fragment(fragment.file_length())) {
         return Err(io::ErrorKind::StorageFull.into());
     }
-    let Fragment { shape, position, .. } = *fragment;
+    let Fragment { needed, position, .. } = *fragment;
     let row = match source {
-        Source::Segment(bytes) => erasure::encode(&bytes, shape, position..position + 1).remove(0),
+        Source::Segment(bytes) => erasure::encode(&bytes, needed, position..position + 1).remove(0),
         Source::Pieces(pieces) => pieces.concat().into(),
     };
     let durability = if fragment.is_kept() { Durability::Scratch } else { Durability::Synced };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    erasure::Shape,
+    erasure::MAX_ROWS,
     fragment::{Content, Fragment},
     ids::{NodeId, SegmentId},
 };
@@ -22,8 +22,9 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub(crate) fn shape(&self) -> Shape {
-        Shape { needed: self.needed, total: self.nodes.len() as u16 }
+    /// How many rows of the code are in use.
+    pub(crate) fn rows(&self) -> u16 {
+        self.nodes.len() as u16
     }
 
     /// The nodes in the order of their positions in this segment.
@@ -45,14 +46,17 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     pub(crate) fn is_valid(&self) -> bool {
-        let Layout { nodes, up, .. } = &*self.layout;
-        self.layout.shape().is_valid() && usize::from(*up) <= nodes.len() && self.content.length > 0
+        let Layout { needed, nodes, up } = &*self.layout;
+        (1..=*up).contains(needed)
+            && usize::from(*up) <= nodes.len()
+            && nodes.len() < MAX_ROWS.into()
+            && self.content.length > 0
     }
 
     /// The fragment at position zero, from which the others differ only in position.
     pub(crate) fn template(&self, segment: SegmentId) -> Fragment {
         let Self { generation, content, .. } = *self;
-        Fragment { segment, generation, shape: self.layout.shape(), position: 0, content }
+        Fragment { segment, generation, needed: self.layout.needed, position: 0, content }
     }
 
     pub(crate) fn fragment_of(&self, segment: SegmentId, node: NodeId) -> Option<Fragment> {

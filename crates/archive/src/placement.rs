@@ -108,7 +108,11 @@ impl Placement {
     pub(crate) fn fetched(&mut self, bytes: Bytes, context: &mut Context) {
         self.stage = Stage::Encoding;
         let template = self.manifest.template(self.segment);
-        context.outbox.run(Work::Encode { template, segment: bytes });
+        context.outbox.run(Work::Encode {
+            template,
+            rows: self.manifest.layout.rows(),
+            segment: bytes,
+        });
     }
 
     pub(crate) fn encoded(
