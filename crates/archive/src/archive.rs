@@ -10,6 +10,7 @@ use crate::{
     arrival::Arrivals,
     audit::Audit,
     blob::BlobName,
+    budget::Inventory,
     cache::Cache,
     config::Config,
     context::Context,
@@ -22,10 +23,11 @@ use crate::{
     ids::{Extent, NodeId, SegmentId, ShardId, Stream},
     job::{Done, Outcome},
     keeper::Keeper,
-    message::Message,
+    message::{Message, Report},
     output::{Fault, Output},
     page::{Read, Record},
     reads::Reads,
+    repair::Repairs,
     roster::Node,
     scrub::Scrub,
     share::{Debts, Share},
@@ -70,6 +72,7 @@ pub struct Archive {
     scrub: Scrub,
     keeper: Keeper,
     survey: Survey,
+    repairs: Repairs,
     steward: Steward,
     deposits: Deposits,
     blob_reads: BTreeMap<Extent, BlobName>,
@@ -100,6 +103,7 @@ impl Archive {
             scrub: Scrub::new(&config, seed),
             keeper: Keeper::default(),
             survey: Survey::new(shards),
+            repairs: Repairs::new(shards),
             steward: Steward::new(&config, shards),
             context,
         }
@@ -108,7 +112,7 @@ impl Archive {
     /// Gives the whole node list, this node included, whenever it or a node's liveness changes.
     ///
     /// To change the list safely, mark nodes as [joining or leaving](crate::Role), wait until
-    /// every shard's [`health`](Self::health) is settled, and only then change who votes. A node
+    /// every shard's [`health`](Self::health) [allows](Health::allows_change) it, and only then change who votes. A node
     /// that is gone for good can simply be left out.
     pub fn set_nodes(&mut self, nodes: Vec<Node>) {
         self.context.set_nodes(nodes);
@@ -172,6 +176,14 @@ impl Archive {
             Control::Arrival { node, process } => {
                 if self.arrivals.applied(shard, node, process, &mut self.context) {
                     self.debts.arrived(shard, &mut self.audit, &mut self.context);
+                }
+            }
+            Control::Extend { newcomers, staying } => {
+                for shard in [shard, shard.annex()] {
+                    self.context.shards[shard.index()].extend(&newcomers, &staying);
+                    if newcomers.contains(&self.context.me) {
+                        self.audit.touch_all(shard, &self.context);
+                    }
                 }
             }
             Control::AnnexManifest { segment, manifest } => {
@@ -276,15 +288,21 @@ impl Archive {
             }
             Message::Held { fragment, asked } => {
                 if let Some(asked) = context.made_at(asked) {
-                    self.survey.repaired(from, fragment.segment);
+                    self.repairs.repaired(from, fragment.segment);
                     self.steward.held(from, &fragment, asked, context);
                 }
             }
             Message::Call { shard, .. } if context.leaders[shard.index()] != Some(from) => {}
-            Message::Call { shard, called, verdict } => {
+            Message::Call { shard, called, verdict, helpers } => {
                 verdict.into_iter().for_each(|it| self.survey.verdict(shard, it, context));
-                let report = self.survey.answer(shard, called, &self.audit, &self.holder, context);
+                let (made, whole) = (context.stamp(), self.audit.whole(shard));
+                let holds_share = self.debts.share() == Share::Held;
+                let report = Report { shard, called, made, whole, holds_share };
                 context.outbox.send(from, &Message::Report(report));
+                self.repairs.ask(shard, (&helpers, called), &self.audit, &self.holder, context);
+            }
+            Message::Rebuild { shard, segments } => {
+                self.repairs.requested(shard, from, segments, context.now);
             }
             Message::Report(report) => self.survey.report(from, report, context),
             Message::Arrive { shard, process } => {
@@ -365,7 +383,7 @@ impl Archive {
         self.debts.review(&self.audit, context);
         self.scrub.tick(context);
         self.survey.tick(|shard, context| self.steward.horizon(shard, context), context);
-        self.steward.tick(&self.survey, &mut self.fetches, context);
+        self.steward.tick(&mut self.repairs, &mut self.fetches, context);
         self.deposits.advance(&mut self.steward, context);
     }
 
@@ -386,10 +404,10 @@ impl Archive {
     pub fn health(&self, shard: ShardId) -> Option<Health> {
         let [records, blobs] = [shard, shard.annex()].map(|shard| {
             let (health, _) = self.survey.health(shard, &self.context)?;
-            Some(Health { settled: health.settled && self.audit.whole(shard).is_some(), ..health })
+            let is_whole = self.audit.whole(shard).is_some();
+            Some(health.and(Health { settled: is_whole, allows_change: is_whole, ..health }))
         });
-        let spare_nodes = records?.spare_nodes.min(blobs?.spare_nodes);
-        Some(Health { spare_nodes, settled: records?.settled && blobs?.settled })
+        Some(records?.and(blobs?))
     }
 
     /// How old the shard's [`health`](Self::health) is. It allows for every disk that was lost
@@ -404,6 +422,11 @@ impl Archive {
         self.context.shards[shard.index()].unstored_bytes()
     }
 
+    /// All that is stored, by how it is coded.
+    pub fn inventory(&self) -> Inventory {
+        self.context.inventory()
+    }
+
     /// This node's figures.
     pub fn stats(&self) -> Stats {
         let mut stats = self.context.stats.clone();
@@ -416,6 +439,7 @@ impl Archive {
         stats.keeper_bytes = self.keeper.bytes();
         stats.lacking_fragments = self.audit.lacking_count();
         stats.lost_fragments = self.audit.lost_count();
+        stats.short_of_space = self.steward.is_short_of_space(&self.context);
         stats.pending_reads = self.reads.pending_count();
         stats
     }

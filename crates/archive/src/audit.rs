@@ -112,6 +112,12 @@ impl Audit {
         self.shards[segment.shard.index()].stale.insert(segment.number / BUCKET);
     }
 
+    /// Notes that this node may have been given a fragment of any of the shard's segments.
+    pub(crate) fn touch_all(&mut self, shard: ShardId, context: &Context) {
+        let retained = context.catalog(shard).retained();
+        self.shards[shard.index()].stale.extend(retained.start / BUCKET..=retained.end / BUCKET);
+    }
+
     /// Begins again with a shard that has been restored.
     pub(crate) fn restart(&mut self, shard: ShardId, context: &Context) {
         let retained = context.catalog(shard).retained();

@@ -9,11 +9,14 @@ use std::{
     sync::Arc,
 };
 
-use crate::layout::{Layout, Manifest};
+use crate::{
+    fragment::Content,
+    ids::NodeId,
+    layout::{Layout, Manifest},
+};
 
 const CHUNK: usize = 256;
 
-#[derive(Clone)]
 pub(crate) struct Entry {
     /// The time of the segment's latest record.
     pub time_ms: u64,
@@ -21,22 +24,44 @@ pub(crate) struct Entry {
     pub manifest: Option<Manifest>,
 }
 
+/// An entry as it is kept. It names its layout by a key, so that extending one touches no entry.
+#[derive(Clone)]
+struct Packed {
+    time_ms: u64,
+    manifest: Option<(u32, Content, LayoutKey)>,
+}
+
+type LayoutKey = u32;
+
+/// A layout, and how much has it.
+#[derive(Clone)]
+struct Usage {
+    layout: Arc<Layout>,
+    segments: u64,
+    bytes: u64,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Catalog {
-    chunks: VecDeque<Arc<Vec<Entry>>>,
+    chunks: VecDeque<Arc<Vec<Packed>>>,
     /// The segment at the start of the first chunk.
     base: u64,
     retained: Range<u64>,
     unstored: BTreeSet<u64>,
-    /// How many retained segments have each layout.
-    layouts: BTreeMap<Arc<Layout>, u64>,
-    stored_bytes: u64,
-    /// How many manifests the shard has ever accepted.
+    /// The layouts of the retained segments. The keys differ from node to node.
+    layouts: BTreeMap<LayoutKey, Usage>,
+    /// How many manifests the shard has ever accepted. An extension counts as one.
     manifests: u64,
+    extensions: u64,
 }
 
 impl Catalog {
-    pub(crate) fn rebuild(floor: u64, manifests: u64, entries: Vec<Entry>) -> Self {
+    pub(crate) fn rebuild(
+        floor: u64,
+        manifests: u64,
+        extensions: u64,
+        entries: Vec<Entry>,
+    ) -> Self {
         let mut catalog = Self { base: floor, retained: floor..floor, ..Self::default() };
         for entry in entries {
             let number = catalog.push(entry.time_ms);
@@ -44,7 +69,7 @@ impl Catalog {
                 catalog.store(number, manifest);
             }
         }
-        Self { manifests, ..catalog }
+        Self { manifests, extensions, ..catalog }
     }
 
     /// From the first segment that has not expired to the next that will be sealed.
@@ -68,35 +93,44 @@ impl Catalog {
         self.manifests
     }
 
+    pub(crate) fn extensions(&self) -> u64 {
+        self.extensions
+    }
+
     pub(crate) fn stored_bytes(&self) -> u64 {
-        self.stored_bytes
+        self.layouts.values().map(|usage| usage.bytes).sum()
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.chunks.iter().map(|chunk| chunk.capacity() * size_of::<Entry>()).sum()
+        self.chunks.iter().map(|chunk| chunk.capacity() * size_of::<Packed>()).sum()
     }
 
     pub(crate) fn layouts(&self) -> impl Iterator<Item = &Arc<Layout>> {
-        self.layouts.keys()
+        self.layouts.values().map(|usage| &usage.layout)
     }
 
-    pub(crate) fn entry(&self, number: u64) -> Option<&Entry> {
-        let (chunk, place) = self.locate(number)?;
-        Some(&self.chunks[chunk][place])
+    /// Each layout, with the size before coding of the segments that have it.
+    pub(crate) fn usage(&self) -> impl Iterator<Item = (&Layout, u64)> {
+        self.layouts.values().map(|usage| (&*usage.layout, usage.bytes))
     }
 
-    pub(crate) fn manifest(&self, number: u64) -> Option<&Manifest> {
-        self.entry(number)?.manifest.as_ref()
+    pub(crate) fn entry(&self, number: u64) -> Option<Entry> {
+        Some(Entry { time_ms: self.packed(number)?.time_ms, manifest: self.manifest(number) })
+    }
+
+    pub(crate) fn manifest(&self, number: u64) -> Option<Manifest> {
+        let (generation, content, key) = self.packed(number)?.manifest?;
+        Some(Manifest { generation, content, layout: self.layouts[&key].layout.clone() })
     }
 
     /// The generation of a retained segment's manifest, or zero before its first.
     pub(crate) fn generation(&self, number: u64) -> Option<u32> {
-        Some(self.entry(number)?.manifest.as_ref().map_or(0, |manifest| manifest.generation))
+        Some(self.packed(number)?.manifest.map_or(0, |(generation, ..)| generation))
     }
 
     /// Adds a sealed segment, and returns its number.
     pub(crate) fn push(&mut self, time_ms: u64) -> u64 {
-        let entry = Entry { time_ms, manifest: None };
+        let entry = Packed { time_ms, manifest: None };
         match self.chunks.back_mut() {
             Some(chunk) if chunk.len() < CHUNK => Arc::make_mut(chunk).push(entry),
             _ => self.chunks.push_back(Arc::new(vec![entry])),
@@ -108,21 +142,36 @@ impl Catalog {
     }
 
     /// Accepts a later manifest for a retained segment. The caller checks its generation.
-    pub(crate) fn store(&mut self, number: u64, mut manifest: Manifest) {
+    pub(crate) fn store(&mut self, number: u64, manifest: Manifest) {
         let Some((chunk, place)) = self.locate(number) else { return };
-        let shared = self.layouts.entry(manifest.layout);
-        manifest.layout = shared.key().clone();
-        *shared.or_default() += 1;
-        self.stored_bytes += u64::from(manifest.content.length);
-        self.manifests += 1;
+        let Manifest { generation, content, layout } = manifest;
         self.release(number);
-        Arc::make_mut(&mut self.chunks[chunk])[place].manifest = Some(manifest);
+        let known = self.layouts.iter().find(|(_, usage)| usage.layout == layout);
+        let unused = || self.layouts.last_key_value().map_or(0, |(last, _)| last + 1);
+        let key = known.map_or_else(unused, |(key, _)| *key);
+        let usage = self.layouts.entry(key).or_insert(Usage { layout, segments: 0, bytes: 0 });
+        usage.segments += 1;
+        usage.bytes += u64::from(content.length);
+        self.manifests += 1;
+        Arc::make_mut(&mut self.chunks[chunk])[place].manifest = Some((generation, content, key));
+    }
+
+    /// [Extends](Layout::extended) every layout.
+    pub(crate) fn extend(&mut self, newcomers: &[NodeId], staying: &[NodeId]) {
+        let mut changed = false;
+        for usage in self.layouts.values_mut() {
+            let extended = usage.layout.extended(newcomers, staying);
+            changed |= extended != *usage.layout;
+            usage.layout = Arc::new(extended);
+        }
+        self.manifests += u64::from(changed);
+        self.extensions += u64::from(changed);
     }
 
     /// Drops the oldest segments while they are older than this. Returns whether any was.
     pub(crate) fn expire(&mut self, before_time_ms: u64) -> bool {
         let floor = self.floor();
-        while self.entry(self.floor()).is_some_and(|entry| entry.time_ms < before_time_ms) {
+        while self.packed(self.floor()).is_some_and(|entry| entry.time_ms < before_time_ms) {
             self.release(self.floor());
             self.retained.start += 1;
             if self.floor() - self.base == CHUNK as u64 {
@@ -136,13 +185,20 @@ impl Catalog {
     /// Takes a segment's present manifest out of the totals.
     fn release(&mut self, number: u64) {
         self.unstored.remove(&number);
-        let Some(Manifest { content, layout, .. }) = self.manifest(number).cloned() else { return };
-        self.stored_bytes -= u64::from(content.length);
-        let users = self.layouts.get_mut(&layout).expect("every layout in use is counted");
-        *users -= 1;
-        if *users == 0 {
-            self.layouts.remove(&layout);
+        let Some((_, content, key)) = self.packed(number).and_then(|it| it.manifest) else {
+            return;
+        };
+        let usage = self.layouts.get_mut(&key).expect("every layout in use is counted");
+        usage.segments -= 1;
+        usage.bytes -= u64::from(content.length);
+        if usage.segments == 0 {
+            self.layouts.remove(&key);
         }
+    }
+
+    fn packed(&self, number: u64) -> Option<&Packed> {
+        let (chunk, place) = self.locate(number)?;
+        Some(&self.chunks[chunk][place])
     }
 
     fn locate(&self, number: u64) -> Option<(usize, usize)> {

@@ -23,7 +23,10 @@ pub struct Config {
     pub fetch_bytes: usize,
     /// How long a peer may be silent before it is asked again. Well above the longest round trip.
     pub peer_timeout: Duration,
-    /// Segment bytes a second that this node rebuilds, for the shards that it leads.
+    /// A change of the node list waits this long for a node that is down. After that it counts the
+    /// node as one of the minority that may be lost.
+    pub presume_lost_after: Duration,
+    /// Segment bytes a second that this node reads, to rebuild other nodes' fragments or to recode.
     pub repair_bytes_per_s: u64,
     /// Fragment bytes a second that this node reads back to check.
     pub scrub_bytes_per_s: u64,
@@ -42,6 +45,7 @@ impl Default for Config {
             keeper_bytes: 2 << 30,
             fetch_bytes: 64 << 20,
             peer_timeout: Duration::from_millis(500),
+            presume_lost_after: Duration::from_secs(60),
             repair_bytes_per_s: 32 << 20,
             scrub_bytes_per_s: 8 << 20,
             scrub_rest: Duration::from_secs(24 * 3600),

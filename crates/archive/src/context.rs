@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 
 use crate::{
+    budget::Inventory,
     cache::Cache,
     catalog::Catalog,
     config::Config,
@@ -66,7 +67,14 @@ impl Context {
     pub(crate) fn set_nodes(&mut self, nodes: Vec<Node>) {
         let lapsed = nodes.iter().filter(|node| node.live != self.roster.is_live(node.id));
         self.lapses.extend(lapsed.map(|node| (node.id, self.now)));
+        nodes.iter().for_each(|node| _ = self.lapses.entry(node.id).or_insert(self.now));
         self.roster = Roster::new(nodes);
+    }
+
+    /// Whether a node has been down for so long that nothing waits for it any more.
+    pub(crate) fn is_presumed_lost(&self, node: NodeId) -> bool {
+        let overdue = |since: &Duration| self.now >= *since + self.config.presume_lost_after;
+        !self.roster.is_live(node) && self.lapses.get(&node).is_some_and(overdue)
     }
 
     /// A new process is a lapse, though the node was never seen to be down.
@@ -107,7 +115,12 @@ impl Context {
         self.shards[shard.index()].catalog()
     }
 
-    pub(crate) fn manifest(&self, segment: SegmentId) -> Option<&Manifest> {
+    pub(crate) fn inventory(&self) -> Inventory {
+        let usage = self.shards.iter().flat_map(|shard| shard.catalog().usage());
+        usage.map(|(layout, bytes)| (layout.needed, bytes)).collect()
+    }
+
+    pub(crate) fn manifest(&self, segment: SegmentId) -> Option<Manifest> {
         self.catalog(segment.shard).manifest(segment.number)
     }
 
@@ -125,9 +138,11 @@ impl Context {
     /// The floor and a segment's generation only rise, so what is obsolete at any point of the log
     /// is obsolete for good, however far behind this node is.
     pub(crate) fn is_obsolete(&self, fragment: &Fragment) -> bool {
-        let superseded = |manifest: &Manifest| {
-            fragment.generation <= manifest.generation
-                && manifest.fragment_of(fragment.segment, self.me) != Some(*fragment)
+        let superseded = |manifest: Manifest| {
+            // A node that has no slot yet may be given any.
+            let possible = manifest.template(fragment.segment).at(fragment.position);
+            let own = manifest.fragment_of(fragment.segment, self.me).unwrap_or(possible);
+            fragment.generation <= manifest.generation && own != *fragment
         };
         self.is_expired(fragment.segment) || self.manifest(fragment.segment).is_some_and(superseded)
     }

@@ -24,6 +24,9 @@ pub(crate) enum Control {
     AnnexManifest { segment: u64, manifest: Manifest },
     /// No later manifest rests on the word of any process of this node before this one.
     Arrival { node: NodeId, process: u64 },
+    /// Every stored segment and blob gets a fragment for each of the `newcomers` that has none.
+    /// This takes nothing from any node, so it is safe at any time.
+    Extend { newcomers: Vec<NodeId>, staying: Vec<NodeId> },
 }
 
 impl Control {
@@ -45,7 +48,10 @@ impl Control {
         format::take_version("log entry", &mut entry)?;
         format::take(&mut entry)
             .filter(|control| match control {
-                Self::Seal { .. } | Self::Reserve { .. } | Self::Arrival { .. } => true,
+                Self::Seal { .. }
+                | Self::Reserve { .. }
+                | Self::Arrival { .. }
+                | Self::Extend { .. } => true,
                 Self::Manifest { manifest, .. } | Self::AnnexManifest { manifest, .. } => {
                     manifest.is_valid()
                 }

@@ -6,7 +6,7 @@
 //! in two queues, which take turns, so that a Welcome is not behind everybody's month of messages.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -76,16 +76,14 @@ struct Fetch {
 
 struct Attempt {
     gathered: Gathered,
-    /// By position.
-    holders: Vec<NodeId>,
     /// One for each band.
     searches: Vec<Search>,
 }
 
 /// The hunt for one band's rows.
 struct Search {
-    /// Best first.
-    untried: VecDeque<u16>,
+    /// Positions and their holders, best first.
+    untried: VecDeque<(u16, NodeId)>,
     transfers: Vec<u64>,
     /// How many rows to have or await: the band's own at first, then enough to decode.
     target: usize,
@@ -188,31 +186,31 @@ impl Fetches {
         let keeper = keeper::keeper_of(segment, context).filter(|&id| context.roster.is_live(id));
         let first = !std::mem::replace(&mut fetch.asked_keeper, true);
         let (template, holders) = match keeper.filter(|_| first) {
-            Some(keeper) => (Fragment::kept(segment, manifest.content), vec![keeper]),
+            Some(keeper) => (Fragment::kept(segment, manifest.content), vec![(0, keeper)]),
             None => (manifest.template(segment), manifest.layout.holders(segment).collect()),
         };
         let bands = Band::cover(&extent, &template);
         let searches =
             bands.iter().map(|it| Search::new(it, &template, &holders, context)).collect();
         let gathered = Gathered { extent, template, bands };
-        fetch.attempt = Some(Attempt { gathered, holders, searches });
+        fetch.attempt = Some(Attempt { gathered, searches });
         self.advance(extent, context);
     }
 
     /// Asks for what each band still needs, and ends the try if it has succeeded or cannot.
     fn advance(&mut self, extent: Extent, context: &mut Context) {
         let fetch = self.fetches.get_mut(&extent).expect("it has an attempt");
-        let Some(Attempt { gathered, holders, searches }) = &mut fetch.attempt else { return };
+        let Some(Attempt { gathered, searches }) = &mut fetch.attempt else { return };
         let (mut complete, mut hopeless, mut failure) = (true, false, Failure::Unavailable);
         for (index, (band, search)) in gathered.bands.iter().zip(searches).enumerate() {
             if band.is_complete(gathered.template.needed) {
                 continue;
             }
             while band.rows.len() + search.transfers.len() < search.target
-                && let Some(position) = search.untried.pop_front()
+                && let Some((position, node)) = search.untried.pop_front()
             {
                 let request = Request {
-                    node: holders[usize::from(position)],
+                    node,
                     fragment: gathered.template.at(position),
                     range: band.columns.clone(),
                     bulk: false,
@@ -273,20 +271,28 @@ impl Fetches {
 
 impl Search {
     /// The band's own rows if all their holders are up. Otherwise any rows, nearest first.
-    fn new(band: &Band, template: &Fragment, holders: &[NodeId], context: &Context) -> Self {
+    fn new(band: &Band, template: &Fragment, holders: &[(u16, NodeId)], context: &Context) -> Self {
         let needed = usize::from(template.needed);
-        let is_up = |position: u16| context.roster.is_live(holders[usize::from(position)]);
-        let direct = needed > 1 && band.positions.clone().all(is_up);
-        let mut ranked: Vec<_> = (0u16..)
-            .zip(holders)
-            .filter_map(|(position, &node)| {
-                let later = !(direct && band.positions.contains(&position));
-                Some((later, context.roster.distance(context.me, node)?, position))
+        let mut ranked: Vec<_> = (holders.iter())
+            .filter_map(|&(position, node)| {
+                Some((context.roster.distance(context.me, node)?, position, node))
             })
             .collect();
         ranked.sort_unstable();
+        let is_up = |position| {
+            holders.iter().any(|&(held, node)| held == position && context.roster.is_live(node))
+        };
+        let direct = needed > 1 && band.positions.clone().all(is_up);
+        // While a node is being replaced its rows have two holders, and the second is asked last.
+        let mut seen = BTreeSet::new();
+        let mut ranked: Vec<_> = (ranked.into_iter())
+            .map(|(_, position, node)| (!seen.insert(position), position, node))
+            .collect();
+        ranked.sort_by_key(|(second, position, _)| {
+            (*second, !(direct && band.positions.contains(position)))
+        });
         Self {
-            untried: ranked.into_iter().map(|(.., position)| position).collect(),
+            untried: ranked.into_iter().map(|(_, position, node)| (position, node)).collect(),
             transfers: Vec::new(),
             target: if direct { band.positions.len() } else { needed },
             silent: 0,

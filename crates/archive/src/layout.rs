@@ -1,6 +1,6 @@
 //! Which node holds which fragment of a segment.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,28 +11,70 @@ use crate::{
 };
 
 /// A way to spread segments over nodes. Most of a shard's segments share one.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+///
+/// Each node has a *slot*, which stands for one row of each segment. A layout may be
+/// [extended](Self::extended) to more nodes, but a node's slot never changes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Layout {
     /// How many fragments give a segment back.
     pub needed: u16,
-    /// One fragment each. Those that were up at the time come first.
+    /// The nodes that it was planned for, by slot. Those that were up at the time come first.
     pub nodes: Vec<NodeId>,
     /// How many were up. They take turns at the plain fragments, which serve most reads.
     pub up: u16,
+    /// The nodes that came later, each with a new slot or with that of a node that it replaces.
+    pub added: Vec<(u16, NodeId)>,
 }
 
 impl Layout {
-    /// How many rows of the code are in use.
-    pub(crate) fn rows(&self) -> u16 {
-        self.nodes.len() as u16
+    fn slots(&self) -> impl Iterator<Item = (u16, NodeId)> {
+        (0..).zip(self.nodes.iter().copied()).chain(self.added.iter().copied())
     }
 
-    /// The nodes in the order of their positions in this segment.
-    pub(crate) fn holders(&self, segment: SegmentId) -> impl Iterator<Item = NodeId> {
-        let (up, down) = self.nodes.split_at(self.up.into());
-        let turn = segment.number.wrapping_add(segment.shard.0.into());
-        let (last, first) = up.split_at(turn.checked_rem(self.up.into()).unwrap_or(0) as usize);
-        first.iter().chain(last).chain(down).copied()
+    /// How many rows of the code are in use.
+    pub(crate) fn rows(&self) -> u16 {
+        self.slots().map(|(slot, _)| slot + 1).max().unwrap_or(0)
+    }
+
+    pub(crate) fn includes(&self, node: NodeId) -> bool {
+        self.slots().any(|(_, holder)| holder == node)
+    }
+
+    /// How many different rows belong to the nodes that pass `test`.
+    pub(crate) fn rows_of(&self, test: impl Fn(NodeId) -> bool) -> usize {
+        self.slots_of(test).len()
+    }
+
+    fn slots_of(&self, test: impl Fn(NodeId) -> bool) -> BTreeSet<u16> {
+        self.slots().filter(|(_, node)| test(*node)).map(|(slot, _)| slot).collect()
+    }
+
+    /// Each node, with the position of its row in this segment. Two nodes may have the same row.
+    pub(crate) fn holders(&self, segment: SegmentId) -> impl Iterator<Item = (u16, NodeId)> {
+        let up = self.up;
+        let turn = (segment.number.wrapping_add(segment.shard.0.into()) % u64::from(up)) as u16;
+        self.slots()
+            .map(move |(slot, node)| (if slot < up { (slot + up - turn) % up } else { slot }, node))
+    }
+
+    /// This layout with a slot for each of the `newcomers` that has none. Slots that no `staying`
+    /// node holds are given out first, as they may stand for plain rows.
+    pub(crate) fn extended(&self, newcomers: &[NodeId], staying: &[NodeId]) -> Self {
+        let taken = self.slots_of(|node| staying.contains(&node) || newcomers.contains(&node));
+        let mut free = (0..MAX_ROWS).filter(|slot| !taken.contains(slot));
+        let mut extended = self.clone();
+        for &node in newcomers {
+            if !extended.includes(node) {
+                extended.added.extend(free.next().map(|slot| (slot, node)));
+            }
+        }
+        extended
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        (1..=self.up).contains(&self.needed)
+            && (self.up.into()..MAX_ROWS.into()).contains(&self.nodes.len())
+            && self.added.iter().all(|(slot, _)| *slot < MAX_ROWS)
     }
 }
 
@@ -46,11 +88,7 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     pub(crate) fn is_valid(&self) -> bool {
-        let Layout { needed, nodes, up } = &*self.layout;
-        (1..=*up).contains(needed)
-            && usize::from(*up) <= nodes.len()
-            && nodes.len() < MAX_ROWS.into()
-            && self.content.length > 0
+        self.layout.is_valid() && self.content.length > 0
     }
 
     /// The fragment at position zero, from which the others differ only in position.
@@ -60,7 +98,7 @@ impl Manifest {
     }
 
     pub(crate) fn fragment_of(&self, segment: SegmentId, node: NodeId) -> Option<Fragment> {
-        let position = self.layout.holders(segment).position(|holder| holder == node)?;
-        Some(self.template(segment).at(position as u16))
+        let (position, _) = self.layout.holders(segment).find(|(_, holder)| *holder == node)?;
+        Some(self.template(segment).at(position))
     }
 }

@@ -13,8 +13,9 @@
 //! 4. **Expired.** Whole segments are dropped, oldest first.
 //!
 //! Reads come from memory, else from the segment's *keeper* in the reader's region, else from the
-//! fragments. Each node audits and scrubs what it should hold. The leader rebuilds what is lacking,
-//! and codes a segment afresh when the node list has moved away from its layout. A node that has just
+//! fragments. Each node audits and scrubs what it should hold. All nodes share the work of
+//! rebuilding what one lacks. A node that joins is given fragments of the codes that are in use, and
+//! the leader codes a segment afresh only when it needs more or less redundancy. A node that has just
 //! started can tell when it holds its [`Share`] again.
 //!
 //! A [`Blob`] is bytes too large for a log. The leader hands out its fragments, the log takes only
@@ -27,6 +28,7 @@ mod archive;
 mod arrival;
 mod audit;
 mod blob;
+mod budget;
 mod cache;
 mod catalog;
 mod config;
@@ -36,6 +38,7 @@ mod deposits;
 mod disk;
 mod erasure;
 mod fetch;
+mod forecast;
 mod format;
 mod fragment;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -55,6 +58,8 @@ mod pace;
 mod page;
 mod placement;
 mod reads;
+mod redundancy;
+mod repair;
 mod roster;
 mod run;
 mod scrub;
@@ -72,6 +77,7 @@ mod walk;
 
 pub use archive::Archive;
 pub use blob::{Blob, BlobName};
+pub use budget::Inventory;
 pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::sim::SimDisk;
@@ -80,6 +86,7 @@ pub use disk::{
     files::FileDisk,
     space::{DiskSpace, SpaceLevel},
 };
+pub use forecast::{Forecast, Obstacle};
 pub use format::FormatError;
 pub use ids::{NodeId, ShardId, Stream};
 pub use job::{Done, Job};

@@ -13,7 +13,7 @@ use crate::{
     stats::Health,
 };
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -25,18 +25,21 @@ pub(crate) enum Message {
     Absent(Piece),
     /// Answers `Get`: the disk failed, so the fragment may or may not be good.
     Unreadable(Piece),
-    /// A leader asks a node to sync a fragment. If `supplied`, the node may `Get` it from the
-    /// leader; otherwise it must compute it.
+    /// Asks a node to sync a fragment. If `supplied`, the node may `Get` it from the sender;
+    /// otherwise it must compute it.
     Hold { fragment: Fragment, supplied: bool, asked: Stamp },
     /// Answers `Hold`, after the sync.
     Held { fragment: Fragment, asked: Stamp },
-    /// A leader asks what a node's audit has found, and says what came of asking before.
-    Call { shard: ShardId, called: Stamp, verdict: Option<Verdict> },
+    /// A leader asks what a node's audit has found, and says what came of asking before. The
+    /// `helpers` are the nodes that may be asked to rebuild what it lacks.
+    Call { shard: ShardId, called: Stamp, verdict: Option<Verdict>, helpers: Vec<NodeId> },
     /// Answers `Call`.
     Report(Report),
+    /// Asks a helper to rebuild the sender's fragments of these segments, in place of any earlier list.
+    Rebuild { shard: ShardId, segments: Vec<u64> },
     /// A process that has just started asks a leader to log its arrival.
     Arrive { shard: ShardId, process: u64 },
-    /// A leader tells a node that too few fragments are left to rebuild this one from.
+    /// A helper tells a node that too few fragments are left to rebuild this one from.
     Lost(Fragment),
 }
 
@@ -62,8 +65,8 @@ pub(crate) struct Report {
     pub made: Stamp,
     /// How many of the shard's manifests the audit covers, if it has found nothing lacking.
     pub whole: Option<u64>,
-    /// Some of the segments whose fragment the node needs from the leader.
-    pub lacking: Vec<u64>,
+    /// Whether the node has [made good](crate::Share) what it lacked when it started.
+    pub holds_share: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,7 +110,9 @@ impl Message {
             Self::Hold { fragment, .. } | Self::Held { fragment, .. } | Self::Lost(fragment) => {
                 sound(fragment) && !fragment.is_kept()
             }
-            Self::Report(Report { shard, .. }) | Self::Call { shard, .. } => shard.index() < shards,
+            Self::Report(Report { shard, .. })
+            | Self::Call { shard, .. }
+            | Self::Rebuild { shard, .. } => shard.index() < shards,
             Self::Arrive { shard, .. } => shard.index() < shards && !shard.is_annex(),
         }
     }

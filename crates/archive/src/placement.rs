@@ -1,8 +1,9 @@
-//! A leader getting one segment's fragments onto the nodes' disks.
+//! Getting one segment's fragments onto the nodes' disks.
 //!
-//! It asks each node until it answers. For a new generation it then proposes the manifest, once
-//! those that have answered would outlast any minority. Until that is applied, the generation
-//! before it (or the log) is untouched, so a placement may be dropped at any point.
+//! It asks each node until it answers. Any node may do so for a repair. A new generation is the
+//! leader's to place: it proposes the manifest once those that have answered are enough for its
+//! [`Plan`]. Until that is applied, the generation before it (or the log) is untouched, so a
+//! placement may be dropped at any point.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,11 +15,12 @@ use bytes::Bytes;
 use crate::{
     context::Context,
     control::Control,
-    fragment::Fragment,
+    fragment::{Content, Fragment},
     ids::{NodeId, SegmentId},
     job::Work,
     layout::Manifest,
     message::{Message, Piece},
+    redundancy::Plan,
 };
 
 /// The wait before a request or a proposal is repeated.
@@ -41,6 +43,12 @@ pub(crate) enum Purpose {
     Recode,
     /// The present generation, for the nodes that lack their fragments.
     Repair(BTreeSet<NodeId>),
+}
+
+impl Purpose {
+    pub(crate) fn is_first(&self) -> bool {
+        matches!(self, Self::Seal | Self::Deposit)
+    }
 }
 
 enum Stage {
@@ -76,29 +84,48 @@ pub(crate) struct Placement {
     segment: SegmentId,
     purpose: Purpose,
     manifest: Manifest,
+    /// None for a repair.
+    plan: Option<Plan>,
     stage: Stage,
     /// The nodes that have answered, and when each was asked.
     held: BTreeMap<NodeId, Duration>,
     proposed: Option<Duration>,
     /// The furthest offset that has been asked for in each position.
     pulled: BTreeMap<u16, u32>,
-    /// When a node that it waits for last got further with a fragment from this leader.
+    /// When a node that it waits for last got further with a fragment from this one.
     progressed: Duration,
 }
 
 impl Placement {
-    pub(crate) fn new(segment: SegmentId, purpose: Purpose, manifest: Manifest) -> Self {
+    /// For a new generation.
+    pub(crate) fn planned(
+        segment: SegmentId,
+        purpose: Purpose,
+        generation: u32,
+        content: Content,
+        plan: Plan,
+    ) -> Self {
+        let manifest = Manifest { generation, content, layout: plan.layout.clone() };
+        Self::new(segment, purpose, manifest, Some(plan))
+    }
+
+    pub(crate) fn repair(segment: SegmentId, nodes: BTreeSet<NodeId>, manifest: Manifest) -> Self {
+        Self::new(segment, Purpose::Repair(nodes), manifest, None)
+    }
+
+    fn new(segment: SegmentId, purpose: Purpose, manifest: Manifest, plan: Option<Plan>) -> Self {
         let (stage, held) = (Stage::Fetching, BTreeMap::new());
         let (pulled, progressed) = Default::default();
-        Self { segment, purpose, manifest, stage, held, proposed: None, pulled, progressed }
+        Self { segment, purpose, manifest, plan, stage, held, proposed: None, pulled, progressed }
     }
 
     pub(crate) fn purpose(&self) -> &Purpose {
         &self.purpose
     }
 
-    pub(crate) fn segment_bytes(&self) -> usize {
-        self.manifest.content.length as usize
+    /// The fragment at position zero.
+    pub(crate) fn template(&self) -> Fragment {
+        self.manifest.template(self.segment)
     }
 
     pub(crate) fn is_fetching(&self) -> bool {
@@ -107,7 +134,7 @@ impl Placement {
 
     pub(crate) fn fetched(&mut self, bytes: Bytes, context: &mut Context) {
         self.stage = Stage::Encoding;
-        let template = self.manifest.template(self.segment);
+        let template = self.template();
         context.outbox.run(Work::Encode {
             template,
             rows: self.manifest.layout.rows(),
@@ -121,9 +148,7 @@ impl Placement {
         supply: Vec<Bytes>,
         context: &mut Context,
     ) {
-        if matches!(self.stage, Stage::Encoding)
-            && *template == self.manifest.template(self.segment)
-        {
+        if matches!(self.stage, Stage::Encoding) && *template == self.template() {
             self.begin_asking(supply, context);
         }
     }
@@ -135,7 +160,7 @@ impl Placement {
 
     pub(crate) fn supply(&self, piece: &Piece) -> Option<&[u8]> {
         let Stage::Asking { supply, .. } = &self.stage else { return None };
-        let ours = piece.fragment.at(0) == self.manifest.template(self.segment);
+        let ours = piece.fragment.at(0) == self.template();
         supply.get(usize::from(piece.fragment.position)).filter(|_| ours)?.get(piece.range())
     }
 
@@ -186,7 +211,7 @@ impl Placement {
         let repair = matches!(self.purpose, Purpose::Repair(_));
         let builds_on = self.manifest.generation - u32::from(!repair);
         let generation = context.catalog(self.segment.shard).generation(self.segment.number);
-        if generation != Some(builds_on) || !context.leads(self.segment.shard) {
+        if generation != Some(builds_on) || !repair && !context.leads(self.segment.shard) {
             return Progress::Over;
         }
         let now = context.now;
@@ -201,12 +226,12 @@ impl Placement {
         let silent: Vec<_> =
             self.awaited().map(|(_, node)| node).filter(|node| usable.contains(node)).collect();
         let is_enough = |counts: &dyn Fn(NodeId) -> bool| {
-            context.roster.survivors(counts) >= self.manifest.layout.needed.into()
+            self.plan.as_ref().is_some_and(|plan| plan.is_met(&context.roster, counts))
         };
         let holds = |node: NodeId| self.held.contains_key(&node);
         if repair && silent.is_empty() {
             Progress::Over
-        } else if !repair && is_enough(&holds) && waited < PATIENCE {
+        } else if is_enough(&holds) && waited < PATIENCE {
             let due =
                 self.proposed.map_or(silent.is_empty() || age >= GRACE, |at| now >= at + RETRY);
             if due {
@@ -226,15 +251,14 @@ impl Placement {
 
     /// The nodes that have yet to answer, with their positions.
     fn awaited(&self) -> impl Iterator<Item = (u16, NodeId)> {
-        (0..).zip(self.manifest.layout.holders(self.segment)).filter(|(_, node)| {
+        self.manifest.layout.holders(self.segment).filter(|(_, node)| {
             let asked = !matches!(&self.purpose, Purpose::Repair(nodes) if !nodes.contains(node));
             asked && !self.held.contains_key(node)
         })
     }
 
     fn ask(&self, context: &mut Context) {
-        let (template, supplied) =
-            (self.manifest.template(self.segment), self.purpose != Purpose::Seal);
+        let (template, supplied) = (self.template(), self.purpose != Purpose::Seal);
         for (position, node) in self.awaited().filter(|(_, node)| context.roster.is_live(*node)) {
             let (fragment, asked) = (template.at(position), context.stamp());
             context.outbox.send(node, &Message::Hold { fragment, supplied, asked });

@@ -1,13 +1,8 @@
-//! The node list, and the arithmetic of outlasting any minority of it.
-//!
-//! A list of n nodes may lose f = (n - 1) / 2. A segment that needs k fragments is safe when k + f
-//! of the list hold theirs. While nodes join or leave there are two lists, the present and the
-//! next, and every rule here must hold for both.
+//! The node list. While nodes join or leave there are two lists, the present and the next.
 
 use crate::{
     format,
     ids::{NodeId, SegmentId},
-    layout::Layout,
 };
 
 /// One entry of the node list.
@@ -41,23 +36,45 @@ pub(crate) struct Roster {
     fingerprint: u64,
 }
 
-/// How many nodes one of the two lists has, and how many of them passed some test.
-struct Tally {
-    listed: usize,
-    passed: usize,
+/// The nodes that vote now, or those that will vote once the change is complete.
+#[derive(Clone, Copy)]
+pub(crate) struct List<'a> {
+    nodes: &'a [Node],
+    without: Role,
 }
 
-impl Tally {
-    /// The nodes that passed and would be left after the worst minority.
-    fn survivors(&self) -> usize {
-        self.passed.saturating_sub((self.listed - 1) / 2)
+impl List<'_> {
+    pub(crate) fn ids(self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(move |node| node.role != self.without).map(|node| node.id)
     }
-}
 
-/// How many fragments to need, given the survivors. The rest is slack, so that a few slow nodes
-/// hold up no seal and a few lost ones force no recoding: 16 for the 21 survivors of 40.
-fn needed_for(survivors: usize) -> usize {
-    (survivors * 16 / 21).max(1)
+    pub(crate) fn contains(self, id: NodeId) -> bool {
+        let index = self.nodes.binary_search_by_key(&id, |node| node.id);
+        index.is_ok_and(|index| self.nodes[index].role != self.without)
+    }
+
+    pub(crate) fn count(self, test: impl Fn(NodeId) -> bool) -> usize {
+        self.ids().filter(|id| test(*id)).count()
+    }
+
+    /// The size of the largest minority.
+    pub(crate) fn minority(self) -> usize {
+        self.ids().count().saturating_sub(1) / 2
+    }
+
+    /// The size of the smallest majority.
+    pub(crate) fn majority(self) -> usize {
+        self.ids().count() - self.minority()
+    }
+
+    pub(crate) fn is_majority(self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.count(test) >= self.majority()
+    }
+
+    /// How many of the nodes that pass `test` would be left after the worst minority.
+    pub(crate) fn survivors(self, test: impl Fn(NodeId) -> bool) -> usize {
+        self.count(test).saturating_sub(self.minority())
+    }
 }
 
 impl Roster {
@@ -107,36 +124,26 @@ impl Roster {
         self.nodes.iter().filter(|node| node.region == region).max_by_key(|node| score(node.id))
     }
 
-    /// The best layout that the `usable` nodes can make safe, if they are a majority.
-    pub(crate) fn plan(&self, usable: impl Fn(NodeId) -> bool) -> Option<Layout> {
-        let survivors = self.survivors(&usable);
-        let (mut nodes, down): (Vec<_>, Vec<_>) =
-            self.nodes.iter().map(|node| node.id).partition(|&id| usable(id));
-        let up = nodes.len() as u16;
-        nodes.extend(down);
-        (survivors > 0).then(|| Layout { needed: needed_for(survivors) as u16, nodes, up })
+    pub(crate) fn present(&self) -> List<'_> {
+        List { nodes: &self.nodes, without: Role::Joining }
     }
 
-    /// How many of the nodes that pass `test` would be left after the worst minority.
+    pub(crate) fn next(&self) -> List<'_> {
+        List { nodes: &self.nodes, without: Role::Leaving }
+    }
+
+    /// The present list and the next, which are the same unless a change is under way.
+    pub(crate) fn lists(&self) -> impl Iterator<Item = List<'_>> {
+        [self.present(), self.next()].into_iter().filter(|list| list.ids().next().is_some())
+    }
+
+    /// The lesser of a figure for the two lists.
+    pub(crate) fn least(&self, figure: impl Fn(List) -> usize) -> usize {
+        self.lists().map(figure).min().unwrap_or(0)
+    }
+
+    /// How many of the nodes that pass `test` would be left after the worst minority of either list.
     pub(crate) fn survivors(&self, test: impl Fn(NodeId) -> bool) -> usize {
-        self.tallies(test).map(|tally| tally.survivors()).min().unwrap_or(0)
-    }
-
-    /// Whether a layout has places on enough listed nodes, with at least half the usual slack.
-    /// A node that is down still counts: it is part of the minority that the layout allows for.
-    pub(crate) fn fits(&self, layout: &Layout) -> bool {
-        self.tallies(|id| layout.nodes.contains(&id)).all(|tally| {
-            let best = Tally { passed: tally.listed, ..tally }.survivors();
-            let slack = best - needed_for(best);
-            tally.survivors() >= usize::from(layout.needed) + slack.div_ceil(2)
-        })
-    }
-
-    fn tallies(&self, test: impl Fn(NodeId) -> bool) -> impl Iterator<Item = Tally> {
-        let tally = move |without: Role| {
-            let list = || self.nodes.iter().filter(|node| node.role != without);
-            Tally { listed: list().count(), passed: list().filter(|node| test(node.id)).count() }
-        };
-        [Role::Joining, Role::Leaving].into_iter().map(tally).filter(|tally| tally.listed > 0)
+        self.least(|list| list.survivors(&test))
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use crate::{
     blob::{Blob, Register},
     catalog::Catalog,
-    ids::{SegmentId, ShardId, Stream},
+    ids::{NodeId, SegmentId, ShardId, Stream},
     index::Index,
     job::Work,
     layout::Manifest,
@@ -123,6 +123,10 @@ impl Shard {
             self.catalog.store(number, manifest);
         }
         accepted
+    }
+
+    pub(crate) fn extend(&mut self, newcomers: &[NodeId], staying: &[NodeId]) {
+        self.catalog.extend(newcomers, staying);
     }
 
     /// Returns whether any segment expired.

@@ -1,6 +1,9 @@
 //! A shard's replicated state at one point of its log, and its encoding.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +41,7 @@ pub(crate) struct Annex {
 struct SavedCatalog {
     floor: u64,
     manifests: u64,
+    extensions: u64,
     layouts: Vec<Arc<Layout>>,
     entries: Vec<SavedEntry>,
 }
@@ -52,9 +56,9 @@ struct SavedEntry {
 
 impl SavedCatalog {
     fn of(catalog: &Catalog) -> Self {
-        let layouts: Vec<_> = catalog.layouts().cloned().collect();
+        let layouts = Vec::from_iter(BTreeSet::from_iter(catalog.layouts().cloned()));
         let mut time_ms = 0;
-        let save = |entry: &Entry| SavedEntry {
+        let save = |entry: Entry| SavedEntry {
             elapsed_ms: entry.time_ms.wrapping_sub(std::mem::replace(&mut time_ms, entry.time_ms)),
             manifest: entry.manifest.as_ref().map(|manifest| {
                 let place = layouts.binary_search(&manifest.layout).expect("it is in use");
@@ -63,11 +67,12 @@ impl SavedCatalog {
         };
         let entries = catalog.retained().filter_map(|n| catalog.entry(n)).map(save).collect();
         let (floor, manifests) = (catalog.floor(), catalog.manifests());
-        Self { floor, manifests, layouts, entries }
+        Self { floor, manifests, extensions: catalog.extensions(), layouts, entries }
     }
 
     fn load(self) -> Option<Catalog> {
         self.floor.checked_add(self.entries.len() as u64 + 1)?;
+        self.layouts.iter().all(|layout| layout.is_valid()).then_some(())?;
         let mut time_ms = 0u64;
         let mut entries = Vec::with_capacity(self.entries.len());
         for entry in self.entries {
@@ -80,7 +85,7 @@ impl SavedCatalog {
             };
             entries.push(Entry { time_ms, manifest });
         }
-        Some(Catalog::rebuild(self.floor, self.manifests, entries))
+        Some(Catalog::rebuild(self.floor, self.manifests, self.extensions, entries))
     }
 }
 

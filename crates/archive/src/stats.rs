@@ -13,6 +13,20 @@ pub struct Health {
     /// Whether every segment would outlast any minority, of the node list both as it is and as it
     /// will be when the joining nodes have joined and the leaving ones have left.
     pub settled: bool,
+    /// Whether the joining nodes may now be given their votes, and the leaving ones lose theirs.
+    /// Unlike `settled`, this counts the nodes that are presumed lost as part of the minority.
+    pub allows_change: bool,
+}
+
+impl Health {
+    /// The health of two parts of history together.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            spare_nodes: self.spare_nodes.min(other.spare_nodes),
+            settled: self.settled && other.settled,
+            allows_change: self.allows_change && other.allows_change,
+        }
+    }
 }
 
 /// One node's gauges and counters, over all shards. Counters run from the start of the process.
@@ -38,6 +52,9 @@ pub struct Stats {
     pub lacking_fragments: u64,
     /// Gauge: those of them that too few other fragments are left to rebuild.
     pub lost_fragments: u64,
+    /// Gauge: whether the disks are too small for all history to outlast a minority of the list on
+    /// top of the nodes that are down.
+    pub short_of_space: bool,
     /// Gauge: reads that wait for a fetch.
     pub pending_reads: u64,
     /// Counter: reads answered at once from memory.
@@ -58,7 +75,7 @@ pub struct Stats {
     pub fragments_damaged: u64,
     /// Counter: fragment bytes read back and checked.
     pub scrubbed_bytes: u64,
-    /// Counter: segments for which this node, as leader, rebuilt lacking fragments.
+    /// Counter: segments for which this node rebuilt lacking fragments.
     pub repairs: u64,
     /// Counter: segments that this node, as leader, coded afresh.
     pub recodes: u64,

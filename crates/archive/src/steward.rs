@@ -1,4 +1,5 @@
-//! A leader's duties: when to seal, and which segment to place, repair or recode next.
+//! When to seal, and which segment to place, repair or recode next. Repairs fall to any node, and
+//! the rest to a shard's leader.
 //!
 //! All of this is soft state. Two nodes that both believe they lead waste work and no more, because
 //! the log accepts one manifest for each generation.
@@ -13,6 +14,7 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
+    budget::Budget,
     config::Config,
     context::Context,
     control::Control,
@@ -20,11 +22,13 @@ use crate::{
     format,
     fragment::{Content, Fragment},
     ids::{Extent, NodeId, SegmentId, ShardId},
-    layout::{Layout, Manifest},
+    layout::Layout,
     message::{Message, Piece},
     pace::Pace,
     placement::{Placement, Progress, Prospect, Purpose, RETRY},
-    survey::Survey,
+    redundancy::{Plan, Recoding, Redundancy},
+    repair::Repairs,
+    roster::Node,
 };
 
 /// Repairs and recodings at once. Each holds a segment and its fragments in memory, so there are
@@ -46,6 +50,10 @@ const PROPOSAL_LIFE: Duration = Duration::from_secs(90);
 
 /// Recoding just to save space waits until the same nodes have been usable for this long.
 const CALM: Duration = Duration::from_secs(30);
+
+/// A segment is on the disks twice while it is recoded. All leaders together use no more than this
+/// part of the free room for that, though each may always recode one.
+const RECODING_ROOM_DIVISOR: u64 = 16;
 
 pub(crate) struct Steward {
     duties: Vec<Duty>,
@@ -70,11 +78,19 @@ struct Duty {
     /// The segment whose seal the host asked for.
     urged: Option<u64>,
     proposed: Option<(u64, Duration)>,
-    /// Where the searches for a lacked segment and for a bad layout go on from.
-    repair_from: u64,
+    /// Where the search for a bad layout goes on from.
     recode_from: u64,
     /// Whether the last rebuild was a repair.
     repaired: bool,
+}
+
+/// The layouts to replace, and with what.
+struct Recodings {
+    plan: Plan,
+    urgent: Vec<Arc<Layout>>,
+    wasteful: Vec<Arc<Layout>>,
+    /// How much of each node's disk this leader's unfinished recodings may take.
+    room_bytes: u64,
 }
 
 impl Steward {
@@ -91,7 +107,12 @@ impl Steward {
         }
     }
 
-    pub(crate) fn tick(&mut self, survey: &Survey, fetches: &mut Fetches, context: &mut Context) {
+    pub(crate) fn tick(
+        &mut self,
+        repairs: &mut Repairs,
+        fetches: &mut Fetches,
+        context: &mut Context,
+    ) {
         self.review_nodes(context);
         self.orphans.retain(|(it, given_up)| {
             let applied = context.catalog(it.segment.shard).generation(it.segment.number);
@@ -106,7 +127,7 @@ impl Steward {
             self.consider_seal(shard, context);
             self.place_sealed(shard, context);
         }
-        self.start_rebuilds(survey, fetches, context);
+        self.start_rebuilds(repairs, fetches, context);
     }
 
     pub(crate) fn seal_soon(&mut self, shard: ShardId, context: &mut Context) {
@@ -148,9 +169,8 @@ impl Steward {
             .collect();
         for (segment, content) in unplaced {
             self.review_nodes(context);
-            let Some(layout) = self.plan(context) else { return };
-            let manifest = Manifest { generation: 1, content, layout: Arc::new(layout) };
-            let mut placement = Placement::new(segment, Purpose::Seal, manifest);
+            let Some(plan) = self.plan_new(content.length as usize, context) else { return };
+            let mut placement = Placement::planned(segment, Purpose::Seal, 1, content, plan);
             placement.begin_asking(Vec::new(), context);
             self.placements.insert(segment, placement);
         }
@@ -162,10 +182,9 @@ impl Steward {
             return;
         }
         self.review_nodes(context);
-        if let Some(layout) = self.plan(context) {
+        if let Some(plan) = self.plan_new(bytes.len(), context) {
             let content = Content { length: bytes.len() as u32, checksum: format::checksum(bytes) };
-            let manifest = Manifest { generation: 1, content, layout: Arc::new(layout) };
-            let mut placement = Placement::new(segment, Purpose::Deposit, manifest);
+            let mut placement = Placement::planned(segment, Purpose::Deposit, 1, content, plan);
             placement.fetched(bytes.clone(), context);
             self.placements.insert(segment, placement);
         }
@@ -240,6 +259,10 @@ impl Steward {
         }
     }
 
+    pub(crate) fn is_short_of_space(&self, context: &Context) -> bool {
+        self.redundancy(context).is_some_and(|it| it.is_short_of_space())
+    }
+
     fn advance(&mut self, segment: SegmentId, context: &mut Context) {
         let Some(placement) = self.placements.get_mut(&segment) else { return };
         match placement.advance(&self.usable, context) {
@@ -274,17 +297,30 @@ impl Steward {
         }
     }
 
-    fn plan(&self, context: &Context) -> Option<Layout> {
-        context.roster.plan(|node| self.usable.contains(&node))
+    fn redundancy<'a>(&'a self, context: &'a Context) -> Option<Redundancy<'a>> {
+        let staying = context.roster.next().ids().filter(|node| self.usable.contains(node));
+        let disks = staying.filter_map(|node| context.disk_space.get(&node).copied());
+        let budget = Budget::new(context.inventory(), disks);
+        Redundancy::new(&context.roster, &self.usable, |id| context.is_presumed_lost(id), budget)
     }
 
-    /// Gives each shard that this node leads a turn, until none has work or a limit is reached.
-    fn start_rebuilds(&mut self, survey: &Survey, fetches: &mut Fetches, context: &mut Context) {
-        let is_rebuild = |placement: &&Placement| {
-            !matches!(placement.purpose(), Purpose::Seal | Purpose::Deposit)
-        };
-        let under_way = self.placements.values().filter(is_rebuild).map(Placement::segment_bytes);
+    fn plan_new(&self, length: usize, context: &Context) -> Option<Plan> {
+        let others = self.placements.values().filter(|it| it.purpose().is_first());
+        let others: u64 = others.map(|it| u64::from(it.template().content.length)).sum();
+        Some(self.redundancy(context)?.plan_new(others + length as u64))
+    }
+
+    /// Gives each shard a turn, until none has work or a limit is reached.
+    fn start_rebuilds(
+        &mut self,
+        repairs: &mut Repairs,
+        fetches: &mut Fetches,
+        context: &mut Context,
+    ) {
+        let under_way = self.placements.values().filter(|it| !it.purpose().is_first());
+        let under_way = under_way.map(|it| it.template().content.length as usize);
         let (mut rebuilds, mut bytes) = (under_way.clone().count(), under_way.sum::<usize>());
+        let recodings = self.recodings(context);
         let mut idle = 0;
         while idle < self.duties.len() && self.pace.allows(context.now) {
             let small = bytes < context.config.fetch_bytes / 2;
@@ -293,20 +329,20 @@ impl Steward {
             }
             self.turn = (self.turn + 1) % self.duties.len();
             let shard = ShardId::at(self.turn);
-            let Some((segment, purpose, manifest)) = self.next_rebuild(shard, survey, context)
+            let Some(mut placement) =
+                self.next_rebuild(shard, recodings.as_ref(), repairs, context)
             else {
                 idle += 1;
                 continue;
             };
             (rebuilds, idle) = (rebuilds + 1, 0);
-            match purpose {
+            match placement.purpose() {
                 Purpose::Recode => context.stats.recodes += 1,
                 _ => context.stats.repairs += 1,
             }
-            let content = manifest.content;
+            let Fragment { segment, content, .. } = placement.template();
             bytes += content.length as usize;
             self.pace.spend(content.length.into(), context.now);
-            let mut placement = Placement::new(segment, purpose, manifest);
             match context.segment(segment).map(|(_, bytes)| bytes.clone()) {
                 Some(bytes) => placement.fetched(bytes, context),
                 None => fetches.want(content.whole(segment), Errand::Long),
@@ -315,82 +351,104 @@ impl Steward {
         }
     }
 
-    /// Layouts that no longer fit take turns with lacking fragments, for which a node's vote may be
-    /// waiting. Wasted space comes last.
+    /// What should be recoded now, in the shards that this node leads.
+    fn recodings(&self, context: &Context) -> Option<Recodings> {
+        let redundancy = self.redundancy(context)?;
+        let calm = context.now >= self.usable_since + CALM;
+        // A node that is only restarting would have all history coded for its absence.
+        let is_restarting = |node: &Node| !node.live && !context.is_presumed_lost(node.id);
+        let waits = context.roster.nodes().iter().any(is_restarting);
+        let plan = redundancy.plan_recoding();
+        let fits = |layout: &Layout| {
+            !redundancy.budget.is_exceeded() || layout.needed <= plan.layout.needed
+        };
+        let (mut urgent, mut wasteful) = (Vec::new(), Vec::new());
+        let led = context.shard_ids().filter(|shard| context.leads(*shard));
+        for layout in led.flat_map(|shard| context.catalog(shard).layouts()) {
+            match redundancy.judge(layout) {
+                Some(Recoding::OverBudget) => urgent.push(layout.clone()),
+                Some(Recoding::Unsafe) if !waits && fits(layout) => urgent.push(layout.clone()),
+                Some(Recoding::Wasteful) if calm => wasteful.push(layout.clone()),
+                _ => {}
+            }
+        }
+        let leaders = BTreeSet::from_iter(&context.leaders).len() as u64;
+        let room_bytes = redundancy.budget.room_bytes() / RECODING_ROOM_DIVISOR / leaders;
+        Some(Recodings { plan, urgent, wasteful, room_bytes })
+    }
+
+    /// Urgent recoding takes turns with lacking fragments, for which a node's vote may be waiting.
+    /// Wasted space comes last.
     fn next_rebuild(
         &mut self,
         shard: ShardId,
-        survey: &Survey,
+        recodings: Option<&Recodings>,
+        repairs: &mut Repairs,
         context: &Context,
-    ) -> Option<(SegmentId, Purpose, Manifest)> {
-        if !context.leads(shard) {
-            return None;
-        }
-        // A repair needs no plan.
-        let Some(best) = self.plan(context) else {
-            return self.next_repair(shard, survey, context);
+    ) -> Option<Placement> {
+        let doubled = self.placements.values().filter(|it| *it.purpose() == Purpose::Recode);
+        let doubled_bytes: usize = doubled.map(|it| it.template().width()).sum();
+        let Some(Recodings { plan, urgent, wasteful, .. }) =
+            recodings.filter(|it| context.leads(shard) && doubled_bytes as u64 <= it.room_bytes)
+        else {
+            return self.next_repair(shard, repairs, context);
         };
-        let calm = context.now >= self.usable_since + CALM;
-        // Five sixths of the best: 14 of 40, at 2.9 bytes a byte, is left alone, and 13 is not.
-        let wasteful =
-            |layout: &Layout| calm && 6 * u32::from(layout.needed) < 5 * u32::from(best.needed);
-        let unfit = |layout: &Layout| !context.roster.fits(layout);
         let repaired = std::mem::take(&mut self.duties[shard.index()].repaired);
-        let mut segment = repaired.then(|| self.find_layout(shard, unfit, context)).flatten();
+        let mut segment = repaired.then(|| self.find_segment(shard, urgent, context)).flatten();
         if segment.is_none()
-            && let Some(repair) = self.next_repair(shard, survey, context)
+            && let Some(repair) = self.next_repair(shard, repairs, context)
         {
             self.duties[shard.index()].repaired = true;
             return Some(repair);
         }
-        segment = segment.or_else(|| self.find_layout(shard, unfit, context));
-        segment = segment.or_else(|| self.find_layout(shard, wasteful, context));
+        segment = segment.or_else(|| self.find_segment(shard, urgent, context));
+        segment = segment.or_else(|| self.find_segment(shard, wasteful, context));
         let old = context.manifest(segment?)?;
-        let (generation, content) = (old.generation + 1, old.content);
-        Some((segment?, Purpose::Recode, Manifest { generation, content, layout: Arc::new(best) }))
+        Some(Placement::planned(
+            segment?,
+            Purpose::Recode,
+            old.generation + 1,
+            old.content,
+            plan.clone(),
+        ))
     }
 
     fn next_repair(
-        &mut self,
+        &self,
         shard: ShardId,
-        survey: &Survey,
+        repairs: &mut Repairs,
         context: &Context,
-    ) -> Option<(SegmentId, Purpose, Manifest)> {
-        let from = &mut self.duties[shard.index()].repair_from;
-        while let Some(number) = survey.next_lacked(shard, *from) {
-            *from = number + 1;
-            let segment = SegmentId { shard, number };
-            let nodes = &survey.lackers(segment) & &self.usable;
+    ) -> Option<Placement> {
+        while let Some((segment, askers)) = repairs.next(shard, context.now) {
+            let nodes = &askers & &self.usable;
             if let Some(manifest) = context.manifest(segment)
-                && !nodes.is_empty()
+                && nodes.iter().any(|node| manifest.layout.includes(*node))
                 && !self.placements.contains_key(&segment)
             {
-                return Some((segment, Purpose::Repair(nodes), manifest.clone()));
+                return Some(Placement::repair(segment, nodes, manifest));
             }
         }
-        *from = 0;
         None
     }
 
-    /// The next segment, going round, whose layout is `bad` and that is not being placed.
-    fn find_layout(
+    /// The next segment, going round, that has one of these layouts and is not being placed.
+    fn find_segment(
         &mut self,
         shard: ShardId,
-        bad: impl Fn(&Layout) -> bool,
+        layouts: &[Arc<Layout>],
         context: &Context,
     ) -> Option<SegmentId> {
         let catalog = context.catalog(shard);
-        let layouts: Vec<_> = catalog.layouts().filter(|layout| bad(layout)).collect();
-        if layouts.is_empty() {
+        let is_among = |layout: &Arc<Layout>| layouts.iter().any(|it| Arc::ptr_eq(it, layout));
+        if !catalog.layouts().any(is_among) {
             return None;
         }
         let (from, retained) = (&mut self.duties[shard.index()].recode_from, catalog.retained());
         (0..MAX_SCANNED.min(retained.end - retained.start)).find_map(|_| {
             let number = if retained.contains(from) { *from } else { retained.start };
             *from = number + 1;
-            let (segment, layout) =
-                (SegmentId { shard, number }, &catalog.manifest(number)?.layout);
-            let found = layouts.iter().any(|bad| Arc::ptr_eq(bad, layout));
+            let segment = SegmentId { shard, number };
+            let found = is_among(&catalog.manifest(number)?.layout);
             (found && !self.placements.contains_key(&segment)).then_some(segment)
         })
     }
@@ -398,8 +456,8 @@ impl Steward {
 
 /// Lets the nodes that lack a segment stop waiting for it.
 fn announce_loss(segment: SegmentId, context: &mut Context) {
-    let Some(manifest) = context.manifest(segment).cloned() else { return };
-    for (position, node) in (0..).zip(manifest.layout.holders(segment)) {
+    let Some(manifest) = context.manifest(segment) else { return };
+    for (position, node) in manifest.layout.holders(segment) {
         if context.roster.is_live(node) {
             context.outbox.send(node, &Message::Lost(manifest.template(segment).at(position)));
         }

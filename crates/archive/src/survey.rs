@@ -1,8 +1,9 @@
 //! How a leader learns who really holds what.
 //!
 //! A manifest says only who *should*: a node may have been slow at the time, or wiped since. So each
-//! round a shard's leader calls on every node to report its audit, repairs what is lacking, and
-//! gives its verdict with the next call. None of this is durable; a new leader hears it all again.
+//! round a shard's leader calls on every node to report its audit, and gives its verdict with the
+//! next call. None of this is durable; a new leader hears it all again. By the reports it also names
+//! the helpers for [repairs](crate::repair), and gives new nodes their slots in the layouts.
 //!
 //! A verdict is dated. Every report that it counts echoes a later call, and every manifest that it
 //! does not cover rests on later answers. So it allows for any disk that was lost before that date.
@@ -13,11 +14,11 @@ use std::{
 };
 
 use crate::{
-    audit::Audit,
     context::Context,
-    holder::Holder,
-    ids::{NodeId, SegmentId, ShardId},
+    control::Control,
+    ids::{NodeId, ShardId},
     message::{Message, Report, Verdict},
+    redundancy,
     stamp::Stamp,
     stats::Health,
 };
@@ -27,9 +28,6 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A report or a verdict is kept for this many rounds.
 const FRESH_ROUNDS: u32 = 3;
 
-/// Lacking segments in one report.
-const MAX_LACKING: usize = 256;
-
 pub(crate) struct Survey {
     next_round: Duration,
     shards: Vec<ShardSurvey>,
@@ -38,8 +36,6 @@ pub(crate) struct Survey {
 #[derive(Default)]
 struct ShardSurvey {
     heard: Option<Heard>,
-    /// Where the next report starts, if this node lacks more than fits in one.
-    lacking_from: u64,
     /// The rest is a leader's.
     findings: BTreeMap<NodeId, Finding>,
     rounds: VecDeque<Round>,
@@ -56,6 +52,7 @@ struct Heard {
 struct Round {
     called: Duration,
     roster: u64,
+    extensions: u64,
     manifests: u64,
     /// Any later manifest rests on answers given after this.
     horizon: Duration,
@@ -67,7 +64,7 @@ struct Finding {
     made: Stamp,
     came: Duration,
     whole: Option<u64>,
-    lacking: BTreeSet<u64>,
+    holds_share: bool,
 }
 
 impl Survey {
@@ -96,26 +93,13 @@ impl Survey {
         }
     }
 
-    pub(crate) fn answer(
-        &mut self,
-        shard: ShardId,
-        called: Stamp,
-        audit: &Audit,
-        holder: &Holder,
-        context: &Context,
-    ) -> Report {
-        let lacking = self.shards[shard.index()].next_lacking(shard, audit, holder, context);
-        Report { shard, called, made: context.stamp(), whole: audit.whole(shard), lacking }
-    }
-
     pub(crate) fn report(&mut self, from: NodeId, report: Report, context: &Context) {
-        let Report { shard, called, made, whole, lacking } = report;
+        let Report { shard, called, made, whole, holds_share } = report;
         let findings = &mut self.shards[shard.index()].findings;
         if let Some(called) = context.made_at(called)
             && findings.get(&from).is_none_or(|last| last.called < called)
         {
-            let lacking = lacking.into_iter().collect();
-            findings.insert(from, Finding { called, made, came: context.now, whole, lacking });
+            findings.insert(from, Finding { called, made, came: context.now, whole, holds_share });
         }
     }
 
@@ -136,60 +120,21 @@ impl Survey {
             && !verdict.holders.iter().any(|node| context.has_lapsed(*node, *as_of));
         stands.then_some((verdict.health, *as_of))
     }
-
-    /// Notes that a node has synced a fragment of this segment since it reported.
-    pub(crate) fn repaired(&mut self, node: NodeId, segment: SegmentId) {
-        if let Some(finding) = self.shards[segment.shard.index()].findings.get_mut(&node) {
-            finding.lacking.remove(&segment.number);
-        }
-    }
-
-    /// The first segment from `first` on that some node lacks.
-    pub(crate) fn next_lacked(&self, shard: ShardId, first: u64) -> Option<u64> {
-        let findings = self.shards[shard.index()].findings.values();
-        findings.filter_map(|finding| finding.lacking.range(first..).next().copied()).min()
-    }
-
-    pub(crate) fn lackers(&self, segment: SegmentId) -> BTreeSet<NodeId> {
-        let findings = self.shards[segment.shard.index()].findings.iter();
-        findings.filter(|(_, it)| it.lacking.contains(&segment.number)).map(|(id, _)| *id).collect()
-    }
 }
 
 impl ShardSurvey {
-    /// The oldest segments that this node lacks and is not already seeing to. Every node starts
-    /// from the oldest, so that one rebuild serves all who lack a segment.
-    fn next_lacking(
-        &mut self,
-        shard: ShardId,
-        audit: &Audit,
-        holder: &Holder,
-        context: &Context,
-    ) -> Vec<u64> {
-        let unbuilt = context.shards[shard.index()].first_unbuilt();
-        let unattended = |&number: &u64| {
-            let fragment = context.own_fragment(SegmentId { shard, number });
-            number < unbuilt && fragment.is_some_and(|it| !holder.is_busy_with(&it))
-        };
-        let mut lacking: Vec<_> =
-            audit.repairable(shard, 0, context).filter(unattended).take(MAX_LACKING).collect();
-        // A few more take turns: the oldest may be stuck, and the lost may turn up.
-        let (first, oldest) = (self.lacking_from, lacking.len());
-        let others = audit.lacking(shard).skip_while(|&n| n < first).filter(unattended);
-        let others = others.filter(|number| lacking.binary_search(number).is_err());
-        lacking.extend(Vec::from_iter(others.take(MAX_LACKING / 8)));
-        self.lacking_from = lacking[oldest..].last().map_or(0, |last| last + 1);
-        lacking
-    }
-
     fn call(&mut self, shard: ShardId, horizon: Duration, context: &mut Context) {
         let (now, roster) = (context.now, context.roster.fingerprint());
         self.findings.retain(|_, finding| now <= finding.came + ROUND * FRESH_ROUNDS);
-        self.rounds.retain(|round| round.roster == roster);
+        // A node that lacked nothing before an extension may lack everything after it.
+        let extensions = context.catalog(shard).extensions();
+        self.rounds.retain(|round| (round.roster, round.extensions) == (roster, extensions));
         // Audits trail the log a little, so an earlier round may have the better to say.
         let reckonings = self.rounds.iter().map(|it| (self.reckon(shard, it, context), it.horizon));
-        let best = reckonings.max_by_key(|((health, _), _)| (health.settled, health.spare_nodes));
-        let called = context.stamp();
+        let best = reckonings.max_by_key(|((health, _), _)| {
+            (health.settled, health.allows_change, health.spare_nodes)
+        });
+        let (called, helpers) = (context.stamp(), self.helpers(context));
         for node in context.roster.nodes().iter().filter(|node| node.live) {
             let verdict = best.clone().zip(self.findings.get(&node.id)).map(
                 |(((health, holders), as_of), finding)| Verdict {
@@ -200,13 +145,40 @@ impl ShardSurvey {
                     report: (finding.made, finding.came),
                 },
             );
-            context.outbox.send(node.id, &Message::Call { shard, called, verdict });
+            let helpers = helpers.clone();
+            context.outbox.send(node.id, &Message::Call { shard, called, verdict, helpers });
         }
+        self.extend_layouts(shard, context);
         if self.rounds.len() == FRESH_ROUNDS as usize {
             self.rounds.pop_front();
         }
         let manifests = context.catalog(shard).manifests();
-        self.rounds.push_back(Round { called: now, roster, manifests, horizon });
+        self.rounds.push_back(Round { called: now, roster, extensions, manifests, horizon });
+    }
+
+    /// The nodes that have lately lacked nothing, and so know of all but the latest manifests.
+    fn helpers(&self, context: &Context) -> Vec<NodeId> {
+        let manifests = self.rounds.front().map_or(u64::MAX, |round| round.manifests);
+        let whole = self.findings.iter().filter(|(_, it)| it.whole >= Some(manifests));
+        let helpers: Vec<_> =
+            whole.map(|(id, _)| *id).filter(|id| context.roster.is_live(*id)).collect();
+        if helpers.is_empty() { vec![context.me] } else { helpers }
+    }
+
+    /// Proposes slots for the nodes of the next list that some layout leaves out.
+    fn extend_layouts(&self, shard: ShardId, context: &mut Context) {
+        // A replacement is two changes of the list, and the newcomer should get the slot that the
+        // second frees. And a node that is still starting would not be ready until it had rebuilt all.
+        let is_list_stable = self.rounds.len() >= 2;
+        let has_started = |id: &NodeId| self.findings.get(id).is_some_and(|it| it.holds_share);
+        let is_left_out =
+            |id: &NodeId| context.catalog(shard).layouts().any(|it| !it.includes(*id));
+        let staying: Vec<_> = context.roster.next().ids().collect();
+        let newcomers: Vec<_> =
+            staying.iter().copied().filter(has_started).filter(is_left_out).collect();
+        if is_list_stable && !newcomers.is_empty() {
+            context.outbox.propose(shard, &Control::Extend { newcomers, staying });
+        }
     }
 
     /// The shard's health by the reports made since a round, and the nodes that it counts on.
@@ -216,17 +188,21 @@ impl ShardSurvey {
                 && finding.whole >= Some(round.manifests)
                 && context.is_steady(**node, round.horizon)
         });
-        let (holders, roster): (Vec<_>, _) = (whole.map(|(id, _)| *id).collect(), &context.roster);
+        let holders: BTreeSet<_> = whole.map(|(id, _)| *id).collect();
+        let (roster, holds) = (&context.roster, |id| holders.contains(&id));
         // Without a majority's word, this node may not be the leader that it thinks it is.
-        let settled = roster.survivors(|id| holders.contains(&id)) > 0;
-        let mut health = Health { spare_nodes: holders.len().saturating_sub(1) as u32, settled };
+        let is_leader = roster.survivors(holds) > 0;
+        let spare_nodes = holders.len().saturating_sub(1) as u32;
+        let allows_change = is_leader && roster.next().is_majority(|id| roster.is_live(id));
+        let mut health = Health { spare_nodes, settled: is_leader, allows_change };
         for layout in context.catalog(shard).layouts() {
-            let holds = |id: NodeId| layout.nodes.contains(&id) && holders.contains(&id);
-            let count = holders.iter().filter(|id| layout.nodes.contains(id)).count();
-            let spare = count.saturating_sub(layout.needed.into()) as u32;
+            let spare = layout.rows_of(holds).saturating_sub(layout.needed.into()) as u32;
             health.spare_nodes = health.spare_nodes.min(spare);
-            health.settled &= roster.survivors(holds) >= layout.needed.into();
+            health.settled &=
+                roster.lists().all(|list| redundancy::outlasts(layout, list, holds, 0));
+            health.allows_change &=
+                redundancy::allows_change(layout, roster, holds, |id| context.is_presumed_lost(id));
         }
-        (health, holders)
+        (health, holders.into_iter().collect())
     }
 }

@@ -1,6 +1,6 @@
 //! Sealing, trimming, repair and changes of the node list.
 
-use hawser_archive::{Fault, NodeId, Role, SimDisk, Unavailable};
+use hawser_archive::{Config, Fault, NodeId, Role, SimDisk, Unavailable};
 
 use crate::{
     cluster::region,
@@ -99,7 +99,7 @@ fn wiping_every_node_in_turn_loses_nothing() {
 
 #[test]
 fn a_node_that_lacks_fragments_never_calls_history_settled() {
-    let config = hawser_archive::Config { repair_bytes_per_s: 75_000, ..uncached() };
+    let config = Config { repair_bytes_per_s: 75_000, ..uncached() };
     let mut world = World::new(3, 1, config, 7);
     world.fill(30);
     world.run_until("history is settled", |world| world.is_settled());
@@ -114,12 +114,52 @@ fn a_node_that_lacks_fragments_never_calls_history_settled() {
 
 #[test]
 fn repair_keeps_to_its_rate() {
-    let config = hawser_archive::Config { repair_bytes_per_s: 75_000, ..uncached() };
+    let config = Config { repair_bytes_per_s: 75_000, ..uncached() };
     let mut world = World::new(5, 1, config, 7);
-    world.fill(30);
+    world.fill(120);
     world.swap_disk(NodeId(1), SimDisk::default());
     world.cluster.run_for(seconds(15));
-    assert!((14..=20).contains(&world.total(|it| it.lacking_fragments)));
+    let rebuilt = |node: NodeId| world.cluster.running[&node].archive.stats().repairs;
+    assert!([0, 2, 3, 4].map(NodeId).map(rebuilt).iter().all(|count| (10..=16).contains(count)));
+    assert!((4 * 14..=4 * 20).contains(&world.total(|it| it.lacking_fragments)));
+}
+
+#[test]
+fn every_node_helps_to_rebuild_emptied_disks_and_a_segment_is_read_once_for_them_all() {
+    let config = Config { seal_bytes: 1, repair_bytes_per_s: 64 << 10, ..uncached() };
+    let mut world = World::new(40, 1, config, 12);
+    for _ in 0..400 {
+        world.chatter(SHARD, 3);
+        world.cluster.run_for(seconds(3) / 10);
+    }
+    world.store_all();
+    world.cluster.trims = false;
+    let mut others = world.cluster.nodes();
+    others.retain(|node| Some(*node) != world.cluster.leaders[0]);
+    let emptied = others.split_off(36);
+    emptied.iter().for_each(|node| world.swap_disk(*node, SimDisk::default()));
+    // Each node rebuilds one segment a second, so the leader alone would take 400.
+    world.cluster.run_for(seconds(25));
+    assert_eq!(world.total(|it| it.lacking_fragments), 0);
+    assert!(others.iter().all(|node| world.cluster.archive(*node).stats().repairs > 0));
+    assert!(world.total(|it| it.repairs) < 500, "{}", world.total(|it| it.repairs));
+    assert_eq!(world.remains(&[&emptied, &others[..13]].concat()).read_everything(), Ok(()));
+}
+
+#[test]
+fn a_helper_that_cannot_rebuild_holds_up_no_fragment() {
+    let mut world = World::new(5, 1, uncached(), 13);
+    world.fill(20);
+    let leader = world.cluster.leaders[0].unwrap();
+    let [stuck, emptied] = [1, 2].map(|step| NodeId((leader.0 + step) % 5));
+    world.cluster.config.repair_bytes_per_s = 0;
+    world.swap_disk(stuck, world.cluster.disks[&stuck].clone());
+    // Until just after the segments have been divided afresh, as they are every 30 s.
+    world.cluster.run_for(seconds(61 - world.cluster.now.as_secs() % 30));
+    world.swap_disk(emptied, SimDisk::default());
+    world.cluster.run_for(seconds(10));
+    assert!(world.total(|it| it.lacking_fragments) > 0);
+    world.run_until("it is repaired", |world| world.total(|it| it.lacking_fragments) == 0);
 }
 
 #[test]
@@ -158,7 +198,7 @@ fn health_counts_the_nodes_that_may_still_be_lost() {
         world.crash(NodeId(lost));
         world.cluster.run_for(seconds(8));
         let health = world.cluster.archive(NodeId(8)).health(SHARD);
-        assert_eq!(health, Some(hawser_archive::Health { spare_nodes, settled }));
+        assert_eq!(health.map(|it| (it.spare_nodes, it.settled)), Some((spare_nodes, settled)));
     }
 }
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use hawser_archive::{
-    Config, Durability, NodeId, Page, Read, Record, Role, ShardId, SimDisk, Stats, Stream, Ticket,
-    Unavailable,
+    Config, Durability, Health, NodeId, Page, Read, Record, Role, ShardId, SimDisk, Stats, Stream,
+    Ticket, Unavailable,
 };
 
 use crate::cluster::{Cluster, Entry};
@@ -166,10 +166,14 @@ impl World {
         panic!("ten minutes passed before {what}");
     }
 
+    /// Whether every node says that history is safe or, while the list is changing, that the change
+    /// may be completed.
     pub(crate) fn is_settled(&self) -> bool {
+        let changing = self.cluster.roles.values().any(|role| *role != Role::Member);
+        let is_good = |it: Health| if changing { it.allows_change } else { it.settled };
         self.cluster.running.values().all(|process| {
             let health = |shard| process.archive.health(shard);
-            self.cluster.shards().all(|shard| health(shard).is_some_and(|it| it.settled))
+            self.cluster.shards().all(|shard| health(shard).is_some_and(is_good))
         })
     }
 

@@ -199,7 +199,7 @@ mod tests {
     fn view(settled: bool, age_ms: u64) -> Status {
         let shard = json!({
             "shard": 0, "home": "", "term": 1, "voter": true, "first_index": 1, "applied": 1, "lag": 0,
-            "history": { "spare_nodes": 1, "settled": settled }, "history_age_ms": age_ms,
+            "history": { "spare_nodes": 1, "settled": settled, "allows_change": settled }, "history_age_ms": age_ms,
         });
         let status = json!({
             "name": "", "uid": "0000000000000000", "federation": "", "version": "", "time_ms": 0, "ready": true, "awaited": [],

@@ -141,14 +141,8 @@ impl Status {
 
     /// The health of the worst shard's history, if that of every shard is known.
     pub fn history(&self) -> Option<Health> {
-        let best = Health { spare_nodes: u32::MAX, settled: true };
-        self.shards.iter().try_fold(best, |worst, shard| {
-            let Health { spare_nodes, settled } = shard.history?;
-            Some(Health {
-                spare_nodes: spare_nodes.min(worst.spare_nodes),
-                settled: settled && worst.settled,
-            })
-        })
+        let best = Health { spare_nodes: u32::MAX, settled: true, allows_change: true };
+        self.shards.iter().try_fold(best, |worst, shard| Some(worst.and(shard.history?)))
     }
 }
 

@@ -1,8 +1,8 @@
 //! Telling the archive and the devices who the nodes are, and changing that safely.
 //!
 //! More voters make a larger minority, and fewer leave fewer fragments. So a node that is added or
-//! removed is first only joining or leaving, and the votes change once every shard's history would
-//! outlast a minority of the new list as well as of the old.
+//! removed is first only joining or leaving, and the votes change once the archive finds every
+//! shard's history safe enough under the new list.
 
 use hawser_archive::{Role, ShardId};
 use hawser_cluster::Standing;
@@ -63,8 +63,8 @@ impl Node {
         }
         // The archive's verdicts hold only for the list that it was last given.
         self.list_nodes();
-        let settled = |shard| self.archive.health(ShardId(shard)).is_some_and(|it| it.settled);
-        if (0..self.settings.layout.shards()).all(settled) {
+        let allows = |shard| self.archive.health(ShardId(shard)).is_some_and(|it| it.allows_change);
+        if (0..self.settings.layout.shards()).all(allows) {
             self.cluster.complete_changes();
         }
     }

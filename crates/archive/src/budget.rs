@@ -1,0 +1,101 @@
+//! How much disk history takes on each node, and how much it may take for the sake of redundancy.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::space::DiskSpace;
+
+/// Redundancy that can be done without never takes history beyond this many fifths of its space.
+/// The rest is for growth, and for the time that an operator needs.
+const FIFTHS: u64 = 4;
+
+/// All stored history and blobs: their size before coding, by how many fragments they need.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory(BTreeMap<u16, u64>);
+
+impl Inventory {
+    /// The size of it all, before coding.
+    pub fn bytes(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// What each node holds of it, not counting the file system's overhead.
+    pub fn share_bytes(&self) -> u64 {
+        self.iter().map(|(needed, bytes)| bytes / u64::from(needed)).sum()
+    }
+
+    /// The most fragments that any of it needs.
+    pub(crate) fn most_needed(&self) -> usize {
+        self.0.keys().next_back().map_or(1, |needed| usize::from(*needed))
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (u16, u64)> {
+        self.0.iter().map(|(needed, bytes)| (*needed.max(&1), *bytes))
+    }
+}
+
+impl FromIterator<(u16, u64)> for Inventory {
+    fn from_iter<T: IntoIterator<Item = (u16, u64)>>(parts: T) -> Self {
+        let mut inventory = Self::default();
+        for (needed, bytes) in parts {
+            *inventory.0.entry(needed).or_default() += bytes;
+        }
+        inventory
+    }
+}
+
+/// History, and the smallest of the disks that it has to fit. Every node holds the same amount.
+pub(crate) struct Budget {
+    pub inventory: Inventory,
+    limit_bytes: u64,
+    room_bytes: u64,
+}
+
+impl Budget {
+    /// There is no limit if no disk is known.
+    pub(crate) fn new(inventory: Inventory, disks: impl Iterator<Item = DiskSpace>) -> Self {
+        let share_bytes = inventory.share_bytes();
+        let (mut limit_bytes, mut room_bytes) = (u64::MAX, u64::MAX);
+        for disk in disks {
+            // The second bound is for a node that does not hold its share yet.
+            let space = (share_bytes.saturating_add(disk.room_bytes()))
+                .min(disk.capacity_bytes.saturating_sub(disk.reserve_bytes));
+            limit_bytes = limit_bytes.min(space / 5 * FIFTHS);
+            room_bytes = room_bytes.min(disk.room_bytes());
+        }
+        Self { inventory, limit_bytes, room_bytes }
+    }
+
+    pub(crate) fn is_exceeded(&self) -> bool {
+        !self.allows(0)
+    }
+
+    /// Whether every node may hold this much more.
+    pub(crate) fn allows(&self, bytes: u64) -> bool {
+        self.inventory.share_bytes() + bytes <= self.limit_bytes
+    }
+
+    /// History fits the budget if all of it needs this many fragments or more.
+    pub(crate) fn least_needed(&self) -> usize {
+        self.needed_within(self.limit_bytes)
+    }
+
+    /// The same with a sixteenth of the budget to spare, which is more than free space fluctuates.
+    pub(crate) fn least_needed_with_margin(&self) -> usize {
+        self.needed_within(self.limit_bytes / 16 * 15)
+    }
+
+    fn needed_within(&self, limit_bytes: u64) -> usize {
+        usize::try_from(self.inventory.bytes().div_ceil(limit_bytes.max(1))).unwrap_or(usize::MAX)
+    }
+
+    pub(crate) fn limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    /// What the fullest disk can still take.
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.room_bytes
+    }
+}
