@@ -168,7 +168,8 @@ tests:
       - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
       - { series: 'hawser_archive_unsettled_shards{job="hawser", instance="a"}', values: 2x200 }
       - { series: 'hawser_changing_nodes{job="hawser", instance="a"}', values: 1x200 }
-      - { series: 'hawser_archive_recodes_total{job="hawser", instance="a"}', values: 0+5x120 600x79 }
+      - { series: 'hawser_archive_recodes_total{job="hawser", instance="a"}', values: 0+5x60 300x139 }
+      - { series: 'hawser_archive_repairs_total{job="hawser", instance="a"}', values: 0x60 0+5x60 300x78 }
     promql_expr_test:
       - expr: *firing
         eval_time: 2h
@@ -177,6 +178,28 @@ tests:
         eval_time: 190m
         exp_samples:
           - { value: 1, labels: '{alertname="HawserNodeChangeStuck", severity="ticket"}' }
+
+  - name: the disks cannot afford full redundancy
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_archive_short_of_space{job="hawser", instance="a"}', values: 0x19 1x30 }
+      - { series: 'hawser_archive_spare_nodes{job="hawser", instance="a"}', values: 24x19 5x30 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 31m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserRedundancyReduced", severity="page"}' }
+    alert_rule_test:
+      - alertname: HawserRedundancyReduced
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "The disks are too small for full redundancy: history is lost if more than 5 further nodes are"
 
   - name: archiving stalls
     interval: 1m

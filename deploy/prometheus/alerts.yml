@@ -48,6 +48,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Some history would not outlast the loss of a further minority"
+      - alert: HawserRedundancyReduced
+        expr: max(hawser_archive_spare_nodes) and max(hawser_archive_short_of_space and hawser_ready == 1) == 1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The disks are too small for full redundancy: history is lost if more than {{ $value }} further nodes are"
       - alert: HawserArchivingStalled
         expr: sum(rate(hawser_backlog_refusals_total[5m])) > 0
         for: 1m
@@ -113,7 +119,7 @@ groups:
         annotations:
           summary: "Over 1% of requests are being turned away"
       - alert: HawserNodeChangeStuck
-        expr: max(hawser_changing_nodes and hawser_ready == 1) > 0 and sum(rate(hawser_archive_recodes_total[30m])) == 0
+        expr: max(hawser_changing_nodes and hawser_ready == 1) > 0 and sum(rate(hawser_archive_recodes_total[30m]) + rate(hawser_archive_repairs_total[30m])) == 0
         for: 30m
         labels: { severity: ticket }
         annotations:

@@ -62,7 +62,7 @@ pub(crate) struct Steward {
     orphans: Vec<(Prospect, Duration)>,
     /// With the time at which each became one.
     suspects: BTreeMap<NodeId, Duration>,
-    /// The live nodes that are not suspects, and since when they have been these.
+    /// The live nodes that are neither suspects nor full, and since when they have been these.
     usable: BTreeSet<NodeId>,
     usable_since: Duration,
     pace: Pace,
@@ -291,7 +291,9 @@ impl Steward {
             self.suspects.clear();
         }
         let live = roster.nodes().iter().filter(|node| node.live).map(|node| node.id);
-        let usable = live.filter(|id| !self.suspects.contains_key(id));
+        let has_room =
+            |id: &NodeId| context.disk_space.get(id).is_none_or(|it| it.takes_fragments());
+        let usable = live.filter(|id| !self.suspects.contains_key(id)).filter(has_room);
         if !usable.clone().eq(self.usable.iter().copied()) {
             (self.usable, self.usable_since) = (usable.collect(), context.now);
         }

@@ -5,6 +5,7 @@ mod addresses;
 mod certificates;
 mod console;
 mod disks;
+mod forecast;
 mod inspect;
 mod nodes;
 mod reconcile;
@@ -21,7 +22,7 @@ use hawser_relay::federation::{Directory, load_authority};
 
 pub(crate) use self::accounts::{Accounts, Invitee, invitation_id};
 use self::console::Console;
-use self::nodes::Goal;
+use self::nodes::{Goal, Mode};
 
 /// Look after a running cluster, as its operator
 ///
@@ -62,6 +63,8 @@ enum Command {
     Add {
         #[arg(required = true)]
         nodes: Vec<String>,
+        #[command(flatten)]
+        mode: Mode,
     },
     /// Give nodes new addresses. Run it before they move, or after
     Move {
@@ -78,9 +81,18 @@ enum Command {
     Remove {
         #[arg(required = true)]
         nodes: Vec<String>,
+        #[command(flatten)]
+        mode: Mode,
     },
-    /// Add one node and remove another, moving history only once
-    Replace { old: String, new: String },
+    /// Put new nodes in the places of old ones, running or not, without recoding history
+    Replace {
+        #[arg(required = true, num_args = 2.., value_names = ["OLD", "NEW"])]
+        pairs: Vec<String>,
+        #[command(flatten)]
+        mode: Mode,
+    },
+    /// Call off every addition and removal that is not complete. Interrupt its command first
+    Cancel,
     /// Strike off, at once and for good, nodes that will never run again
     DeclareDead {
         #[arg(required = true)]
@@ -88,6 +100,8 @@ enum Command {
         /// Go on even if they may hold the only copy of something that was acknowledged
         #[arg(long)]
         accept_loss: bool,
+        #[command(flatten)]
+        mode: Mode,
     },
     /// Give nodes new keys and certificates, which they take up on SIGHUP
     Renew {
@@ -160,15 +174,20 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
         Command::AcknowledgeRollback => rollback::acknowledge(&console(directory)?),
-        Command::Add { nodes } => nodes::change(console(directory)?, all(Goal::Active, nodes)),
-        Command::Move { nodes } => addresses::change(console(directory)?, &nodes),
-        Command::Drain { nodes } => nodes::change(console(directory)?, all(Goal::Drained, nodes)),
-        Command::Remove { nodes } => nodes::change(console(directory)?, all(Goal::Removed, nodes)),
-        Command::Replace { old, new } => {
-            nodes::change(console(directory)?, vec![(new, Goal::Active), (old, Goal::Removed)])
+        Command::Add { nodes, mode } => {
+            nodes::change(console(directory)?, all(Goal::Active, nodes), mode)
         }
-        Command::DeclareDead { nodes, accept_loss } => {
-            nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes))
+        Command::Move { nodes } => addresses::change(console(directory)?, &nodes),
+        Command::Drain { nodes } => {
+            nodes::change(console(directory)?, all(Goal::Drained, nodes), Mode::default())
+        }
+        Command::Remove { nodes, mode } => {
+            nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
+        }
+        Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
+        Command::Cancel => nodes::cancel(console(directory)?),
+        Command::DeclareDead { nodes, accept_loss, mode } => {
+            nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes), mode)
         }
         Command::Group { group } => inspect::group(&console(directory)?, group),
         Command::Device { device } => accounts(directory)?.device(device),

@@ -125,6 +125,7 @@ table!(Archive, "The `[archive]` table.":
     cache_mib: u32 = 128,
     file_cache_mib: u32 = 128,
     keeper_mib: u32 = 2048,
+    presume_lost_s: u32 = 60,
     repair_mib_per_s: u32 = 32,
     scrub_mib_per_s: u32 = 8,
 );
@@ -240,6 +241,7 @@ impl Config {
                 cache_bytes: (archive.cache_mib as usize) << 20,
                 blob_cache_bytes: (archive.file_cache_mib as usize) << 20,
                 keeper_bytes: u64::from(archive.keeper_mib) << 20,
+                presume_lost_after: Duration::from_secs(archive.presume_lost_s.into()),
                 repair_bytes_per_s: u64::from(archive.repair_mib_per_s) << 20,
                 scrub_bytes_per_s: u64::from(archive.scrub_mib_per_s) << 20,
                 ..Default::default()

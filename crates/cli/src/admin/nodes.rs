@@ -1,4 +1,4 @@
-//! `hawser admin add`, `drain`, `remove`, `replace` and `declare-dead`.
+//! `hawser admin add`, `drain`, `remove`, `replace`, `declare-dead` and `cancel`.
 //!
 //! Each names a goal for some nodes, checks that the cluster could work once it is reached, and
 //! repeats its orders until the cluster's list shows them. The nodes do the rest by themselves.
@@ -9,35 +9,96 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use hawser_relay::admin::{NodeStatus, Order, OrderError, Standing, Status};
 use hawser_relay::federation::Member;
+use indicatif::DecimalBytes;
 use serde_json::json;
 
 use super::console::{Console, Survey, member};
+use super::forecast::{Estimate, exposed_bytes};
+use crate::exit::usage;
 
 const PAUSE: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Goal {
     Active,
+    /// No longer leaving, whether it runs or not.
+    Kept,
     Drained,
     Removed,
-    Dead { accept_loss: bool },
+    Dead {
+        accept_loss: bool,
+    },
 }
 
-pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>) -> Result<()> {
+#[derive(Clone, Copy, Default, clap::Args)]
+pub(super) struct Mode {
+    /// Say what the change would take, and make none
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub(super) fn replace(console: Console, pairs: Vec<String>, mode: Mode) -> Result<()> {
+    if pairs.len() % 2 == 1 {
+        return Err(usage("name a new node after each old one"));
+    }
+    // The additions go first, so that the list is never shorter than it was.
+    let old = pairs.iter().step_by(2).map(|name| (name.clone(), Goal::Removed));
+    let new = pairs.iter().skip(1).step_by(2).map(|name| (name.clone(), Goal::Active));
+    change(console, new.chain(old).collect(), mode)
+}
+
+pub(super) fn cancel(mut console: Console) -> Result<()> {
+    let survey = console.checked_survey(&[])?;
+    let (_, view) = survey.best()?;
+    let undo = |standing, goal| {
+        let nodes = view.nodes.iter().filter(move |node| node.standing == standing);
+        nodes.map(move |node| (node.name.clone(), goal))
+    };
+    let goals = undo(Standing::Leaving, Goal::Kept).chain(undo(Standing::Joining, Goal::Removed));
+    match Vec::from_iter(goals) {
+        goals if goals.is_empty() => bail!("no node is joining or leaving"),
+        goals => change(console, goals, Mode::default()),
+    }
+}
+
+pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mode) -> Result<()> {
     let names: Vec<_> = goals.iter().map(|(name, _)| name.clone()).collect();
     let before = console.directory.federation.clone();
     let survey = console.checked_survey(&names)?;
+    let (_, view) = survey.best()?;
     let find = |(name, goal): (String, Goal)| {
+        let leaves =
+            view.node(&name).is_some_and(|it| it.standing == Standing::Leaving && !it.live);
+        let goal = if goal == Goal::Active && leaves { Goal::Kept } else { goal };
         Ok((member(&console.directory.federation, &name)?.clone(), goal))
     };
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
     check(&survey, &goals)?;
+    let estimate = estimate(&survey, &goals)?;
+    if mode.dry_run {
+        let (json, text) = estimate.map(|it| (it.json(), it.text())).unzip();
+        return console.say(json.into(), text.as_deref().unwrap_or("Nothing can be forecast."));
+    }
+    estimate.inspect(|it| eprintln!("{}", it.text()));
+    // Nodes that are down may lose their votes before history has been recoded without them.
+    let removes_votes = goals.iter().any(|(node, goal)| {
+        *goal == Goal::Removed
+            && view.node(&node.name).is_some_and(|it| it.standing != Standing::Joining)
+    });
 
     let mut said = String::new();
     loop {
         let survey = console.checked_survey(&names)?;
         let progress = match survey.best() {
-            Ok(_) if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) => break,
+            Ok((_, view)) if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) => {
+                match exposed_bytes(view) {
+                    bytes @ 1.. if removes_votes => format!(
+                        "the votes have changed, and {} of history is still to be recoded",
+                        DecimalBytes(roughly(bytes))
+                    ),
+                    _ => break,
+                }
+            }
             Ok((asked, view)) => pursue(&console, asked, view, &goals)?,
             Err(error) => format!("{error:#}"),
         };
@@ -65,6 +126,32 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>) -> Result
     Ok(())
 }
 
+/// What the change will take. It is refused only if it would begin to add or remove a vote, so that
+/// a change can always be repeated or called off, and the dead can always be declared.
+fn estimate(survey: &Survey, goals: &[(Member, Goal)]) -> Result<Option<Estimate>> {
+    let (_, view) = survey.best()?;
+    if !view.ready || goals.iter().any(|(_, goal)| matches!(goal, Goal::Drained | Goal::Kept)) {
+        return Ok(None);
+    }
+    let nodes = |stay| goals.iter().filter(move |(_, goal)| goal.stays() == stay).map(|it| &it.0);
+    let estimate =
+        Estimate::new(survey, &Vec::from_iter(nodes(true)), &Vec::from_iter(nodes(false)));
+    let begins = |(node, goal): &(Member, Goal)| {
+        let standing = view.node(&node.name).map(|it| it.standing);
+        match goal {
+            Goal::Active => !standing.is_some_and(Standing::is_member),
+            Goal::Removed => matches!(standing, Some(Standing::Active | Standing::Draining)),
+            _ => false,
+        }
+    };
+    if goals.iter().any(begins) { estimate.map(Some) } else { Ok(estimate.ok()) }
+}
+
+/// Rounds up to two digits, so that progress is reported only now and then.
+fn roughly(bytes: u64) -> u64 {
+    bytes.next_multiple_of(10u64.pow(bytes.max(10).ilog10() - 1))
+}
+
 /// Gives the orders that the list does not show yet, and says what is left to happen.
 fn pursue(
     console: &Console,
@@ -77,13 +164,16 @@ fn pursue(
         goals.iter().filter(|(node, goal)| !goal.is_under_way(view.node(&node.name)))
     {
         unheard = true;
+        let is_leaving = view.node(&node.name).is_some_and(|it| it.standing == Standing::Leaving);
+        ensure!(*goal != Goal::Kept || is_leaving, "too late: {} has left already", node.name);
         if let Err(OrderError::Refused(why)) = console.order::<()>(asked, &goal.order(node)) {
             bail!("{}: {why}", node.name);
         }
     }
     let changing = |it: &&NodeStatus| matches!(it.standing, Standing::Joining | Standing::Leaving);
     let absent = view.nodes.iter().find(|it| it.standing == Standing::Joining && !it.live);
-    let safe = view.shards.iter().filter(|it| it.history.is_some_and(|it| it.settled)).count();
+    let safe =
+        view.shards.iter().filter(|it| it.history.is_some_and(|it| it.allows_change)).count();
     Ok(match (absent, view.nodes.iter().find(changing)) {
         _ if !view.awaited.is_empty() => format!("a cold start needs {}", view.awaited.join(", ")),
         _ if unheard => "the cluster has yet to record the change".into(),
@@ -124,7 +214,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                      bring some back, or give --accept-loss"
                 );
             }
-            Goal::Drained | Goal::Removed => {}
+            Goal::Kept | Goal::Drained | Goal::Removed => {}
         }
     }
     if goals.iter().all(|(_, goal)| matches!(goal, Goal::Drained | Goal::Removed)) {
@@ -143,7 +233,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
 impl Goal {
     fn order(self, node: &Member) -> Order {
         match self {
-            Self::Active => Order::Add(node.clone()),
+            Self::Active | Self::Kept => Order::Add(node.clone()),
             Self::Drained => Order::Drain(node.uid),
             Self::Removed => Order::Remove(node.uid),
             Self::Dead { .. } => Order::DeclareDead(node.uid),
@@ -151,7 +241,7 @@ impl Goal {
     }
 
     fn stays(self) -> bool {
-        matches!(self, Self::Active | Self::Drained)
+        matches!(self, Self::Active | Self::Kept | Self::Drained)
     }
 
     fn is_under_way(self, node: Option<&NodeStatus>) -> bool {
@@ -159,6 +249,7 @@ impl Goal {
         matches!(
             (self, node.map(|node| node.standing)),
             (Self::Active, Some(Active | Joining))
+                | (Self::Kept, Some(Active))
                 | (Self::Drained, Some(Draining | Leaving))
                 | (Self::Removed, Some(Leaving | Removed | Dead))
                 | (Self::Dead { .. }, Some(Dead))
@@ -174,6 +265,7 @@ impl Goal {
             let leads = view.shards.iter().any(|it| it.leader.as_ref() == Some(&node.name));
             match self {
                 Self::Active => seen.serving && seen.votes == view.shards.len(),
+                Self::Kept => true,
                 Self::Drained => !seen.serving && !leads,
                 Self::Removed | Self::Dead { .. } => !seen.standing.is_member() && seen.votes == 0,
             }
@@ -186,6 +278,7 @@ impl Goal {
     fn outcome(self) -> &'static str {
         match self {
             Self::Active => "votes and takes devices",
+            Self::Kept => "is no longer leaving",
             Self::Drained => "is drained",
             Self::Removed => "is removed, and may be switched off",
             Self::Dead { .. } => "is dead, and must never be started again",

@@ -96,6 +96,9 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
     match view.history() {
         _ if !absent.is_empty() => Some(format!("not caught up: {}", absent.join(", "))),
         Some(health) if health.settled => None,
+        _ if view.archive.short_of_space => {
+            Some("the disks are too small for history to outlast any minority".into())
+        }
         _ => Some("history does not yet outlast any minority".into()),
     }
 }
@@ -177,9 +180,13 @@ fn verdict(view: &Status) -> String {
     text += &match view.history() {
         None => "History  is being surveyed.".into(),
         Some(health) => format!(
-            "History  stays readable if {} more are lost, and {} any minority.",
+            "History  stays readable if {} more are lost, and {}.",
             health.spare_nodes,
-            if health.settled { "outlasts" } else { "does NOT yet outlast" }
+            match (health.settled, view.archive.short_of_space) {
+                (true, _) => "outlasts any minority",
+                (false, false) => "does NOT yet outlast any minority",
+                (false, true) => "the disks are TOO SMALL for it to outlast any minority",
+            }
         ),
     };
     if let (Some(why), [_, ..]) = (&view.waiting_for, &view.awaited[..]) {

@@ -11,14 +11,14 @@ use crate::member::{Member, said, text};
 const MIB: u64 = 1 << 20;
 
 /// A tmpfs in a user namespace of its own, which needs no root and goes when this is dropped.
-struct Volume {
+pub(crate) struct Volume {
     holder: Child,
     root: PathBuf,
 }
 
 impl Volume {
     /// Mounts one as a relay's data directory. `None` if this system forbids user namespaces.
-    fn mount(fleet: &Fleet, node: usize, mib: u64) -> Option<Self> {
+    pub(crate) fn mount(fleet: &Fleet, node: usize, mib: u64) -> Option<Self> {
         let point = fleet.path(node, "volume");
         fs::create_dir(&point).unwrap();
         let script = format!("mount -t tmpfs -o size={mib}m tmpfs \"$0\" && echo mounted && cat");
@@ -41,7 +41,7 @@ impl Volume {
     }
 
     /// Takes a little, so that no more than this is free.
-    fn leave_free(&self, bytes: u64) {
+    pub(crate) fn leave_free(&self, bytes: u64) {
         let stat = Command::new("stat").args(["-f", "-c", "%a %S"]).arg(&self.root).output();
         let stat = String::from_utf8(stat.unwrap().stdout).unwrap();
         let free: u64 = stat.split_whitespace().map(|it| it.parse::<u64>().unwrap()).product();
@@ -65,7 +65,7 @@ impl Drop for Volume {
 }
 
 /// Gives each relay a volume. Where that is forbidden the test is skipped, though never in CI.
-fn volumes(fleet: &Fleet, mib: u64) -> Option<Vec<Volume>> {
+pub(crate) fn volumes(fleet: &Fleet, mib: u64) -> Option<Vec<Volume>> {
     let nodes = 0..fleet.federation.nodes.len();
     let volumes: Option<_> = nodes.map(|node| Volume::mount(fleet, node, mib)).collect();
     if volumes.is_none() {
@@ -80,7 +80,7 @@ fn status(fleet: &Fleet) -> String {
 }
 
 #[track_caller]
-fn await_status(fleet: &Fleet, saying: &str) {
+pub(crate) fn await_status(fleet: &Fleet, saying: &str) {
     eventually(saying, || status(fleet).contains(saying).then_some(()));
 }
 

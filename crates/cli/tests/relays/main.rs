@@ -15,6 +15,7 @@ mod history;
 mod hostile;
 mod line;
 mod load;
+mod losses;
 mod member;
 mod monitoring;
 mod nodes;

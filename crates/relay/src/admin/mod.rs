@@ -7,7 +7,7 @@
 mod operator;
 mod status;
 
-pub use hawser_archive::{DiskSpace, SpaceLevel};
+pub use hawser_archive::{DiskSpace, Forecast, Obstacle, SpaceLevel};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Amendment, Grant};
 pub use hawser_sequencer::{
@@ -16,7 +16,7 @@ pub use hawser_sequencer::{
 use serde::{Deserialize, Serialize};
 
 pub use self::operator::{Operator, OrderError};
-pub use self::status::{NodeStatus, ShardStatus, Standing, Status};
+pub use self::status::{ArchiveStatus, NodeStatus, ShardStatus, Standing, Status};
 use crate::federation::{Member, Uid};
 
 /// Where orders are posted. It names their version.

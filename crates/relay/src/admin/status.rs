@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use hawser_archive::{DiskSpace, Health, SpaceLevel};
+use hawser_archive::{
+    DiskSpace, Forecast, Health, Inventory, Node, NodeId, Obstacle, Role, SpaceLevel,
+};
 use hawser_sequencer::Rollback;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +35,9 @@ pub struct Status {
     /// What the cluster refuses for want of room on its disks.
     #[serde(default)]
     pub space: SpaceLevel,
+    /// What is stored, and what a change of the nodes has to work with.
+    #[serde(default)]
+    pub archive: ArchiveStatus,
     /// Devices' connections to this node.
     pub connections: u64,
     /// When its certificate expires, in seconds since 1970.
@@ -43,6 +48,19 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
     pub shards: Vec<ShardStatus>,
+}
+
+/// The archive as a whole, as one node sees it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// All history and files.
+    pub inventory: Inventory,
+    /// Whether the disks are too small for all of it to outlast the loss of a further minority.
+    pub short_of_space: bool,
+    /// This node's own disk, which it knows even before it is added.
+    pub disk: Option<DiskSpace>,
+    /// Its `archive.repair_mib_per_s`.
+    pub repair_bytes_per_s: u64,
 }
 
 /// How one node looks from the one that was asked.
@@ -130,6 +148,30 @@ impl Status {
         } else {
             None
         }
+    }
+
+    /// What would come of adding the running nodes that have these ids and disks, and removing
+    /// those others, together with any change that is under way.
+    pub fn forecast(
+        &self,
+        added: &[(u16, Option<DiskSpace>)],
+        removed: &[u16],
+    ) -> Result<Forecast, Obstacle> {
+        let node = |id: u16, live, role| Node { id: NodeId(id.into()), region: 0, live, role };
+        let members = || self.nodes.iter().filter(|it| it.standing.is_member());
+        let is_added = |id: u16| added.iter().any(|(added, _)| *added == id);
+        let listed = members().filter_map(|it| match (it.standing, removed.contains(&it.id)) {
+            (Standing::Joining, true) => None,
+            (Standing::Joining, false) => Some((node(it.id, it.live, Role::Joining), None)),
+            (Standing::Leaving, _) if !is_added(it.id) => {
+                Some((node(it.id, it.live, Role::Leaving), None))
+            }
+            (_, true) => Some((node(it.id, it.live, Role::Leaving), None)),
+            (_, false) => Some((node(it.id, it.live, Role::Member), it.disk)),
+        });
+        let new = added.iter().filter(|(id, _)| members().all(|it| it.id != *id));
+        let new = new.map(|&(id, disk)| (node(id, true, Role::Joining), disk));
+        Forecast::new(&self.archive.inventory, &Vec::from_iter(listed.chain(new)))
     }
 
     /// The age of the oldest verdict on a shard's history, if every shard has one.

@@ -4,11 +4,11 @@ use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_archive::{DiskSpace, Health, Share, SpaceLevel};
+use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel};
 use hawser_cluster::{ColdStart, Driver, NodeId};
 use rustls::pki_types::UnixTime;
 
-use crate::admin::{NodeStatus, Rollback, ShardStatus, Status};
+use crate::admin::{ArchiveStatus, NodeStatus, Rollback, ShardStatus, Status};
 use crate::config::Config;
 use crate::federation::Member;
 use crate::node::{self, Node};
@@ -38,6 +38,8 @@ struct Inside {
     ready: bool,
     share: Share,
     space: SpaceLevel,
+    inventory: Inventory,
+    own_disk: Option<DiskSpace>,
     log_blocked: bool,
     time_ms: u64,
     egress_delay: Duration,
@@ -77,6 +79,12 @@ impl Report {
             awaited: inside.awaited(config),
             spare_nodes: inside.cluster.spare_nodes,
             space: inside.space,
+            archive: ArchiveStatus {
+                inventory: inside.inventory.clone(),
+                short_of_space: inside.archive.short_of_space,
+                disk: inside.own_disk,
+                repair_bytes_per_s: u64::from(config.file.archive.repair_mib_per_s) << 20,
+            },
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
             certificate_expires_s: certificate.expires_s(),
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
@@ -111,6 +119,8 @@ impl Inside {
             ready: node.is_serving(),
             share: archive.share(),
             space: node.space_level(),
+            inventory: archive.inventory(),
+            own_disk: node.disk_space(node.cluster().id()),
             log_blocked: node.cluster().is_disk_full(),
             time_ms: node.time_ms(),
             egress_delay: node.cluster().egress_delay(),
