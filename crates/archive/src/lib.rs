@@ -92,6 +92,7 @@ pub use ids::{NodeId, ShardId, Stream};
 pub use job::{Done, Job};
 pub use output::{Fault, Output};
 pub use page::{Page, Read, Record, Ticket, Unavailable};
+pub use redundancy::fragments_needed;
 pub use roster::{Node, Role};
 pub use share::Share;
 pub use snapshot::Snapshot;

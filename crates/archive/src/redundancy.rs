@@ -30,6 +30,12 @@ fn needed_for(survivors: usize) -> usize {
     (survivors * 16 / 21).max(1)
 }
 
+/// How many fragments give a segment back, when all of this many nodes are up. Each node then
+/// stores history's size divided by this.
+pub fn fragments_needed(nodes: usize) -> usize {
+    needed_for(nodes / 2 + 1)
+}
+
 /// A layout to place a segment with, and who must hold their fragments before it is used.
 #[derive(Clone)]
 pub(crate) struct Plan {

@@ -92,7 +92,7 @@ enum Command {
         mode: Mode,
     },
     /// Call off every addition and removal that is not complete. Interrupt its command first
-    Cancel,
+    CallOff,
     /// Strike off, at once and for good, nodes that will never run again
     DeclareDead {
         #[arg(required = true)]
@@ -185,7 +185,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             nodes::change(console(directory)?, all(Goal::Removed, nodes), mode)
         }
         Command::Replace { pairs, mode } => nodes::replace(console(directory)?, pairs, mode),
-        Command::Cancel => nodes::cancel(console(directory)?),
+        Command::CallOff => nodes::call_off(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {
             nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes), mode)
         }

@@ -1,4 +1,4 @@
-//! `hawser admin add`, `drain`, `remove`, `replace`, `declare-dead` and `cancel`.
+//! `hawser admin add`, `drain`, `remove`, `replace`, `declare-dead` and `call-off`.
 //!
 //! Each names a goal for some nodes, checks that the cluster could work once it is reached, and
 //! repeats its orders until the cluster's list shows them. The nodes do the rest by themselves.
@@ -47,7 +47,7 @@ pub(super) fn replace(console: Console, pairs: Vec<String>, mode: Mode) -> Resul
     change(console, new.chain(old).collect(), mode)
 }
 
-pub(super) fn cancel(mut console: Console) -> Result<()> {
+pub(super) fn call_off(mut console: Console) -> Result<()> {
     let survey = console.checked_survey(&[])?;
     let (_, view) = survey.best()?;
     let undo = |standing, goal| {

@@ -124,7 +124,7 @@ fn what_cannot_fit_is_refused_and_a_replacement_of_the_dead_can_be_called_off() 
     };
     eventually("n8 to take its share", || has_begun().then_some(()));
     drop((replacing.kill(), replacing.wait()));
-    let outcome = tight.fleet.admin(&["cancel"]);
+    let outcome = tight.fleet.admin(&["call-off"]);
     assert!(outcome.contains("n0 is no longer leaving") && outcome.contains("n8 is removed"));
     assert_eq!(["changing_nodes", "member_nodes"].map(|it| tight.fleet.metric(6, it)), [0, 7]);
     tight.fleet.end(8, "KILL");
