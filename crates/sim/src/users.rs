@@ -110,6 +110,8 @@ impl Users {
             }
             (Deed::Add, Some(group)) => add(world, phone, group),
             (Deed::Remove, Some(group)) => remove(world, phone, group),
+            // The admin of a siege stays, to remove the attacker at its end.
+            (Deed::Leave, Some(_)) if world.shape.hostile && phone == 0 => {}
             (Deed::Leave, Some(group)) => wish(world, phone, group, Wish::Leave),
             (Deed::Rotate, Some(group)) => wish(world, phone, group, Wish::Rotate),
             (Deed::AllRotate, Some(group)) => {
@@ -237,6 +239,8 @@ fn remove(world: &mut World, phone: usize, group: GroupId) {
     let device = &world.phones[phone].device;
     let members = device.group(group).into_iter().flat_map(|group| group.members());
     let mut others: Vec<_> = members.map(|it| it.device).filter(|id| *id != device.id()).collect();
+    // The siege removes attackers, once they have had their time.
+    others.retain(|id| !world.ledger.hostile.contains(id));
     world.dice.shuffle(&mut others);
     others.truncate(world.dice.of(if world.shape.crowd { [1, 2, 8] } else { [1, 1, 2] }));
     if !others.is_empty() {
