@@ -102,12 +102,12 @@ impl Attacker {
         }
     }
 
-    /// Gives one of its devices the keys of a group that it has read up to `cursor`.
-    pub fn adopt(&mut self, keys: Group, cursor: u64) {
+    /// Gives one of its devices the keys of a group that another is to create with it as a founder.
+    pub fn adopt(&mut self, keys: Group) {
         let (id, group) = (keys.own_member().id().into(), keys.public().group_id().try_into());
-        let device = self.devices.iter_mut().find(|device| device.id() == id);
-        let membership = Membership::new(keys.public().clone(), Some(keys), cursor);
-        device.expect("they are its keys").follow(group.expect("it is a group's id"), membership);
+        let index = self.devices.iter().position(|it| it.id() == id).expect("they are its keys");
+        let membership = Membership::new(keys.public().clone(), Some(keys), 1);
+        self.devices[index].groups.insert(group.expect("it is a group's id"), membership);
     }
 
     /// Begins to play these tactics.

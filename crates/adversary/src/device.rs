@@ -118,6 +118,12 @@ impl Device {
 
     pub(crate) fn handle_seat(&mut self, seat: &Seat) -> Option<Request> {
         let wanted = match self.groups.get(&seat.group) {
+            // It was a founder, and the group may not have existed when it last asked to follow.
+            Some(known) if seat.record == 0 => {
+                return Some(
+                    Follow { group: seat.group, next: known.cursor, ..<_>::default() }.into(),
+                );
+            }
             Some(known) => seat.record >= known.cursor,
             None => self.has_room(),
         };

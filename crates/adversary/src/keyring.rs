@@ -25,23 +25,23 @@ impl Keyring {
     /// Takes up a person's invitation, and sponsors more until that person has this many devices.
     pub fn enrol(&mut self, invitation: &Invitation, devices: usize, rng: &mut impl CryptoRng) {
         let first = self.take_up(invitation, rng);
-        self.adopt(first.clone(), rng);
+        self.devices.push(first.clone());
+        while self.unenrolled.len() < UNENROLLED {
+            let unenrolled = self.take_up(&sponsor(&first, rng), rng);
+            self.unenrolled.push(unenrolled);
+        }
         for _ in 1..devices {
             let device = self.take_up(&sponsor(&first, rng), rng);
             self.devices.push(device);
         }
     }
 
-    /// Takes over a device that is enrolled already.
-    pub fn adopt(&mut self, device: Identity, rng: &mut impl CryptoRng) {
-        while self.unenrolled.len() < UNENROLLED {
-            let unenrolled = self.take_up(&sponsor(&device, rng), rng);
-            self.unenrolled.push(unenrolled);
-        }
-        self.devices.push(device);
+    /// The identities of the devices that connect.
+    pub fn devices(&self) -> &[Identity] {
+        &self.devices
     }
 
-    /// The ids of the devices that connect.
+    /// Their ids.
     pub fn device_ids(&self) -> Vec<DeviceId> {
         self.devices.iter().map(Identity::device).collect()
     }

@@ -207,7 +207,7 @@ pub enum Package {
 }
 
 /// The fields of some Posts.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Post {
     /// How many.
     pub count: usize,

@@ -172,6 +172,9 @@ pub struct Commit {
     pub bytes: u32,
     /// Whether it was made only because the relay invited a repair.
     pub repair: bool,
+    /// Whether an attacker made it, or changed a leaf by it. The plan does not know that attacker, so
+    /// the lists leave out its devices, and an honest member stands in as the author of its commits.
+    pub hostile: bool,
 }
 
 impl Commit {

@@ -25,6 +25,8 @@ pub struct Observations {
     pub independent_devices: u64,
     /// The attacks of P6.
     pub attacks: Vec<Attack>,
+    /// What came of a hostile member's attack, if there was one.
+    pub besieged: Option<Besieged>,
     /// The search of P8, if there were disks to search.
     pub searched: Option<Searched>,
     /// Broken promises found by other means.
@@ -44,11 +46,25 @@ impl Observations {
         self.frame_lag_p99_ms = self.frame_lag_p99_ms.max(other.frame_lag_p99_ms);
         self.independent_devices += other.independent_devices;
         self.attacks.extend(other.attacks);
+        self.besieged = self.besieged.or(other.besieged);
         self.violations.extend(other.violations);
         if let Some(searched) = other.searched {
             self.searched.get_or_insert_default().merge(searched);
         }
     }
+}
+
+/// A hostile member's attack on the largest group.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Besieged {
+    /// How many requests it sent.
+    pub requests: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// How many of its commits the group took.
+    pub commits: u64,
+    /// From when its removal was due until an honest member saw that done, if it ever was.
+    pub removal_ms: Option<f64>,
 }
 
 /// A fault as it happened.

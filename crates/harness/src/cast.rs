@@ -5,9 +5,10 @@
 //! crowds agree on a group without talking, and each deals only the groups that it has members in.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
+use hawser_adversary::Keyring;
 use hawser_checker::Roster;
 use hawser_client::{Config, Device, Shared};
 use hawser_mls::dealer::{Deal, Order, Shape};
@@ -16,13 +17,14 @@ use hawser_mls::{
     CredentialCheck, Epoch, Group, LeafIndex, MemberId, SignaturePublicKey, SigningKey, UnixTime,
 };
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::wire::{Certificate, Close, Federation, Policy};
+use hawser_protocol::wire::{Certificate, Close, Federation, Invitation, Policy};
 use hawser_protocol::{self as protocol, AccountId, Authority, Identity, Terms};
 use hawser_relay::federation;
 use hawser_workload::{Change, DeviceId, GroupId, Part, Plan, Tree};
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 
+use crate::assault;
 use crate::cue::Casting;
 
 /// One device in this many shares nothing with any other,
@@ -56,7 +58,7 @@ impl Keys {
         Ok(Self { federation, authority, secret, run_id: casting.run_id })
     }
 
-    fn stream(&self, purpose: &str, number: u32) -> ChaCha20Rng {
+    pub(crate) fn stream(&self, purpose: &str, number: u32) -> ChaCha20Rng {
         let parts: [&[u8]; 3] = [&self.secret, &number.to_le_bytes(), purpose.as_bytes()];
         ChaCha20Rng::from_seed(hawser_mls::hash(&parts))
     }
@@ -72,12 +74,23 @@ impl Keys {
 
     fn identity(&self, device: u32) -> anyhow::Result<Identity> {
         let rng = &mut self.stream("identity", device);
+        let invitation = self.invite(&format!("d{device}"), rng)?;
+        Ok(Identity::enrol_unchecked(&invitation, SigningKey::generate(rng))?)
+    }
+
+    /// The devices of the person who plays an [`Assault`](crate::assault::Assault).
+    pub(crate) fn attacker(&self) -> anyhow::Result<Keyring> {
+        let (rng, mut keyring) = (&mut self.stream("attacker", 0), Keyring::default());
+        keyring.enrol(&self.invite("attacker", rng)?, assault::DEVICES, rng);
+        Ok(keyring)
+    }
+
+    fn invite(&self, name: &str, rng: &mut ChaCha20Rng) -> anyhow::Result<Invitation> {
         // A handle is taken for good, and a cluster may serve several runs.
-        let handle = format!("d{device}.{}", self.run_id / 1000 % 1_000_000);
+        let handle = format!("{name}.{}", self.run_id / 1000 % 1_000_000);
         let terms = Terms::new(AccountId::from_seed(&handle, &self.secret), &handle, self.run_id);
         let terms = Terms { enrol_within_ms: terms.term_ms, ..terms };
-        let invitation = self.authority.invite(Federation::default(), terms, rng)?;
-        Ok(Identity::enrol_unchecked(&invitation, SigningKey::generate(rng))?)
+        Ok(self.authority.invite(Federation::default(), terms, rng)?)
     }
 }
 
@@ -141,12 +154,21 @@ pub(crate) struct Role {
     pub(crate) dealt: Vec<Dealt>,
 }
 
+/// An attacker, whose devices get the leaves after a group's founders.
+pub(crate) struct Intruder {
+    pub(crate) group: GroupId,
+    pub(crate) keyring: Keyring,
+    /// Its devices' keys, once that group has been dealt.
+    pub(crate) dealt: OnceLock<Vec<Group>>,
+}
+
 /// Deals the devices of `part`, in order, with their groups if they are to be `seated`.
 pub(crate) fn deal(
     plan: &Plan,
     part: Part,
     keys: &Keys,
     seated: bool,
+    intruder: Option<&Intruder>,
 ) -> anyhow::Result<(Names, Vec<Role>)> {
     let identity = |device: DeviceId| Ok((device, keys.identity(device.0)?));
     let own = || plan.devices_of(part).map(DeviceId).collect();
@@ -186,14 +208,21 @@ pub(crate) fn deal(
         if seats.is_empty() || !seated {
             return Ok(Vec::new());
         }
+        let intruder = intruder.filter(|intruder| intruder.group == number);
+        let hostile = intruder.map_or(&[][..], |intruder| intruder.keyring.devices());
+        let members = group.founders.iter().map(|device| &identities[device]).chain(hostile);
         let order = Order {
             group_id: &names.group_id(number).to_bytes(),
             epoch: Epoch(1),
             extensions: Policy::default().to_extensions(),
-            members: &group.founders.iter().map(|d| identities[d].mls()).collect::<Vec<_>>(),
+            members: &members.map(Identity::mls).collect::<Vec<_>>(),
             shape: if group.tree == Tree::Full { Shape::Full } else { Shape::Fresh },
         };
         let deal = Deal::new(&order, &OwnCertificates, &mut keys.stream("deal", number.0))?;
+        if let Some(intruder) = intruder {
+            let leaves = (group.founders.len() as u32..).map(LeafIndex).take(hostile.len());
+            intruder.dealt.get_or_init(|| leaves.map(|leaf| deal.member(leaf)).collect());
+        }
         let seat = |(place, leaf): (usize, LeafIndex)| {
             let take =
                 if roles[place].independent { Deal::member_with_own_tree } else { Deal::member };

@@ -12,19 +12,20 @@ use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use hawser_adversary::{Attacker, Setup};
 use hawser_checker::Record;
 use hawser_protocol::Trust;
 use hawser_workload::{DeviceId, GroupId, Part, PastKind, Plan, Stamp, Time};
 
 use crate::attack::{self, Espionage};
-use crate::cast::{self, Keys};
+use crate::cast::{self, Intruder, Keys};
 use crate::census::Census;
 use crate::cue::{self, Answer, Casting, Cue, Findings, Word};
 use crate::lag::Lag;
 use crate::past::{self, Round};
 use crate::phone::{
-    Clock, Counters, Directory, Errand, Handle, Input, News, Order, Phone, Poison, Pool,
-    Surroundings, Switchboard, exempt,
+    Clock, Counters, Directory, Errand, Handle, Input, News, Order, Phone, Poison, Pool, Siege,
+    Surroundings, Switchboard, drive_attacker, exempt,
 };
 use crate::script::Zero;
 
@@ -121,19 +122,26 @@ impl Crowd {
         let part = Part { index: casting.part.0, count: casting.part.1 };
         let clock = Clock::new(casting.clock_behind);
         let keys = Keys::load(casting)?;
-        let (names, roles) = cast::deal(&plan, part, &keys, !casting.stand_in)?;
+        let sizes = plan.groups().iter().map(|group| group.founders.len());
+        let largest = GroupId(sizes.zip(0..).max().map_or(0, |(_, index)| index));
+        let keyring = casting.assault.map(|_| keys.attacker()).transpose()?;
+        let intruder =
+            keyring.map(|keyring| Intruder { group: largest, keyring, dealt: OnceLock::new() });
+        let (names, roles) = cast::deal(&plan, part, &keys, !casting.stand_in, intruder.as_ref())?;
+        let siege = casting.assault.zip(intruder.as_ref()).map(|(assault, it)| {
+            Siege::new(assault, &plan, (largest, names.group_id(largest)), it.keyring.device_ids())
+        });
         let mut espionage = attack::recruit(&plan, part, &names);
         let watched: Vec<GroupId> =
             plan.faults().iter().filter_map(|fault| Some(fault.mid_commit?.group)).collect();
         let capture = casting.out.join(format!("wire/{}", part.index));
         let switchboards = casting.cores.div_ceil(2);
-        let sizes = plan.groups().iter().map(|group| group.founders.len());
-        let largest = sizes.zip(0..).max().map_or(0, |(_, index)| index);
         let niceness = |by| if plan.devices().len() < YIELDING_FROM { 0 } else { by };
         let around = Arc::new(Surroundings {
             poison: casting.poison.map(|(after, spoil)| {
-                Poison::new(names.group_id(GroupId(largest)), spoil, after, part.index == 0)
+                Poison::new(names.group_id(largest), spoil, after, part.index == 0)
             }),
+            siege: siege.transpose()?,
             directory: Directory::new(&keys.federation)?,
             counters: Counters::new(&plan),
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),
@@ -155,6 +163,10 @@ impl Crowd {
             names,
             clock,
         });
+
+        if let Some(intruder) = intruder.filter(|_| has_remover(&around, part)) {
+            start_attacker(intruder, &keys, around.clone())?;
+        }
 
         let independent_devices = roles.iter().filter(|role| role.independent).count() as u64;
         let mut shares: Vec<_> = (0..switchboards).map(|_| Vec::new()).collect();
@@ -237,6 +249,10 @@ impl Crowd {
             self.begun += u64::from(self.seating.give(device, Input::Enrol));
             self.wait_for_all_but(self.enrolling());
         }
+        let siege = self.around.siege.as_ref().filter(|_| has_remover(&self.around, self.part));
+        while siege.is_some_and(|siege| !siege.ready.load(Relaxed)) {
+            thread::sleep(LOOKAHEAD);
+        }
         self.wait_a_while_for_all_but(0);
         Answer::Done
     }
@@ -282,6 +298,16 @@ impl Crowd {
         self.zero = zero;
         self.around.measured.get_or_init(|| zero.0..zero.instant(self.around.plan.end()));
         self.around.distant.store(self.add_distance, Relaxed);
+        if let Some(siege) =
+            self.around.siege.as_ref().filter(|_| has_remover(&self.around, self.part))
+        {
+            let due = siege.schedule_removal(zero.0, zero.instant(self.around.plan.end()));
+            let (seating, remover) = (self.seating.clone(), siege.remover);
+            thread::spawn(move || {
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                seating.give(remover, Input::RemoveAttacker);
+            });
+        }
         let (plan, part, seating) = (self.around.plan.clone(), self.part, self.seating.clone());
         thread::spawn(move || prompt(&plan, part, zero, &seating));
         Answer::Done
@@ -315,10 +341,27 @@ impl Crowd {
         Findings {
             independent_devices: self.independent_devices,
             lag_p99: self.around.lag.p99(),
+            besieged: self.around.siege.as_ref().and_then(Siege::report),
             secrets: secrets.into_iter().collect(),
             attacks: attack::mount(&spies, &self.around.names, &self.trust),
         }
     }
+}
+
+/// Whether this crowd plays the attacker, which is so if it has the phone that removes it.
+fn has_remover(around: &Surroundings, part: Part) -> bool {
+    around.siege.as_ref().is_some_and(|it| around.plan.devices_of(part).contains(&it.remover.0))
+}
+
+fn start_attacker(intruder: Intruder, keys: &Keys, around: Arc<Surroundings>) -> io::Result<()> {
+    let Intruder { keyring, dealt, .. } = intruder;
+    let dealt = dealt.into_inner().expect("the remover's crowd deals its group");
+    let (trust, relays) = (Trust::from(&keys.federation), keys.federation.relays.clone());
+    let (victims, seed) = (Vec::new(), keys.stream("attack", 0).get_seed());
+    let mut attacker = Attacker::new(Setup { keyring, trust, victims, regions: 1, seed });
+    dealt.into_iter().for_each(|keys| attacker.adopt(keys));
+    let run = move || drive_attacker(attacker, &relays, &around).expect("it has sockets");
+    thread::Builder::new().name("attacker".into()).spawn(run).map(drop)
 }
 
 /// Hands each action to its switchboard shortly before it is due.

@@ -4,11 +4,12 @@ use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use hawser_checker::{Attack, Observations};
+use hawser_checker::{Attack, Besieged, Observations};
 use hawser_workload::GroupId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::assault::Assault;
 use crate::census::Census;
 use crate::script::Script;
 
@@ -33,6 +34,8 @@ pub(crate) struct Casting {
     pub(crate) add_distance: bool,
     /// How long after time 0 a commit is to be poisoned, if one is, and how.
     pub(crate) poison: Option<(Duration, Spoil)>,
+    /// What a hostile member of the largest group does, if it has one.
+    pub(crate) assault: Option<Assault>,
     /// How many of the devices that the plan has offline may be connected at once, if not all.
     pub(crate) shift: Option<usize>,
     /// When the plan must start, whether or not set-up has ended.
@@ -105,6 +108,7 @@ pub(crate) struct Findings {
     pub(crate) independent_devices: u64,
     pub(crate) lag_p99: Duration,
     pub(crate) attacks: Vec<Attack>,
+    pub(crate) besieged: Option<Besieged>,
     pub(crate) secrets: Vec<Vec<u8>>,
 }
 
@@ -114,6 +118,7 @@ impl Findings {
         self.independent_devices += other.independent_devices;
         self.lag_p99 = self.lag_p99.max(other.lag_p99);
         self.attacks.extend(other.attacks);
+        self.besieged = self.besieged.or(other.besieged);
         self.secrets.extend(other.secrets);
     }
 
@@ -124,6 +129,7 @@ impl Findings {
             frame_lag_p99_ms: self.lag_p99.as_secs_f64() * 1e3,
             independent_devices: self.independent_devices,
             attacks: self.attacks.clone(),
+            besieged: self.besieged,
             ..Observations::default()
         }
     }

@@ -4,6 +4,7 @@
 //! crowds of phones (`crowd`, `phone`), takes them through the run (`performance`), and hands what
 //! the phones saw to `hawser-checker`.
 
+mod assault;
 mod attack;
 mod cast;
 mod census;

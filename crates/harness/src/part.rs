@@ -76,6 +76,7 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let zero = Zero(start + Time::ZERO.since(plan.start()));
     let casting = Casting {
         poison: None,
+        assault: None,
         script: options.script.clone(),
         part: (options.part.index, options.part.count),
         federation: options.federation.clone(),

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use hawser_checker::{Observations, Report, Search};
+use hawser_checker::{Besieged, Observations, Report, Search};
 use hawser_workload::{Part, Time};
 
+use crate::assault::Assault;
 use crate::cast::Keys;
 use crate::conductor::Conductor;
 use crate::cores::Cores;
@@ -38,8 +39,11 @@ pub(crate) struct Options {
     /// What to spoil in that commit
     #[arg(long, value_name = "PART", requires = "poison", default_value = "membership-tag")]
     spoil: Spoil,
+    /// Put a hostile member in the largest group, and time its removal near the end
+    #[arg(long, value_name = "KIND", conflicts_with = "poison")]
+    attack: Option<Assault>,
     /// Play the workload's messages through another system, for comparison
-    #[arg(long, conflicts_with_all = ["poison", "relay_toml"])]
+    #[arg(long, conflicts_with_all = ["poison", "attack", "relay_toml"])]
     pub(crate) peer: Option<Peer>,
     /// How many of the peer's streams each region leads
     #[arg(long, value_name = "N", requires = "peer", default_value_t = 24)]
@@ -75,6 +79,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         clock_behind: span,
         add_distance: true,
         poison: options.poison.map(|after| (Duration::from_secs(after), options.spoil)),
+        assault: options.attack,
         shift: None,
         deadline: None,
         stand_in: false,
@@ -110,6 +115,14 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let client_memory = conductor.usage().peak_rss_bytes;
     let phase = Phase::begin("Attacking and searching");
     let findings = conductor.finish()?;
+    if let Some(Besieged { requests, bytes, commits, removal_ms }) = findings.besieged {
+        let removed =
+            removal_ms.map_or("never removed".into(), |ms| format!("removed in {ms:.0} ms"));
+        let megabytes = bytes as f64 / 1e6;
+        eprintln!(
+            "Attacker: {requests} requests, {megabytes:.1} MB, {commits} commits taken; {removed}"
+        );
+    }
     let mut places = stage.disks_and_logs();
     places.push(out.join("wire"));
     let searched = Search::new(plan.mark(), &findings.secrets).run(&places)?;

@@ -51,8 +51,8 @@ impl<'a> Chain<'a> {
     pub(super) fn next_removal(&self, epoch: u64) -> Option<(u64, Time)> {
         let later = self.links.range(epoch.saturating_add(1)..);
         let removes = |link: &Link<'_>| match link.commit {
-            Some((_, commit)) => !commit.removed.is_empty(),
-            None => link.entry.is_some_and(|(_, entry)| entry.removal),
+            Some((_, commit)) if !commit.hostile => !commit.removed.is_empty(),
+            _ => link.entry.is_some_and(|(_, entry)| entry.removal),
         };
         later
             .filter(|(_, link)| removes(link))

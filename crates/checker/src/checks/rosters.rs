@@ -198,8 +198,11 @@ fn healthy_tree_is_cheap(scope: &mut Scope<'_>, chain: &Chain<'_>, until: u64) {
     let levels = size.next_power_of_two().ilog2();
     let full = scope.group.tree == Tree::Full;
     let keeps_full = |(by, commit): &(DeviceId, &Commit)| {
-        let Commit { added, removed, updated, .. } = commit;
-        full && added.is_empty() && removed.is_empty() && updated.iter().all(|device| device == by)
+        let Commit { added, removed, updated, hostile, .. } = commit;
+        full && !hostile
+            && added.is_empty()
+            && removed.is_empty()
+            && updated.iter().all(|device| device == by)
     };
     let links = chain.links.range(..until).skip(1);
     for (_, commit) in links.map_while(|(_, link)| link.commit.filter(keeps_full)) {

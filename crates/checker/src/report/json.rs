@@ -66,6 +66,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "commits": object(commits),
         "faults": faults.collect::<Value>(),
         "over_time": moments.collect::<Value>(),
+        "attacker": observed.besieged,
         "relay": observed.relay,
         "clients": {
             "cpu_s": observed.client_cpu_s,

@@ -177,6 +177,7 @@ impl<'a> Log<'a> {
         let committer = if self.members.contains_key(&asker) { asker } else { other() };
         let encryptions = self.members.len().next_power_of_two().ilog2();
         let commit = Commit {
+            hostile: false,
             epoch,
             commit: digest(("commit", self.group, epoch)),
             added,

@@ -43,6 +43,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         clock_behind: Duration::ZERO,
         add_distance: true,
         poison: None,
+        assault: None,
         shift: None,
         deadline: None,
         stand_in: false,

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_checker::Recorder;
-use hawser_client::{Action, Device, Event, GroupEvent, LinkId, Status};
+use hawser_client::{Action, Device, Event, GroupEvent, LinkId, Status, WishId};
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Message, RelayFrame};
 use hawser_workload::{DeviceId, GroupId};
@@ -39,6 +39,8 @@ pub(crate) struct Phone {
     espionage: Option<Box<Espionage>>,
     /// It will poison any commit that the present input leads to.
     hostile: bool,
+    /// Its wish to remove an attacker, which is no part of the plan.
+    eviction: Option<(hawser_protocol::GroupId, WishId)>,
     online: bool,
     enrolling: bool,
     stocked: bool,
@@ -64,6 +66,7 @@ impl Phone {
             espionage: espionage.map(Box::new),
             seats: Vec::new(),
             hostile: false,
+            eviction: None,
             online: false,
             enrolling: false,
             stocked: false,
@@ -111,10 +114,17 @@ impl Phone {
                     self.receive(link, frame);
                 }
                 Input::Closed(link) => self.device.handle_closed(link, now),
+                Input::RemoveAttacker => self.remove_attacker(),
                 Input::Timeout => self.device.handle_timeout(now),
             }
             self.listen();
         }
+    }
+
+    fn remove_attacker(&mut self) {
+        let siege = self.around.siege.as_ref().expect("only a siege has an attacker");
+        let wish = siege.pursue(&mut self.device, self.around.clock.now_ms());
+        self.eviction = wish.map(|wish| (self.around.names.group_id(siege.group), wish));
     }
 
     fn take_up(&mut self, as_founder: bool) {
@@ -160,6 +170,11 @@ impl Phone {
                     if self.device.group(id).is_some_and(|group| group.keys().is_some()) =>
                 {
                     drop(self.device.confirm(id, doubt.number, self.around.clock.now_ms()));
+                }
+                Event::Group(id, GroupEvent::Ended { wish, .. })
+                    if self.eviction == Some((id, wish)) =>
+                {
+                    self.remove_attacker();
                 }
                 Event::Group(id, event) => {
                     let group = self.around.names.group(id);
@@ -268,7 +283,7 @@ impl Phone {
             census.count_seat(
                 self.around.names.group(view.id()),
                 view.cursor(),
-                view.member_count(),
+                view.member_count() - self.around.siege.as_ref().map_or(0, |it| it.count_in(view)),
             );
         }
     }

@@ -43,6 +43,8 @@ pub(crate) enum Input {
     /// With the instant at which it reached the phone.
     Frame(LinkId, Bytes, Instant),
     Closed(LinkId),
+    /// Have the attacker of the [`Siege`](super::Siege) removed.
+    RemoveAttacker,
     Timeout,
 }
 

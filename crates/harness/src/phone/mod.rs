@@ -1,5 +1,6 @@
 //! Simulated phones: the product's client core, on real connections, watched by the checker.
 
+mod attacker;
 mod handset;
 mod input;
 mod link;
@@ -8,15 +9,18 @@ mod poison;
 mod pool;
 mod seat;
 mod shifts;
+mod siege;
 mod socket;
 mod surroundings;
 mod switchboard;
 
+pub(crate) use attacker::drive_attacker;
 pub(crate) use handset::Phone;
 pub(crate) use input::{Errand, Input};
 pub(crate) use link::Directory;
 pub(crate) use poison::Poison;
 pub(crate) use pool::Pool;
 pub(crate) use shifts::exempt;
+pub(crate) use siege::Siege;
 pub(crate) use surroundings::{Clock, Counters, News, Surroundings};
 pub(crate) use switchboard::{Handle, Order, Switchboard};

@@ -14,6 +14,7 @@ use hawser_client::{
 use hawser_workload::{Change, DeviceId, GroupId, RequestId};
 
 use super::input::Errand;
+use super::siege::Siege;
 use super::surroundings::Surroundings;
 
 /// What a phone has seen, and when.
@@ -240,8 +241,8 @@ impl Seat {
     }
 
     fn received(&self, message: &Received, around: &Surroundings, notes: &mut Notes) {
-        let (sender, epoch) = (around.names.device(message.sender), message.epoch);
-        let content = Content::of(&message.payload);
+        let Some(sender) = around.honest([message.sender]).next() else { return };
+        let (epoch, content) = (message.epoch, Content::of(&message.payload));
         match around.plan.stamp(sender, self.group, &message.payload) {
             Some(stamp) => self.note(notes, Event::Decrypted { sender, stamp, epoch, content }),
             None => self.note_failure(
@@ -261,7 +262,7 @@ impl Seat {
     ) {
         let Entered { epoch, ref via, .. } = *entered;
         let (names, commit) = (&around.names, Digest::of(&entered.commit));
-        let numbers = |ids: &[_]| ids.iter().map(|&id| names.device(id)).collect::<Vec<_>>();
+        let numbers = |ids: &[_]| around.honest(ids.iter().copied()).collect::<Vec<_>>();
         let keys = device.group(self.id).and_then(|view| view.keys());
         let change = match via {
             Via::Commit(change) | Via::Rejoining(change) => Some(change),
@@ -276,14 +277,14 @@ impl Seat {
             }
             // A newcomer whose Welcome was poisoned may first enter by a reseat.
             Via::Commit(change) if self.roster != Roster::default() => {
-                change.removed.iter().for_each(|&id| self.roster.remove(names.device(id)));
-                change.added.iter().for_each(|&id| self.roster.add(names.device(id)));
+                numbers(&change.removed).into_iter().for_each(|it| self.roster.remove(it));
+                numbers(&change.added).into_iter().for_each(|it| self.roster.add(it));
             }
             Via::Commit(_) | Via::Welcome | Via::Rejoining(_) => {
                 let members = keys.iter().flat_map(|keys| keys.public().members());
                 let ids =
                     members.map(|member| hawser_protocol::DeviceId::from_bytes(member.id().0));
-                self.roster = ids.map(|id| names.device(id)).collect();
+                self.roster = around.honest(ids).collect();
             }
         }
         // The device may be past this epoch already, so its key is read only when that changed.
@@ -302,7 +303,12 @@ impl Seat {
         } else if matches!(via, Via::Rejoining(_)) {
             self.note(notes, Event::Gap { from: self.epoch, to: epoch });
         }
-        if let Some(change) = change.filter(|change| change.committer == device.id()) {
+        let siege = around.siege.as_ref();
+        let stands_in = |it: &&Siege| {
+            it.remover == me && change.is_some_and(|change| it.is_hostile(change.committer))
+        };
+        let stands_in = siege.filter(stands_in).inspect(|siege| siege.count_commit()).is_some();
+        if let Some(change) = change.filter(|change| change.committer == device.id() || stands_in) {
             let mut updated = numbers(&change.updated);
             updated.retain(|&member| member != me);
             let commit = Commit {
@@ -314,6 +320,7 @@ impl Seat {
                 encryptions: change.encryptions as u32,
                 bytes: change.bytes as u32,
                 repair: change.repair,
+                hostile: siege.is_some_and(|siege| siege.has_part_in(change)),
             };
             self.note(notes, Event::Committed(Box::new(commit)));
             if !change.reseated.is_empty() {

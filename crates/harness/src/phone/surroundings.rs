@@ -13,6 +13,7 @@ use hawser_workload::{DeviceId, GroupId, Plan, Region};
 use super::link::Directory;
 use super::poison::Poison;
 use super::pool::Pool;
+use super::siege::Siege;
 use crate::cast::Names;
 use crate::lag::Lag;
 
@@ -39,11 +40,21 @@ pub(crate) struct Surroundings {
     /// Takes all that the independent phones send, from inside TLS, for the search of P8.
     pub(crate) capture: Mutex<File>,
     pub(crate) poison: Option<Poison>,
+    pub(crate) siege: Option<Siege>,
     /// Told whenever a phone sends a commit.
     pub(crate) on_commit: Box<dyn Fn(GroupId) + Send + Sync>,
 }
 
 impl Surroundings {
+    /// The plan's numbers for these devices, less those of an attacker.
+    pub(super) fn honest(
+        &self,
+        ids: impl IntoIterator<Item = hawser_protocol::DeviceId>,
+    ) -> impl Iterator<Item = DeviceId> {
+        let is_honest = |id: &_| self.siege.as_ref().is_none_or(|siege| !siege.is_hostile(*id));
+        ids.into_iter().filter(is_honest).map(|id| self.names.device(id))
+    }
+
     pub(super) fn round_trip(&self, device: Region, relay: Region) -> Duration {
         let distant = self.distant.load(Relaxed);
         if distant {

@@ -57,3 +57,14 @@ fn every_kind_of_fault_strikes_and_breaks_no_promise() {
         );
     }
 }
+
+#[test]
+fn a_member_that_keeps_rejoining_breaks_no_promise_and_is_removed() {
+    let mut command = load();
+    command.arg("run").arg(workload("workloads/siege.toml")).args(["--attack", "rejoins"]);
+    let small = ["duration_s=6", "warmup_s=0", "drain_s=30", "cluster.nodes=[1,1,1]"];
+    command.args(["--scale", "60"]).args(small.into_iter().flat_map(|it| ["--set", it]));
+    let run = Outcome::of(&mut command).exited_with(0);
+    assert!(run.figure("/attacker/commits") > 0.0 && run.figure("/attacker/removal_ms") > 0.0);
+    assert!(run.figure("/wait_ms/federation/n") > 0.0);
+}
