@@ -5,11 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_adversary::is_hostile_group;
 use hawser_client::{Device, Event, GroupEvent, Status, Wish};
 use hawser_protocol::GroupId;
 
-use super::diary::{Diary, Order};
+use super::diary::{Command, Diary, Order};
 use crate::coverage::Coverage;
 use crate::violation::{Verdict, broken};
 
@@ -140,21 +139,19 @@ impl Progress {
     }
 }
 
-/// Whether a phone is leaving a group in which no honest member is online to commit that. Nobody can
-/// commit their own removal, so the leave waits for one, and all that was asked after it waits too.
-fn is_stranded(phones: &[Watched], phone: usize, group: GroupId) -> bool {
-    let is_leaving = |(diary, device): (&Diary, &Device)| {
-        let pending = |id| device.group(group).is_some_and(|it| it.wishes().any(|it| it == id));
-        diary
-            .told_in(group)
-            .any(|it| matches!(it.order, Order::Wish(Wish::Leave, _)) && pending(it.id))
+/// Whether a phone is on its way out of a group in which no honest member is online to commit that.
+/// Nobody can commit their own removal, so it waits for one, and so does all that it asked for since.
+pub(crate) fn is_stranded(phones: &[Watched], phone: usize, group: GroupId) -> bool {
+    let is_going = |(diary, device): (&Diary, &Device)| {
+        let Some(view) = device.group(group) else { return false };
+        let is_leave = |it: &&Command| matches!(it.order, Order::Wish(Wish::Leave, _));
+        view.is_departing(device.id())
+            || diary.told_in(group).filter(is_leave).any(|it| view.wishes().any(|id| id == it.id))
     };
     let stays = |it: (&Diary, &Device)| {
-        it.1.group(group).is_some_and(|view| is_seated(view.status())) && !is_leaving(it)
+        it.1.group(group).is_some_and(|view| is_seated(view.status())) && !is_going(it)
     };
-    !is_hostile_group(group)
-        && phones[phone].is_some_and(is_leaving)
-        && !phones.iter().flatten().copied().any(stays)
+    phones[phone].is_some_and(is_going) && !phones.iter().flatten().copied().any(stays)
 }
 
 fn is_seated(status: Status) -> bool {
