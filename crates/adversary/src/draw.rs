@@ -2,7 +2,8 @@
 //!
 //! This is swarm testing (Groce et al., ISSTA 2012): a run has only a few tactics, and most of them
 //! repeat one fixed choice of fields. A group is stopped by one abuse that is kept up, and a fresh
-//! choice for every request would hardly ever keep one up. Sizes cluster at the protocol's limits.
+//! choice for every request would hardly ever keep one up. Most fields keep their honest
+//! value, or some other fault in the request would get it refused first. Sizes cluster at the protocol's limits.
 
 use fastrand::Rng;
 use hawser_protocol::limits::{
@@ -24,9 +25,10 @@ impl Tactic {
     /// nobody founds more than `groups_max`.
     pub fn draw_swarm(seed: u64, stranger: bool, groups_max: usize) -> Vec<Self> {
         let rng = &mut Rng::with_seed(seed);
-        let mut tactics = Vec::from_iter((0..rng.usize(1..=4)).map(|_| Self::draw(rng)));
+        let mut tactics =
+            Vec::from_iter((0..one_of(rng, [1, 1, 1, 2, 2, 3, 4])).map(|_| Self::draw(rng)));
         // Without an answer to its Turns it lets them all lapse, which is only one way to waste them.
-        if chance(rng, 60) {
+        if chance(rng, 40) {
             let action = match chance(rng, 80) {
                 true => Action::Commit(Commit::draw(rng)),
                 false => Action::Ask(Ask::draw(rng)),
@@ -63,7 +65,7 @@ impl Action {
         match rng.u32(..100) {
             0..27 => Self::Ask(Ask::draw(rng)),
             27..45 => Self::Propose {
-                changes: Vec::from_iter((0..rng.usize(1..=2)).map(|_| Change::draw(rng))),
+                changes: Vec::from_iter((0..one_of(rng, [1, 1, 1, 2])).map(|_| Change::draw(rng))),
                 padding: padding(rng, 2 * KEY_PACKAGE_BYTES),
             },
             45..72 => Self::Commit(Commit::draw(rng)),
@@ -160,7 +162,7 @@ impl Whom {
 
 impl Package {
     fn draw(rng: &mut Rng) -> Self {
-        match rng.u32(..12) {
+        match rng.u32(..20) {
             0 | 1 => Self::Expiring(one_of(rng, [-1, 0, 1, 2, 10])),
             2 => Self::SwollenLeaf(size(rng, LEAF_OVERHEAD_BYTES / 2)),
             3 => Self::Padded(size(rng, KEY_PACKAGE_BYTES)),
@@ -217,7 +219,7 @@ fn size(rng: &mut Rng, limit: usize) -> usize {
 
 /// Mostly none.
 fn padding(rng: &mut Rng, limit: usize) -> usize {
-    if chance(rng, 25) { size(rng, limit) } else { 0 }
+    if chance(rng, 15) { size(rng, limit) } else { 0 }
 }
 
 /// At least one, and mostly few.
