@@ -10,7 +10,7 @@ use hawser_protocol::wire::{
     self, Certificate, Message, Need, Record, RelayFrame, Request, Subject, notice::Kind,
     record::Body,
 };
-use hawser_protocol::{DeviceId, GroupId, Trust};
+use hawser_protocol::{DeviceId, GroupId, Identity, Trust};
 use rand_chacha::ChaCha20Rng;
 
 use crate::device::{Connection, Device, Shared};
@@ -398,14 +398,11 @@ impl Attacker {
                     .map(|device| wire::Claim { id: forge.shared.rng.u64(..), device }.into())
                     .collect()
             }
-            Action::Revoke(whom) => {
-                let devices = forge.choose(whom, 1, public).into_iter();
-                devices.map(|target| device.identity.revoke(target).into()).collect()
-            }
+            Action::Amend(amend) => Vec::from_iter(forge.amend(amend, public)),
             Action::Query(kind, count) => {
                 let epoch = public.map_or(0, |it| it.epoch().0);
                 return (0..count)
-                    .map(|_| query(kind, group, epoch, &mut self.shared.rng))
+                    .map(|_| query(kind, &device.identity, group, epoch, &mut self.shared.rng))
                     .collect();
             }
             Action::Replay => Vec::from_iter(self.last_seen.clone()),
@@ -471,12 +468,19 @@ impl Attacker {
     }
 }
 
-fn query(kind: Query, group: GroupId, epoch: u64, rng: &mut fastrand::Rng) -> Vec<u8> {
+fn query(
+    kind: Query,
+    me: &Identity,
+    group: GroupId,
+    epoch: u64,
+    rng: &mut fastrand::Rng,
+) -> Vec<u8> {
     let digest = Bytes::from(vec![rng.u8(..); 32]);
     let request: Request = match kind {
         Query::Follow => wire::Follow { group, next: 0, ..Default::default() }.into(),
         Query::Enter(rejoin) => wire::Enter { group, epoch: rng.u64(..=epoch), rejoin }.into(),
         Query::Lookup => wire::Lookup { id: 1, prefix: rng.bool(), ..<_>::default() }.into(),
+        Query::Register => me.certificate().grant.clone().into(),
         Query::Upload => {
             let (size, slice) = (PART_BYTES as u32, vec![0; SLICE_BYTES].into());
             wire::Upload { group, digest, size, offset: 0, slice }.into()

@@ -7,14 +7,15 @@
 
 use fastrand::Rng;
 use hawser_protocol::limits::{
-    ASK_ADDITIONS, ASK_BYTES, ASK_REMOVALS, COMMIT_BYTES, DEVICE_PROPOSALS, GENERATION_GAP,
-    GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, LEAF_OVERHEAD_BYTES, MESSAGE_BYTES, STOCK_PACKAGES,
+    ASK_ADDITIONS, ASK_BYTES, ASK_REMOVALS, COMMIT_BYTES, DEVICE_PROPOSALS, DISPLAY_NAME_BYTES,
+    GENERATION_GAP, GROUP_INFO_BYTES, KEY_PACKAGE_BYTES, LEAF_OVERHEAD_BYTES, MESSAGE_BYTES,
+    STOCK_PACKAGES,
 };
 use hawser_protocol::wire::Need;
 
 use crate::tactic::{
-    Action, Actors, Ask, Change, Commit, Found, Package, Post, Query, Removal, Spoil, Tactic,
-    Trigger, Whom,
+    Action, Actors, Amend, Ask, Change, Commit, Found, Package, Post, Query, Removal, Spoil,
+    Tactic, Trigger, Whom,
 };
 
 /// The encoded size of one target of a Removal.
@@ -73,10 +74,16 @@ impl Action {
             81..84 => Self::Found(Found::draw(rng)),
             84..88 => Self::Stock(Package::draw(rng), count(rng, STOCK_PACKAGES)),
             88..90 => Self::Claim(Whom::draw(rng), count(rng, 64)),
-            90..92 => Self::Revoke(Whom::draw(rng)),
+            90..92 => {
+                let (revoke, rename) =
+                    (Amend::Revoke(Whom::draw(rng)), size(rng, DISPLAY_NAME_BYTES));
+                let all = [revoke, revoke, Amend::Renew, Amend::Rename(rename), Amend::Close];
+                Self::Amend(one_of(rng, all))
+            }
             92..96 => {
                 let enter = Enter(rng.bool());
-                let query = one_of(rng, [Follow, enter, Lookup, Upload, Fetch, Ping, Unknown]);
+                let query =
+                    one_of(rng, [Follow, enter, Lookup, Register, Upload, Fetch, Ping, Unknown]);
                 Self::Query(query, count(rng, 64))
             }
             96..98 => Self::Replay,
@@ -167,8 +174,7 @@ impl Package {
             2 => Self::SwollenLeaf(size(rng, LEAF_OVERHEAD_BYTES / 2)),
             3 => Self::Padded(size(rng, KEY_PACKAGE_BYTES)),
             4 => Self::WeakKey,
-            5 => Self::Twin,
-            6 => Self::Incapable,
+            5 => Self::Incapable,
             _ => Self::Sound,
         }
     }

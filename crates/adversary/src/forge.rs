@@ -12,13 +12,14 @@ use hawser_mls::{
 };
 use hawser_protocol::limits::ASK_REMOVALS;
 use hawser_protocol::rules::unix_time;
+use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{self, Certificate, CommitBody, Message, Request, Turn, request::Kind};
 use hawser_protocol::{DeviceId, GroupId, Identity, sequence_data};
 
 use crate::device::{PACKAGE_LIFETIME_S, Shared};
 use crate::keyring::{Keyring, policy_of};
 use crate::mutation::delimited;
-use crate::tactic::{Ask, Change, Commit, Found, Package, Post, Removal, Spoil, Whom};
+use crate::tactic::{Amend, Ask, Change, Commit, Found, Package, Post, Removal, Spoil, Whom};
 
 /// A private-use extension type, and a field number, that the product does not know.
 const JUNK_EXTENSION: u16 = 0xF777;
@@ -103,6 +104,16 @@ impl Forge<'_> {
         self.me.removal(group, epoch, targets)
     }
 
+    pub(crate) fn amend(&mut self, amend: Amend, group: Option<&PublicGroup>) -> Option<Request> {
+        let action = match amend {
+            Amend::Revoke(whom) => Action::Revoke(self.choose(whom, 1, group).pop()?),
+            Amend::Renew => Action::Renew(wire::Renew {}),
+            Amend::Rename(bytes) => Action::DisplayName("x".repeat(bytes)),
+            Amend::Close => Action::Close(wire::Close {}),
+        };
+        Some(self.me.amend(action, wire::ListHead::default()).into())
+    }
+
     /// Signed proposals, and the secret of the last Update among them.
     pub(crate) fn proposals(
         &mut self,
@@ -112,9 +123,10 @@ impl Forge<'_> {
     ) -> (Vec<Bytes>, Option<UpdateSecret>) {
         let (data, mut signed, mut secret) = (vec![0; padding], Vec::new(), None);
         for change in changes {
-            if let Change::Update(as_twin) = change {
-                let twin = self.keyring.twin(self.me.device()).filter(|_| *as_twin);
-                let credential = twin.map(|twin| &twin.encoded()[..]);
+            if let Change::Update(as_another) = change {
+                let other =
+                    self.keyring.unenrolled.first().filter(|_| *as_another).map(Identity::mls);
+                let credential = other.as_ref().map(|other| &other.credential[..]);
                 let update = keys.propose_update(credential, &data, &mut self.shared.crypto_rng);
                 signed.push(update.0.into());
                 secret = Some(update.1);
@@ -171,7 +183,6 @@ impl Forge<'_> {
         let Some(owner) = self.keyring.find(device) else {
             return self.shared.victims.get(&device)?.clone();
         };
-        let owner = self.keyring.twin(device).filter(|_| kind == Package::Twin).unwrap_or(owner);
         let (mut identity, now) = (owner.mls(), unix_time(self.shared.now_ms));
         let mut lifetime = Lifetime::starting(UnixTime(now.0 - 3600), PACKAGE_LIFETIME_S);
         match kind {
@@ -181,7 +192,7 @@ impl Forge<'_> {
             Package::SwollenLeaf(types) => identity.extension_types.extend((0xF100..).take(types)),
             Package::Padded(_) => identity.extension_types.push(JUNK_EXTENSION),
             Package::Incapable => identity.extension_types.clear(),
-            Package::Sound | Package::WeakKey | Package::Twin => {}
+            Package::Sound | Package::WeakKey => {}
         }
         let secrets = KeyPackageSecrets::generate(&identity, lifetime, &mut self.shared.crypto_rng);
         let mut package = secrets.key_package().clone();

@@ -1,7 +1,5 @@
 //! The identities that an attacker holds. All that this crate knows about accounts is here.
 
-use std::collections::BTreeMap;
-
 use hawser_mls::SigningKey;
 use hawser_mls::rand_core::CryptoRng;
 use hawser_protocol::wire::{Federation, Invitation, ListHead, Policy, Who};
@@ -15,23 +13,21 @@ const UNENROLLED: usize = 4;
 pub struct Keyring {
     /// The devices that connect.
     pub(crate) devices: Vec<Identity>,
-    /// Sponsored devices that never connect.
+    /// Linked devices that never connect.
     pub(crate) unenrolled: Vec<Identity>,
-    /// For each device, a second certificate made from its invitation.
-    twins: BTreeMap<DeviceId, Identity>,
 }
 
 impl Keyring {
-    /// Takes up a person's invitation, and sponsors more until that person has this many devices.
+    /// Takes up a person's invitation, and links more until that person has this many devices.
     pub fn enrol(&mut self, invitation: &Invitation, devices: usize, rng: &mut impl CryptoRng) {
-        let first = self.take_up(invitation, rng);
+        let first = take_up(invitation, rng);
         self.devices.push(first.clone());
         while self.unenrolled.len() < UNENROLLED {
-            let unenrolled = self.take_up(&sponsor(&first, rng), rng);
+            let unenrolled = take_up(&sponsor(&first, rng), rng);
             self.unenrolled.push(unenrolled);
         }
         for _ in 1..devices {
-            let device = self.take_up(&sponsor(&first, rng), rng);
+            let device = take_up(&sponsor(&first, rng), rng);
             self.devices.push(device);
         }
     }
@@ -49,19 +45,6 @@ impl Keyring {
     pub(crate) fn find(&self, device: DeviceId) -> Option<&Identity> {
         self.devices.iter().chain(&self.unenrolled).find(|it| it.device() == device)
     }
-
-    pub(crate) fn twin(&self, device: DeviceId) -> Option<&Identity> {
-        self.twins.get(&device)
-    }
-
-    fn take_up(&mut self, invitation: &Invitation, rng: &mut impl CryptoRng) -> Identity {
-        let [device, twin] = [(); 2].map(|()| {
-            Identity::enrol_unchecked(invitation, SigningKey::generate(rng))
-                .expect("the invitation is sound")
-        });
-        self.twins.insert(device.device(), twin);
-        device
-    }
 }
 
 /// A policy whose only admin owns this device. If `restricted`, nobody else may do anything.
@@ -72,4 +55,9 @@ pub(crate) fn policy_of(admin: &Identity, restricted: bool) -> Policy {
 
 fn sponsor(by: &Identity, rng: &mut impl CryptoRng) -> Invitation {
     by.sponsor(Federation::default(), u64::MAX, ListHead::default(), rng)
+}
+
+fn take_up(invitation: &Invitation, rng: &mut impl CryptoRng) -> Identity {
+    Identity::enrol_unchecked(invitation, SigningKey::generate(rng))
+        .expect("the invitation is sound")
 }

@@ -22,6 +22,6 @@ pub use foundry::is_hostile_group;
 pub use keyring::Keyring;
 pub use schedule::Rate;
 pub use tactic::{
-    Action, Actors, Ask, Change, Commit, Found, Package, Post, Query, Removal, Spoil, Tactic,
-    Trigger, Whom,
+    Action, Actors, Amend, Ask, Change, Commit, Found, Package, Post, Query, Removal, Spoil,
+    Tactic, Trigger, Whom,
 };

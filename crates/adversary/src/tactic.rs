@@ -79,8 +79,8 @@ pub enum Action {
     Stock(Package, usize),
     /// Claims for the key packages of up to this many devices.
     Claim(Whom, usize),
-    /// A Revocation.
-    Revoke(Whom),
+    /// An Amendment to its account.
+    Amend(Amend),
     /// This many requests that only read, or that belong to files.
     Query(Query, usize),
     /// The last request of any of the attacker's devices, or the last record that it saw, again.
@@ -156,7 +156,7 @@ pub enum Change {
     Add(Whom, usize, Package),
     /// Removes of up to this many devices.
     Remove(Whom, usize),
-    /// An Update, and whether it changes the certificate for another with the same device id.
+    /// An Update, and whether it changes the certificate for that of another of its devices.
     Update(bool),
     /// A resumption PreSharedKey for the current epoch.
     PreSharedKey,
@@ -200,8 +200,6 @@ pub enum Package {
     Padded(usize),
     /// Its init key is a point of low order.
     WeakKey,
-    /// Its certificate is a second one made from the device's invitation.
-    Twin,
     /// Its leaf does not support the policy's extension.
     Incapable,
 }
@@ -244,6 +242,19 @@ pub struct Found {
     pub padding: usize,
 }
 
+/// A change to an account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Amend {
+    /// Revokes one such device.
+    Revoke(Whom),
+    /// Renews the device.
+    Renew,
+    /// Sets a display name of this length.
+    Rename(usize),
+    /// Closes the account, which only the authority may.
+    Close,
+}
+
 /// A request that changes no group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Query {
@@ -253,6 +264,8 @@ pub enum Query {
     Enter(bool),
     /// A Lookup of everyone.
     Lookup,
+    /// Registers its own grant again.
+    Register,
     /// The first slice of a part that is never finished.
     Upload,
     /// A Fetch of a part that does not exist.
