@@ -17,7 +17,7 @@ pub const MESSAGE_BYTES: usize = 128 << 10;
 /// The largest Commit. Its record, which also lists whom it adds and removes, fits in a frame.
 pub const COMMIT_BYTES: usize = 12 << 20;
 
-/// The most authenticated data in a commit that removes nobody.
+/// The most authenticated data in a commit, besides the warrants for its removals.
 pub const COMMIT_DATA_BYTES: usize = 1 << 10;
 
 /// The most warrants, by size, in one Turn or departure. Any one Removal fits, as an Ask is smaller.

@@ -13,6 +13,8 @@ pub(crate) struct Grant {
     pub(crate) invited: bool,
     /// The devices that the commit must remove, in order.
     pub(crate) remove: Vec<DeviceId>,
+    /// The size of the warrants for them.
+    pub(crate) warrant_bytes: usize,
     /// The holder was told to commit those removals and nothing else.
     pub(crate) removals_only: bool,
     /// The holder is suspended or over its rate limit, so anything else is refused.
@@ -33,6 +35,7 @@ impl Grant {
         if self.remove.iter().any(is_in_both) {
             self.remove.retain(is_in_both);
         }
+        self.warrant_bytes = self.warrant_bytes.max(earlier.warrant_bytes);
         if self.foreign_adds.is_empty() {
             self.foreign_adds.clone_from(&earlier.foreign_adds);
         }

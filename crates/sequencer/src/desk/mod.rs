@@ -3,6 +3,8 @@
 mod additions;
 mod attempts;
 mod bench;
+mod bucket;
+mod fan_out;
 mod moves;
 mod pacing;
 mod queue;
@@ -19,10 +21,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_protocol::limits::PERSON_DEVICES;
 use hawser_protocol::rules::Change;
-use hawser_protocol::wire::{Addition, Certificate, Reason, Removal, Turn};
+use hawser_protocol::wire::{Addition, Certificate, Message, Reason, Removal, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId, planted};
 
 use self::additions::Additions;
+pub(crate) use self::fan_out::FanOut;
 pub(crate) use self::moves::{Move, Task};
 use self::pacing::Pacing;
 use self::queue::CROWD;
@@ -61,6 +64,7 @@ pub(crate) struct Desk {
     pub(crate) recovery: Recovery,
     /// Set while the current tree cannot be loaded.
     pub(crate) tree_search: Option<TreeSearch>,
+    pub(crate) fan_out: FanOut,
     pacing: Pacing,
     /// A suspended member that is online, to commit a departure if nobody else does.
     standby: Option<Origin>,
@@ -94,6 +98,7 @@ impl Desk {
             additions: Additions::default(),
             repair,
             tree_search: None,
+            fan_out: FanOut::default(),
             pacing: Pacing::new(now),
             standby: None,
             overtaken: false,
@@ -261,6 +266,7 @@ impl Desk {
         let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
         (grant.remove, grant.removals_only) = (turn.remove.clone(), turn.removals_only);
         (grant.repair, grant.reseat) = (turn.repair, task == Task::Reseat);
+        grant.warrant_bytes = turn.warrants.encoded_len();
         grant.packages = turn.reseat.clone();
         turn.lease_ms = self.turns.lease(member, grant, usual, now.instant).as_millis() as u32;
         turn
@@ -468,6 +474,12 @@ impl Desk {
         if closes || !is_chore || change.added.len() > grant.foreign_adds.len() {
             self.pacing.charge_person(owner, closes, now);
         }
+        // Every member downloads each new leaf, so a person pays for each of their devices that
+        // proposed something, and for each that they add.
+        let proposers = change.served.iter().filter(|device| **device != change.committer);
+        let proposers = proposers.map(|device| Owner::of(state, *device));
+        let own = change.added.iter().map(|it| Owner::of(state, *it)).filter(|it| *it == owner);
+        proposers.chain(own).for_each(|owner| self.pacing.charge_person(owner, false, now));
     }
 }
 

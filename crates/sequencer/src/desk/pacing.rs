@@ -15,9 +15,9 @@
 
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
 use hawser_protocol::{Window, planted};
 
+use super::bucket::{Bucket, Buckets};
 use crate::owner::Owner;
 
 /// The time that the group's bucket guarantees to a sender.
@@ -38,44 +38,25 @@ const STREAM_SPACING: Duration = Duration::from_millis(600);
 /// Removals are a long stream once they are this far ahead of one a second.
 const STREAM_BURST: Duration = Duration::from_secs(8);
 
-/// A token bucket whose tokens are time, kept as the instant at which it will be full again.
-#[derive(Clone, Copy)]
-struct Bucket {
-    full_at: Instant,
-}
-
-impl Bucket {
-    fn charge(&mut self, cost: Duration, most_debt: Duration, now: Instant) {
-        if !planted("unpaced_commits") {
-            self.full_at = (self.full_at.max(now) + cost).min(now + most_debt);
-        }
-    }
-
-    /// When a bucket of this size next has a token, if it has none now.
-    fn empty_until(self, burst: Duration, now: Instant) -> Option<Instant> {
-        (self.full_at > now + burst).then(|| self.full_at - burst)
-    }
-}
-
 /// The group's bucket, and each person's.
 pub(super) struct Pacing {
     group: Bucket,
-    people: HashMap<Owner, Bucket>,
+    people: Buckets,
 }
 
 impl Pacing {
     pub(super) fn new(now: Instant) -> Self {
-        Self { group: Bucket { full_at: now }, people: HashMap::default() }
+        Self { group: Bucket::full(now), people: Buckets::default() }
     }
 
     /// Until when only removals may be committed, if that is so now.
     pub(super) fn paused_until(&self, now: Instant) -> Option<Instant> {
-        self.group.empty_until(GROUP_BURST, now)
+        self.group.empty_until(GROUP_BURST, now).filter(|_| !planted("unpaced_commits"))
     }
 
     /// For how long a person is over the rate limit, if at all.
     pub(super) fn wait(&self, owner: Owner, now: Instant) -> Option<Duration> {
-        Some(self.people.get(&owner)?.empty_until(PERSON_BURST, now)? - now)
+        self.people.wait(owner, PERSON_BURST, now).filter(|_| !planted("unpaced_commits"))
     }
 
     pub(super) fn charge_group(&mut self, closes_window: bool, now: Instant) {
@@ -84,9 +65,8 @@ impl Pacing {
     }
 
     pub(super) fn charge_person(&mut self, owner: Owner, closes_window: bool, now: Instant) {
-        self.people.retain(|_, bucket| now < bucket.full_at);
         let cost = if closes_window { PERSON_CLOSING } else { PERSON_COMMIT };
-        self.people.entry(owner).or_insert(Bucket { full_at: now }).charge(cost, PERSON_DEBT, now);
+        self.people.charge(owner, cost, PERSON_DEBT, now);
     }
 }
 
@@ -100,7 +80,7 @@ pub(super) struct Spacing {
 
 impl Spacing {
     pub(super) fn new(now: Instant) -> Self {
-        Self { until: now, firm: false, stream: Bucket { full_at: now } }
+        Self { until: now, firm: false, stream: Bucket::full(now) }
     }
 
     /// Starts a gap, after a commit whose turn began at `leased_at`.

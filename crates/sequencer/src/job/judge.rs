@@ -57,7 +57,7 @@ pub(super) fn commit(
         return Err(Reason::Invalid.because("the commit is another device's"));
     }
     *proposals = commit.cited().iter().map(|place| proposals[*place].clone()).collect();
-    bounds::check_commit(encoded, proposals, &commit)?;
+    bounds::check_commit(encoded, proposals, &commit, offer.grant.warrant_bytes)?;
     let public = commit.next().clone();
     bounds::check_context(&public)?;
     public.verify_group_info(&rejoinable(group_info)?)?;

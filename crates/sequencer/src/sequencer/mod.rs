@@ -143,6 +143,11 @@ impl Sequencer {
             let denial = Reason::Overloaded.because("this person has stored too much today");
             let retry_after_ms = wait_ms.try_into().unwrap_or(u32::MAX);
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
+        } else if let Some(wait) = self.fan_out_wait(origin.device, about) {
+            let denial =
+                Reason::Overloaded.because("this person is sending too much to this group");
+            let retry_after_ms = wait.as_millis() as u32 + 1;
+            self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
         } else if let Err(denial) = self.dispatch(origin, about, request) {
             self.refuse(origin, about, denial);
         }

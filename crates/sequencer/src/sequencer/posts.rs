@@ -1,15 +1,18 @@
 //! A message's way into the log.
 
+use std::time::Duration;
+
 use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
 use hawser_protocol::wire::{
-    DatedPost, Message, MessageBody, Post, Reason, Record, Who, record::Body,
+    DatedPost, Message, MessageBody, Post, Reason, Record, Subject, Who, record::Body,
 };
-use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, planted};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, planted};
 
 use super::Sequencer;
+use crate::desk::FanOut;
 use crate::entry::{Action, Transition};
 use crate::origin::Origin;
-use crate::owner::Candidate;
+use crate::owner::{Candidate, Owner};
 use crate::state::stranger;
 
 impl Sequencer {
@@ -25,6 +28,16 @@ impl Sequencer {
     /// Whose device this is, if it is enrolled and has not ended.
     pub fn owner(&self, device: DeviceId) -> Result<AccountId, Denial> {
         Ok(self.state.vouched(device)?.account)
+    }
+
+    /// How long a device must wait before it posts, because of what its owner has lately made the
+    /// group's members download.
+    pub(super) fn fan_out_wait(&mut self, device: DeviceId, about: About) -> Option<Duration> {
+        let (now, group) =
+            (self.now.instant, (about.subject == Subject::Post).then_some(about.group)?);
+        let (desk, state) = self.desk_and_state(group).ok()?;
+        let is_limited = FanOut::applies(desk.tip.member_count());
+        is_limited.then(|| desk.fan_out.wait(Owner::of(state, device), now))?
     }
 
     pub(super) fn post_by(&mut self, origin: Origin, dated: DatedPost) -> Result<(), Denial> {
@@ -61,8 +74,15 @@ impl Sequencer {
             }
         }
         let (sequence, epoch) = (header.sequence, header.epoch);
+        let bytes = post.ciphertext.len();
         let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
-        self.append(group, Body::Message(message), None)
+        self.append(group, Body::Message(message), None)?;
+        let (desk, state) = self.desk_and_state(group)?;
+        let members = desk.tip.member_count();
+        if FanOut::applies(members) {
+            desk.fan_out.charge(Owner::of(state, sender), bytes, members, now.instant);
+        }
+        Ok(())
     }
 
     /// Runs a record through the gate at the tip of its group's log, and proposes it if it passes.

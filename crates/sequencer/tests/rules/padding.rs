@@ -102,6 +102,7 @@ fn build(dock: &mut Dock, request: CommitRequest) -> Commit {
 #[test]
 fn a_commit_may_be_only_as_large_as_what_it_does() {
     let mut dock = Dock::open(2);
+    let removal = vec![dock.phones[0].remove(dock.id(1))];
     let newcomer = dock.enrol();
     let (add, padding) = (dock.add(newcomer), vec![0; GROUP_INFO_BYTES]);
     let adding = || CommitRequest { proposals: vec![add.clone()], ..CommitRequest::default() };
@@ -113,6 +114,7 @@ fn a_commit_may_be_only_as_large_as_what_it_does() {
     let proposals = vec![Proposal::GroupContextExtensions(extensions)];
     let requests = [
         CommitRequest { authenticated_data: &padding, ..CommitRequest::default() },
+        CommitRequest { proposals: removal, authenticated_data: &padding, ..<_>::default() },
         CommitRequest { proposals, ..CommitRequest::default() },
         CommitRequest {
             welcome_extensions: Extensions::default().with(0xF0A2, &*padding),
