@@ -486,6 +486,25 @@ tests:
         eval_time: 22m
         exp_samples: []
 
+  - name: a halted group blocks its senders, first under one leader and then under another
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x40 }
+      - { series: 'hawser_halted_groups{job="hawser", instance="a"}', values: 7x40 }
+      - { series: 'hawser_blocked_groups{job="hawser", instance="a"}', values: 0x9 1x2 0x27 }
+      - { series: 'hawser_blocked_groups{job="hawser", instance="b"}', values: 0x12 1x6 0x20 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 14m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserGroupBlocked", severity="ticket"}' }
+      - expr: *firing
+        eval_time: 22m
+        exp_samples: []
+
   - name: an entry is skipped
     interval: 1m
     input_series:

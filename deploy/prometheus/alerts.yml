@@ -146,6 +146,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Devices have proved that acknowledged records are lost, as after a restore from a backup"
+      - alert: HawserGroupBlocked
+        # A group that is halted while nobody is online harms nobody, and is not counted here.
+        expr: sum(hawser_blocked_groups) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Members are waiting to send in a group that is halted"
       - alert: HawserRuleBroken
         expr: increase(hawser_skipped_entries_total[1h]) > 0
         labels: { severity: ticket }

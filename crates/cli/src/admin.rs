@@ -6,6 +6,7 @@ mod certificates;
 mod console;
 mod disks;
 mod forecast;
+mod halts;
 mod inspect;
 mod nodes;
 mod reconcile;
@@ -110,8 +111,19 @@ enum Command {
         #[command(flatten)]
         lifetime: Lifetime,
     },
-    /// Show a group's epoch, and the health of its tree
+    /// Show a group's epoch, the health of its tree, and why it is halted if it is
     Group { group: GroupId },
+    /// List the groups that take no messages: since when, for whose removal, and who fails to commit it
+    Halted,
+    /// Bar a person from changing a group's keys and members. They can still read, send and leave
+    Suspend {
+        group: GroupId,
+        /// Any of the person's devices in that group
+        device: DeviceId,
+        /// How long it lasts. 0s lifts a suspension
+        #[arg(long = "for", value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
+        span: Duration,
+    },
     /// Show a device: whose it is, whether it is revoked, and its groups
     Device { device: DeviceId },
     /// List everyone who has an account
@@ -190,6 +202,10 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
             nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes), mode)
         }
         Command::Group { group } => inspect::group(&console(directory)?, group),
+        Command::Halted => halts::list(&console(directory)?),
+        Command::Suspend { group, device, span } => {
+            halts::suspend(&console(directory)?, group, device, span)
+        }
         Command::Device { device } => accounts(directory)?.device(device),
         Command::People => accounts(directory)?.people(),
         Command::Person { person } => accounts(directory)?.person(&person),

@@ -31,6 +31,8 @@ pub(crate) enum Action {
         /// applying an entry does not depend on a node's Unicode tables.
         skeleton: String,
     },
+    /// An operator sets when these devices' suspensions in a group end.
+    Suspend { group: GroupId, until: Vec<(DeviceId, u64)> },
     /// The leader could not read this checkpoint of a silent group, to write it again.
     RefreshFailed { group: GroupId, checkpoint: u64 },
     Stock {

@@ -41,7 +41,8 @@ pub use layout::{Layout, Route, ShardId};
 pub use origin::{Now, Origin};
 pub use output::{Output, Published, Ticket};
 pub use sequencer::{
-    AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DeviceReport,
-    GroupReport, InvitationReport, Sequencer, TreeReport,
+    AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DepartureReport,
+    DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,
+    NamedDevice, Sequencer, TreeReport,
 };
 pub use state::{Snapshot, Span};

@@ -14,3 +14,11 @@ pub(crate) struct Reseats {
     pub(crate) led: BTreeMap<AccountId, u64>,
     pub(crate) suspended: BTreeMap<DeviceId, u64>,
 }
+
+impl Reseats {
+    /// Sets when each of these devices' suspensions ends, and forgets those that have ended.
+    pub(crate) fn suspend(&mut self, until: &[(DeviceId, u64)], time_ms: u64) {
+        self.suspended.extend(until.iter().copied());
+        self.suspended.retain(|_, until_ms| time_ms < *until_ms);
+    }
+}

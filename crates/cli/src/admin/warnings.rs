@@ -20,7 +20,16 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(answers().filter_map(|(_, status)| other_layout(federation, status)));
     warnings.extend(mixed_nodes_per_leader(answers().map(|(_, status)| status)));
     warnings.extend(expiring_operator(console.operator_expires_s()));
+    warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));
     warnings
+}
+
+fn blocked_groups(count: u64) -> Option<String> {
+    (count > 0).then(|| {
+        format!(
+            "members are waiting to send in halted groups ({count}): run `hawser admin halted`."
+        )
+    })
 }
 
 fn other_address(node: &Member, view: &Status) -> Option<String> {

@@ -8,10 +8,11 @@ mod operator;
 mod status;
 
 pub use hawser_archive::{DiskSpace, Forecast, Obstacle, SpaceLevel};
-use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Amendment, Grant};
+use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{
-    AccountQuery, AccountReport, DeviceReport, GroupReport, InvitationReport, Rollback, TreeReport,
+    AccountQuery, AccountReport, DepartureReport, DeviceReport, FailedTurns, GroupReport,
+    HaltCause, HaltCounts, HaltReport, InvitationReport, NamedDevice, Rollback, TreeReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,18 @@ pub enum Order {
     AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.
     Group(GroupId),
+    /// Answered with a [`HaltReport`] for each of the first halted groups that the node leads.
+    Halted,
+    /// Bars a person from committing in a group. Answered with whether that is saved yet, which it
+    /// can be only on the group's leader, or else with why it cannot be done.
+    Suspend {
+        /// The group in which the person may not commit.
+        group: GroupId,
+        /// Any of the person's devices that is a member.
+        device: DeviceId,
+        /// When the suspension ends. Zero lifts it.
+        until_ms: u64,
+    },
     /// Answered with a list of [`AccountReport`].
     Accounts(AccountQuery),
     /// Registers the authority's invitation.

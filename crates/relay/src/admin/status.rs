@@ -5,7 +5,7 @@ use std::time::Duration;
 use hawser_archive::{
     DiskSpace, Forecast, Health, Inventory, Node, NodeId, Obstacle, Role, SpaceLevel,
 };
-use hawser_sequencer::Rollback;
+use hawser_sequencer::{HaltCounts, Rollback};
 use serde::{Deserialize, Serialize};
 
 use crate::federation::{Member, Uid};
@@ -40,6 +40,9 @@ pub struct Status {
     pub archive: ArchiveStatus,
     /// Devices' connections to this node.
     pub connections: u64,
+    /// The halted groups among those that this node leads.
+    #[serde(default)]
+    pub halts: HaltCounts,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
     /// Its `cluster.nodes_per_leader`, which should be the same on every node.

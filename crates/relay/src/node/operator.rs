@@ -1,8 +1,10 @@
 //! What an operator can ask of a node, besides changes to the [cluster](Node::cluster_mut).
 
 use hawser_protocol::wire::Request;
-use hawser_protocol::{DeviceId, GroupId};
-use hawser_sequencer::{AccountQuery, AccountReport, GroupReport, Rollback};
+use hawser_protocol::{Denial, DeviceId, GroupId};
+use hawser_sequencer::{
+    AccountQuery, AccountReport, GroupReport, HaltCounts, HaltReport, Rollback,
+};
 
 use super::Node;
 use crate::link::{Caller, SessionId};
@@ -17,6 +19,28 @@ impl Node {
         let report = self.sequencer.inspect_group(self.now, group);
         self.drain_sequencer();
         report
+    }
+
+    /// Counts the halted groups that this node leads.
+    pub fn count_halts(&self) -> HaltCounts {
+        self.sequencer.count_halts()
+    }
+
+    /// Describes the first of them.
+    pub fn list_halts(&self) -> Vec<HaltReport> {
+        self.sequencer.list_halts()
+    }
+
+    /// Bars a member's owner from committing in a group, and returns whether that is saved yet.
+    pub fn suspend(
+        &mut self,
+        group: GroupId,
+        device: DeviceId,
+        until_ms: u64,
+    ) -> Result<bool, Denial> {
+        let saved = self.sequencer.suspend(self.now, group, device, until_ms);
+        self.drain_sequencer();
+        saved
     }
 
     /// Describes accounts.

@@ -50,6 +50,10 @@ impl Attempts {
         self.owners.contains(&owner)
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = (DeviceId, &Tried)> {
+        self.devices.iter().map(|(device, tried)| (*device, tried))
+    }
+
     pub(super) fn turns_of(&self, device: DeviceId) -> u32 {
         self.devices.get(&device).map_or(0, |tried| tried.turns)
     }

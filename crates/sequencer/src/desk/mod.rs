@@ -13,6 +13,7 @@ mod removals;
 mod repair;
 mod search;
 mod tree_search;
+mod turned_away;
 mod turns;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use hawser_protocol::wire::{Addition, Certificate, Message, Reason, Removal, Tur
 use hawser_protocol::{Denial, DeviceId, GroupId, planted};
 
 use self::additions::Additions;
+use self::attempts::Tried;
 pub(crate) use self::fan_out::FanOut;
 pub(crate) use self::moves::{Move, Task};
 use self::pacing::Pacing;
@@ -34,6 +36,7 @@ use self::removals::Removals;
 pub(crate) use self::removals::{check_removal, check_targets, split};
 use self::repair::Repair;
 pub(crate) use self::tree_search::TreeSearch;
+use self::turned_away::TurnedAway;
 use self::turns::{Demand, Turns};
 use crate::grant::Grant;
 use crate::origin::{Now, Origin};
@@ -65,6 +68,8 @@ pub(crate) struct Desk {
     /// Set while the current tree cannot be loaded.
     pub(crate) tree_search: Option<TreeSearch>,
     pub(crate) fan_out: FanOut,
+    /// Since the group halted.
+    pub(crate) turned_away: TurnedAway,
     pacing: Pacing,
     /// A suspended member that is online, to commit a departure if nobody else does.
     standby: Option<Origin>,
@@ -99,6 +104,7 @@ impl Desk {
             repair,
             tree_search: None,
             fan_out: FanOut::default(),
+            turned_away: TurnedAway::default(),
             pacing: Pacing::new(now),
             standby: None,
             overtaken: false,
@@ -306,6 +312,18 @@ impl Desk {
         }
     }
 
+    /// The members that have been given this epoch's removals, and have not committed them.
+    pub(crate) fn failed_turns(&self) -> impl Iterator<Item = (DeviceId, &Tried)> {
+        self.turns.attempts().iter()
+    }
+
+    /// An operator sets when the suspensions of these devices of one person end.
+    pub(crate) fn suspend(&mut self, owner: Owner, until: &[(DeviceId, u64)], time_ms: u64) {
+        self.tip.suspend(until, time_ms);
+        self.recovery.suspend(until, time_ms);
+        self.turns.dismiss(|member| member.owner == owner);
+    }
+
     /// The people who may not commit at this time. There are rarely any.
     fn suspended(&self, state: &State, time_ms: u64) -> Vec<Owner> {
         self.recovery.suspended(time_ms).map(|device| Owner::of(state, device)).collect()
@@ -417,6 +435,9 @@ impl Desk {
         let Proposed { tree, change, grant, repair_bytes } = self.proposed.take()?;
         self.removals.prune(&self.tip, state);
         self.standby = None;
+        if !self.tip.is_halted() {
+            self.turned_away = TurnedAway::default();
+        }
         if let Some(change) = &change {
             self.additions.prune(change);
             self.recovery.committed(change, &self.tip, tree.public.member_count(), wall_ms);

@@ -76,6 +76,10 @@ impl Recovery {
         current.map(|(device, _)| *device)
     }
 
+    pub(super) fn suspend(&mut self, until: &[(DeviceId, u64)], time_ms: u64) {
+        self.reseats.suspend(until, time_ms);
+    }
+
     /// Whether enough people have reported an unreadable commit to be believed.
     pub(crate) fn has_quorum(&self, members: usize) -> bool {
         self.reports.len() >= quorum(members)

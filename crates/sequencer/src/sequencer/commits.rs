@@ -142,6 +142,7 @@ impl Sequencer {
         if let Some(tree) = desk.committed(state, now) {
             self.trees.keep(group, tree, now.instant);
         }
+        self.note_halt(group);
         // A revocation may have come while the commit was on its way.
         added.iter().for_each(|device| self.expel(*device));
         self.schedule(group);

@@ -9,6 +9,7 @@ use hawser_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
+use super::halts::{HaltReport, NamedDevice};
 use super::loading::Errand;
 use super::lookups::accounts_from;
 use crate::layout::ShardId;
@@ -25,6 +26,10 @@ pub struct GroupReport {
     pub records: u64,
     /// Removed devices that no member has committed out yet. While there are any, it is halted.
     pub departing: usize,
+    /// Why it is halted, if it is and this node leads it.
+    pub halt: Option<HaltReport>,
+    /// The devices whose owners may not commit, each with the milliseconds that are left.
+    pub suspended: Vec<(NamedDevice, u64)>,
     /// `None` until the tree has been loaded from history.
     pub tree: Option<TreeReport>,
 }
@@ -131,11 +136,16 @@ impl Sequencer {
             depth: tree.public.depth(),
             mean_path_cost: tree.public.mean_path_cost(),
         });
+        let suspended = group.reseats().suspended.into_iter().filter_map(|(device, until_ms)| {
+            Some((self.name_device(device), until_ms.checked_sub(now.wall_ms)?))
+        });
         Some(GroupReport {
             shard: self.state.layout.group_shard(id),
             epoch: group.epoch(),
             records: group.next_record,
             departing: group.departure.devices.len(),
+            halt: self.inspect_halt(id),
+            suspended: suspended.collect(),
             tree,
         })
     }

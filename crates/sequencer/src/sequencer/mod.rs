@@ -4,6 +4,7 @@ mod additions;
 mod commits;
 mod devices;
 mod entries;
+mod halts;
 mod inspection;
 mod loading;
 mod lookups;
@@ -29,6 +30,9 @@ use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
+pub use self::halts::{
+    DepartureReport, FailedTurns, HaltCause, HaltCounts, HaltReport, NamedDevice,
+};
 pub use self::inspection::{
     AccountQuery, AccountReport, DeviceReport, GroupReport, InvitationReport, TreeReport,
 };

@@ -65,6 +65,7 @@ impl Sequencer {
         }
         desk.repair.note_activity(now.instant);
         if desk.tip.is_halted() {
+            desk.turned_away.note(now.instant);
             desk.volunteer(Candidate::new(state, origin), state, now.wall_ms);
             self.schedule(group);
         } else if desk.tip.policy.post() == Who::Admins {

@@ -1,6 +1,6 @@
 //! One unbroken spell as a shard's leader.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use hawser_protocol::{About, GroupId};
@@ -20,6 +20,8 @@ pub(super) struct Reign {
     /// The time of the latest entry, proposed or applied.
     pub(super) time_ms: u64,
     pub(super) desks: HashMap<GroupId, Box<Desk>>,
+    /// The groups that wait for a member to commit a departure.
+    pub(super) halted: BTreeSet<GroupId>,
     /// The first group that has yet to be [reviewed](super::review), if any has.
     pub(super) unreviewed: Option<GroupId>,
     /// How many entries have been proposed and applied since it began.

@@ -42,6 +42,7 @@ impl Sequencer {
         for (group, revoked) in unsettled {
             revoked.into_iter().for_each(|device| self.expel_from(group, device));
             self.schedule(group);
+            self.note_halt(group);
         }
     }
 }

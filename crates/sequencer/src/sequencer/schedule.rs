@@ -155,6 +155,7 @@ impl Sequencer {
             desk.departed = Some(now);
             desk.dismiss_the_going();
         }
+        self.note_halt(group);
     }
 
     /// Moves a group on, if this node leads it and it is not waiting for something.

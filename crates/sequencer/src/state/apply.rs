@@ -71,6 +71,11 @@ impl State {
                     return Ok(Applied::Checkpoint);
                 }
             }
+            Action::Suspend { group, until } => {
+                if let Some(group) = state.groups.get_mut(&group) {
+                    Arc::make_mut(group).suspend(&until, time_ms);
+                }
+            }
             Action::RefreshFailed { group, checkpoint } => {
                 if let Some(group) = state.groups.get_mut(&group) {
                     Arc::make_mut(group).checkpoints.note_failure(checkpoint, time_ms);

@@ -205,6 +205,10 @@ impl Group {
         self.reseats.as_deref().cloned().unwrap_or_default()
     }
 
+    pub(crate) fn suspend(&mut self, until: &[(DeviceId, u64)], time_ms: u64) {
+        self.reseats.get_or_insert_default().suspend(until, time_ms);
+    }
+
     pub(crate) fn check_epoch(&self, epoch: u64) -> Result<(), Denial> {
         if epoch == self.epoch() { Ok(()) } else { Err(wrong_epoch(self.epoch())) }
     }

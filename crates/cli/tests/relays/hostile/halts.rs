@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use hawser_client::{Event, GroupEvent, Outcome, Wish};
 use hawser_mls::{
@@ -12,9 +13,10 @@ use hawser_protocol::wire::{
     Ask, Claim, Create, Invitation, Need, Policy, Propose, Reason, Subject, Who, notice::Kind,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity};
+use serde_json::Value;
 
 use super::quay::{Quay, now_ms};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, eventually};
 use crate::line::{Line, Silence};
 use crate::member::{Member, text};
 use crate::phone::identity;
@@ -84,7 +86,7 @@ fn one_members_proposal_does_not_stop_the_group() {
                 refused |=
                     matches!(&notice, Ok(Kind::Refusal(it)) if it.subject() == Subject::Propose);
                 answered.store(true, Relaxed);
-                thread::sleep(std::time::Duration::from_millis(50));
+                thread::sleep(Duration::from_millis(50));
             }
             refused
         });
@@ -116,8 +118,11 @@ fn survives_padded_removals(devices: usize) {
     let ask = |at: usize| padded(&quay.handsets[at].identity, group, epoch, quay.id(at));
     let asks: Vec<_> = spares.map(|at| (quay.line(at), ask(at))).collect();
     let mut holder = quay.line(3);
-    holder.send(vec![Ask { group, need: Need::Turn.into(), ..Ask::default() }.into()]);
-    while !matches!(holder.wait(), Some(Kind::Turn(_))) {}
+    // Adding so many devices may have put it over its rate limit for a moment.
+    eventually("a turn", || {
+        holder.send(vec![Ask { group, need: Need::Turn.into(), ..Ask::default() }.into()]);
+        matches!(holder.wait(), Some(Kind::Turn(_))).then_some(())
+    });
     let attack = |(mut line, ask): (Line, Ask)| {
         thread::spawn(move || {
             line.send(vec![ask.into()]);
@@ -215,4 +220,79 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
     ben.expect("Night shift", &expected);
     run(&["leave", &group.to_string()]);
     run(&["rotate", "Night shift"]);
+}
+
+/// What `hawser admin` prints as JSON, asked while the handsets keep running.
+fn admin(quay: &mut Quay, args: &[&str]) -> Value {
+    quay.run_for(Duration::from_millis(50));
+    serde_json::from_str(&quay.fleet.admin(&[args, &["--json"]].concat())).unwrap()
+}
+
+/// No member can halt a group, so this stands for a bug: members are shown a warrant that is damaged.
+#[test]
+fn an_operator_sees_why_a_group_is_blocked_and_resumes_it_without_a_key() {
+    let mut quay = strict(4);
+    let (group, leaver) = (quay.group.to_string(), quay.id(3).to_string());
+    assert_eq!(quay.fleet.admin(&["halted"]).trim(), "No group is halted.");
+    for handset in &mut quay.handsets {
+        handset.tamper = Box::new(|mut notice| {
+            if let Kind::Turn(turn) = &mut notice {
+                turn.warrants.removals.iter_mut().for_each(|removal| removal.signature.clear());
+            }
+            vec![notice]
+        });
+    }
+    quay.handsets[3].device.wish(quay.group, Wish::Leave, now_ms()).unwrap();
+    let first_halt = |quay: &mut Quay, key: &str, value: Value| {
+        eventually(key, || {
+            Some(admin(quay, &["halted"])["groups"][0].clone()).filter(|it| it[key] == value)
+        })
+    };
+    assert_eq!(first_halt(&mut quay, "cause", "turns_failed".into())["blocked"], false);
+
+    quay.send(1, "is anyone there?");
+    let halt = first_halt(&mut quay, "blocked", true.into());
+    let departure = &halt["departures"][0];
+    assert_eq!(text(&halt["group"]), group);
+    assert_eq!(
+        [&departure["member"]["device"], &departure["by"]["device"]].map(text),
+        [&leaver; 2]
+    );
+    assert!(halt["failed_turns"][0]["member"]["person"].is_string());
+    let total = |quay: &Quay, name| (0..3).map(|node| quay.fleet.metric(node, name)).sum::<u64>();
+    assert_eq!(["halted_groups", "blocked_groups"].map(|name| total(&quay, name)), [1, 1]);
+    let warnings = quay.fleet.hawser(&["admin", "status"]).stderr;
+    assert!(String::from_utf8(warnings).unwrap().contains("hawser admin halted"));
+    assert!(quay.fleet.admin(&["group", &group]).contains(&format!("{group} is BLOCKED")));
+    assert!(quay.heard(2).is_empty());
+
+    quay.fleet.admin(&["revoke", &leaver]);
+    quay.run_until("the message", |quay| quay.heard(2) == ["is anyone there?"]);
+    quay.agree(0..3);
+    assert!(quay.heard(3).is_empty() && quay.view(0).member(quay.id(3)).is_none());
+    assert_eq!(total(&quay, "halted_groups"), 0);
+}
+
+#[test]
+fn an_operator_suspends_a_person_across_a_change_of_leader_and_lifts_that() {
+    let mut quay = strict(3);
+    let sibling = quay.enrol_with(sponsor(&quay, 2));
+    quay.settle();
+    assert!(matches!(quay.grant(2, Wish::Add(vec![quay.id(sibling)])), Outcome::Done { .. }));
+    let [group, device] = [quay.group.to_string(), quay.id(sibling).to_string()];
+    quay.fleet.admin_refuses(&["suspend", &group, &"0".repeat(32)], "not a member");
+    quay.fleet.admin(&["suspend", &group, &device]);
+    let leader = quay.fleet.leader(0, quay.group);
+    quay.fleet.end(leader, "KILL");
+    quay.fleet.launch(leader);
+    quay.fleet.await_ready(leader);
+
+    assert!(
+        quay.fleet.admin(&["group", &group]).contains(&format!("{device} (\"p2\") may not commit"))
+    );
+    let ask = Ask { group: quay.group, need: Need::Turn.into(), ..Ask::default() };
+    assert_eq!(quay.refusal(2, ask).reason(), Reason::Overloaded);
+    quay.say(2, "I can still talk", 0..2);
+    quay.fleet.admin(&["suspend", &group, &quay.id(2).to_string(), "--for=0s"]);
+    assert!(matches!(quay.grant(2, Wish::Rotate), Outcome::Done { .. }));
 }

@@ -50,6 +50,8 @@ const NODE: &[Metric<Report>] = &[
     ("sequencing_jobs", "The sequencer's unfinished jobs.", |it| it.node.sequencing_jobs),
     ("entries_total", "Log entries applied.", |it| it.node.entries),
     ("skipped_entries_total", "Committed entries that broke a rule.", |it| it.node.skipped_entries),
+    ("halted_groups", "Groups led here that wait for a member to commit a departure.", |it| it.status.halts.halted),
+    ("blocked_groups", "Those of them in which somebody is waiting to send.", |it| it.status.halts.blocked),
     ("rolled_back_shards", "Shards that have provably lost records, until an operator acknowledges it.",
         |it| shards(it, |shard| shard.rollback.is_some())),
     ("lost_cursors_total", "Devices' claims to have read a record that the log lacks, proved or not.",

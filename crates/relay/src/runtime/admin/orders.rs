@@ -51,6 +51,12 @@ pub(super) fn obey(
         Order::Group(id) => {
             Some(Response::json(&shared.visit(move |node| node.inspect_group(id))?))
         }
+        Order::Halted => Some(Response::json(&shared.visit(|node| node.list_halts())?)),
+        Order::Suspend { group, device, until_ms } => {
+            tracing::info!(%group, %device, until_ms, "an operator asked for a suspension");
+            let saved = shared.visit(move |node| node.suspend(group, device, until_ms))?;
+            Some(Response::json(&saved.map_err(|denial| denial.detail)))
+        }
         Order::Accounts(query) => {
             Some(Response::json(&shared.visit(move |node| node.inspect_accounts(&query))?))
         }

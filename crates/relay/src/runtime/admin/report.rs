@@ -8,7 +8,7 @@ use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel};
 use hawser_cluster::{ColdStart, Driver, NodeId};
 use rustls::pki_types::UnixTime;
 
-use crate::admin::{ArchiveStatus, NodeStatus, Rollback, ShardStatus, Status};
+use crate::admin::{ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status};
 use crate::config::Config;
 use crate::federation::Member;
 use crate::node::{self, Node};
@@ -49,6 +49,7 @@ struct Inside {
     disks: Vec<Option<DiskSpace>>,
     /// In order of shard.
     rollbacks: Vec<Option<Rollback>>,
+    halts: HaltCounts,
     node: node::Stats,
     archive: hawser_archive::Stats,
 }
@@ -86,6 +87,7 @@ impl Report {
                 repair_bytes_per_s: u64::from(config.file.archive.repair_mib_per_s) << 20,
             },
             connections: gateways.iter().map(|it| it.gateway.sessions).sum(),
+            halts: inside.halts,
             certificate_expires_s: certificate.expires_s(),
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
             nodes: inside.nodes(),
@@ -128,6 +130,7 @@ impl Inside {
             rollbacks: cluster.shards.iter().map(|it| node.rollback(it.shard.0)).collect(),
             disks: cluster.nodes.iter().map(|it| node.disk_space(it.node.id)).collect(),
             cluster,
+            halts: node.count_halts(),
             node: node.stats(),
             archive: archive.stats(),
         }
