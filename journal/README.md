@@ -92,6 +92,8 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 
 ## Attack and overload
 
+- [No member can stop a group: bound what is handed on, and let a removal stand alone](no-member-can-stop-a-group.md)
+- [Token buckets leave senders time between commits](commits-are-paced.md)
 - [After a poisoned commit, reseat the group instead of resetting it](reseat-after-poison.md)
 - [A device reseats only on evidence that the committer signed](reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](names-are-signed.md)
