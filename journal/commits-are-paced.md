@@ -30,8 +30,6 @@ With commits paced, the worst attack left was 33 devices of one person posting m
 member. So a person's messages are charged by size times members (`desk/fan_out.rs`). Commits are not charged by size: in a
 decayed tree of 8,000 an honest rotation has 650 KB, and would silence its author for minutes. They may hold no padding instead.
 
-PACE_RESULTS
-
 ## What it cost
 
 Two tests made commits faster than a person now may, and wait between them. A client that commits without asking is told

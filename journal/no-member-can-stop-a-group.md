@@ -52,8 +52,6 @@ by the reason for the refusal, means that a hostile committer cannot get anybody
 Validation can have holes, as it had. So it is not what removals rest on: once a turn with removals has failed, every later one in that
 epoch carries nothing else. It goes to a removal's asker first, then to people who have not tried, and leases overlap more and more.
 
-FOLD_RESULTS
-
 ## Operators
 
 A halt with nobody online is normal and can last for days, so an alert on halted groups would be ignored. The alert is on

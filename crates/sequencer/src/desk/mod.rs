@@ -204,6 +204,12 @@ impl Desk {
         Ok(())
     }
 
+    /// A member's revocation or expiry has been logged. That is never delayed, but it closes the
+    /// window, so the owner pays as for any removal of a device of their own.
+    pub(crate) fn note_ended(&mut self, owner: Owner, now: Instant) {
+        self.pacing.charge_person(owner, true, now);
+    }
+
     /// A device that is to be removed does not hold that up with a turn of its own.
     pub(crate) fn dismiss_the_going(&mut self) {
         self.turns.dismiss(|member| self.removals.is_going(member.device(), &self.tip));
@@ -365,31 +371,37 @@ impl Desk {
 
     /// A commit was refused. That costs the `culprits`, whose additions it was given, if there are
     /// any. Otherwise it costs its sender, unless a departure came after the turn began.
+    ///
+    /// Returns what to tell the sender: if it is not at fault, a "not now", so that it gives up no
+    /// change of its own.
     pub(crate) fn refused(
         &mut self,
         origin: Origin,
         grant: &Grant,
-        denial: &Denial,
+        denial: Denial,
         culprits: &[DeviceId],
         state: &State,
         now: Now,
-    ) {
+    ) -> Denial {
         for culprit in culprits {
             self.turns.blame(*culprit, Owner::of(state, *culprit), now.instant);
             self.additions.forget_asker(*culprit);
         }
         let is_news = |device| grant.remove.binary_search(device).is_err();
-        let overtaken = denial.reason == Reason::Halted
-            && grant.invited
-            && !grant.removals_only
-            && self.tip.departure.devices.iter().any(is_news);
+        let overtaken =
+            grant.invited && !grant.removals_only && self.tip.departure.devices.iter().any(is_news);
         let committer = Candidate::new(state, origin);
         if culprits.is_empty() && !overtaken {
-            return self.turns.refused(committer, denial, now.instant);
+            self.turns.refused(committer, &denial, now.instant);
+            return denial;
         }
         self.turns.excused(committer);
         if self.is_removing() {
             self.volunteer(committer, state, now.wall_ms);
+        }
+        match overtaken {
+            true => Reason::Halted.because(format!("a departure came during the turn: {denial}")),
+            false => Reason::Unavailable.because(format!("another member's addition: {denial}")),
         }
     }
 

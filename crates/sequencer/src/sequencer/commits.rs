@@ -65,20 +65,15 @@ impl Sequencer {
         if !self.reign(shard).is_ok_and(|current| current.number == reign) {
             return;
         }
-        let Err(mut denial) = verdict.and_then(|verdict| self.accept(*offer, verdict)) else {
+        let Err(denial) = verdict.and_then(|verdict| self.accept(*offer, verdict)) else {
             return;
         };
         let time_ms = self.log_time_ms(shard);
         let unfit = |add: &&ForeignAdd| self.check_foreign_add(add, time_ms).is_err();
         let culprits: Vec<_> =
             grant.foreign_adds.iter().filter(unfit).map(|it| it.author).collect();
-        if let Ok((desk, state)) = self.desk_and_state(about.group) {
-            desk.refused(origin, &grant, &denial, &culprits, state, now);
-        }
-        if !culprits.is_empty() {
-            // "Not now", so that the committer does not give up any change of its own.
-            denial = Reason::Unavailable.because(format!("another member's addition: {denial}"));
-        }
+        let Ok((desk, state)) = self.desk_and_state(about.group) else { return };
+        let denial = desk.refused(origin, &grant, denial, &culprits, state, now);
         self.refuse(origin, about, denial);
         self.schedule(about.group);
     }
@@ -236,7 +231,8 @@ fn check_authority(
         state.active(*device)?;
     }
     // The leader checked these removals when it took them, and they stand whatever came after.
-    let is_due = |device: &DeviceId| tip.is_departing(*device) || grant.remove.contains(device);
+    let is_due =
+        |device: &DeviceId| tip.is_departing(*device) || grant.remove.binary_search(device).is_ok();
     if change.expired.iter().any(|device| !is_due(device) && !state.has_ended(*device)) {
         return Err(Reason::Forbidden.because("a device that is said to have expired is valid"));
     }

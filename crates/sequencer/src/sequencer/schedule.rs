@@ -13,7 +13,7 @@ use super::loading::Errand;
 use crate::desk::{Move, Task, check_removal, check_targets, split};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
-use crate::owner::Candidate;
+use crate::owner::{Candidate, Owner};
 use crate::trees::Tree;
 
 /// The least time before the end of a group is logged again, and how much more for each byte of it.
@@ -123,10 +123,12 @@ impl Sequencer {
 
     pub(super) fn expel_from(&mut self, group: GroupId, device: DeviceId) {
         let Some(revocation) = self.state.revocation(device) else { return };
+        let (owner, now) = (Owner::of(&self.state, device), self.now.instant);
         let Ok(desk) = self.desk(group) else { return };
         // It is logged even for a device that is departing, in case members doubt that warrant.
         let needless = desk.tip.has_revocation(device) || desk.tip.is_over();
         if desk.tip.seat(device).is_ok() && !needless {
+            desk.note_ended(owner, now);
             self.depart(group, Warrants { removals: vec![], revocations: vec![revocation] });
             self.schedule(group);
         }

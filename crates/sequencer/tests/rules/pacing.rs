@@ -180,3 +180,18 @@ fn a_person_over_the_rate_limit_can_still_have_others_removed_and_nobody_else_wa
     dock.node.wait(Duration::from_secs(2));
     dock.commit(1, vec![]);
 }
+
+#[test]
+fn a_person_who_revokes_device_after_device_cannot_add_more_at_once() {
+    let mut dock = Dock::open(2);
+    dock.node.online = vec![dock.id(0)];
+    for sibling in dock.add_siblings(1..2, 8) {
+        dock.node.request(dock.id(1), dock.phones[1].identity.revoke(dock.id(sibling)));
+        let turn = dock.only_turn();
+        dock.take(turn);
+    }
+    let spare = dock.sponsor(1);
+    let add = dock.add(spare);
+    let commit = dock.build(1, vec![add]);
+    assert_eq!(dock.refusal(1, commit), Some(Reason::Overloaded));
+}

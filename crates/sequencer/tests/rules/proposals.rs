@@ -82,6 +82,26 @@ fn an_addition_that_goes_bad_costs_its_author_and_not_the_committer() {
 }
 
 #[test]
+fn a_proposer_that_revokes_itself_during_the_turn_costs_the_committer_nothing() {
+    let mut dock = Dock::new(5, Who::Admins);
+    dock.ask(1, Need::Turn);
+    dock.only_turn();
+    for phone in [2, 3] {
+        let update = dock.phones[phone].propose_update();
+        assert_eq!(dock.refusal(phone, update), None);
+    }
+    dock.ask_to_remove(4, 4);
+    let (holder, turn) = pass(&mut dock, 1);
+    assert_eq!((holder, turn.proposals.len(), turn.remove.len()), (2, 1, 1));
+    dock.node.request(dock.id(3), dock.phones[3].identity.revoke(dock.id(3)));
+    let commit = dock.phones[2].commit(vec![], &turn, dock.node.host.now.wall_ms);
+    let [Kind::Refusal(refusal), Kind::Turn(turn)] = &dock.send(2, commit)[..] else { panic!() };
+    assert_eq!(refusal.reason(), Reason::Halted);
+    dock.take((2, turn.clone()));
+    assert_eq!(dock.members(), [0, 1, 2]);
+}
+
+#[test]
 fn once_a_turn_has_failed_a_removal_is_committed_without_any_proposal() {
     let mut dock = Dock::new(6, Who::Admins);
     handed_addition(&mut dock);
