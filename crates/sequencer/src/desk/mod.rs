@@ -249,7 +249,6 @@ impl Desk {
                     grant.restricted = self.check_may_commit(member.owner, state, now).is_err();
                     turn.removals_only = grant.restricted
                         || batch.is_partial
-                        || std::env::var("HAWSER_RIVAL").is_ok_and(|it| it == "removals_alone")
                         || (is_retry && !planted("unchecked_proposal"));
                 }
                 (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
