@@ -37,6 +37,7 @@ const STORED: &[&str] = &[
     "Removal",
     "Renew",
     "Revocation",
+    "Sibling",
     "Warrants",
 ];
 

@@ -156,9 +156,20 @@ impl Identity {
 
     /// A request to remove these devices from the seats that they hold in this epoch.
     pub fn removal(&self, group: GroupId, epoch: u64, targets: Vec<DeviceId>) -> Removal {
-        let mut removal = Removal { asker: self.device(), epoch, targets, signature: Bytes::new() };
-        removal.signature = Statement::removal(group, &removal).sign(&self.key);
-        removal
+        self.sign_removal(group, Removal { epoch, targets, ..Removal::default() })
+    }
+
+    /// The same, and also for any other device that their owners have added since that epoch.
+    pub fn removal_of_owners(&self, group: GroupId, epoch: u64, targets: Vec<DeviceId>) -> Removal {
+        self.sign_removal(
+            group,
+            Removal { epoch, targets, whole_accounts: true, ..Removal::default() },
+        )
+    }
+
+    fn sign_removal(&self, group: GroupId, removal: Removal) -> Removal {
+        let removal = Removal { asker: self.device(), ..removal };
+        Removal { signature: Statement::removal(group, &removal).sign(&self.key), ..removal }
     }
 
     /// A request to add a device, which stands while this one's leaf has this encryption key.

@@ -3,7 +3,7 @@
 //! The relay and every member call [`judge_commit`] with the same bytes and the same time. It
 //! depends on nothing else, so they reach the same verdict, and a relay cannot slip one past.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::wire::{LeafNode, LeafSource};
 use hawser_mls::{Member, Proposer, PublicGroup, UnixTime, ValidatedCommit, ValidatedProposal};
@@ -12,7 +12,7 @@ use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::statement::Statement;
 use crate::trust::Trust;
-use crate::wire::{Addition, Certificate, DeviceId, GroupId, Policy, Reason, Warrants};
+use crate::wire::{Addition, Certificate, DeviceId, GroupId, Policy, Reason, Removal, Warrants};
 
 /// What a commit does, in the product's terms. Each list is sorted.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -31,9 +31,9 @@ pub struct Change {
     pub updated: Vec<DeviceId>,
     /// The author, every device whose proposal it cites, and every device that it reseats.
     pub served: Vec<DeviceId>,
-    /// The devices that it may remove only by a Removal, each with the epoch of that request.
+    /// The targets of the Removals that it relies on, each with the epoch of that request.
     pub warranted: Vec<(DeviceId, u64)>,
-    /// The same devices, each with the member that made the request.
+    /// The devices that it may remove only by those, each with the member that made the request.
     pub askers: Vec<(DeviceId, DeviceId)>,
     /// The devices that it may remove only because they have expired, which only the relay knows.
     pub expired: Vec<DeviceId>,
@@ -284,12 +284,12 @@ fn check_warrants(
     for removal in warrants.removals.iter().filter(|removal| removal.epoch <= group.epoch().0) {
         let asker = group.member_by_id(removal.asker.into()).map(Certificate::of);
         let Some(asker) = asker.filter(|asker| removal.is_signed_by(id, asker)) else { continue };
-        for target in &removal.targets {
+        for (device, target) in covered_by(removal, group) {
             let may_remove = |it: &Certificate| policy.may_remove(asker.account(), it.account());
-            if unjustified.get(target).is_some_and(may_remove) {
-                unjustified.remove(target);
-                grounds.warranted.push((*target, removal.epoch));
-                grounds.askers.push((*target, removal.asker));
+            if unjustified.get(&device).is_some_and(may_remove) {
+                unjustified.remove(&device);
+                grounds.warranted.push((target, removal.epoch));
+                grounds.askers.push((device, removal.asker));
             }
         }
     }
@@ -300,6 +300,23 @@ fn check_warrants(
     grounds.expired.sort_unstable();
     grounds.askers.sort_unstable();
     Ok(grounds)
+}
+
+/// Each device that a Removal covers, with the signed target for whose sake it does.
+fn covered_by<'a>(
+    removal: &'a Removal,
+    group: &'a PublicGroup,
+) -> impl Iterator<Item = (DeviceId, DeviceId)> {
+    let account =
+        |device: DeviceId| Some(Certificate::of(group.member_by_id(device.into())?).account());
+    let siblings = if removal.whole_accounts { &removal.siblings[..] } else { &[] };
+    let targets: BTreeSet<_> = removal.targets.iter().filter(|_| !siblings.is_empty()).collect();
+    let siblings = siblings.iter().filter(move |it| {
+        targets.contains(&it.target)
+            && it.device != removal.asker
+            && account(it.device) == account(it.target)
+    });
+    removal.targets.iter().map(|it| (*it, *it)).chain(siblings.map(|it| (it.device, it.target)))
 }
 
 fn proposer(proposer: &Proposer) -> Result<Certificate, Denial> {

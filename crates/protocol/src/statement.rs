@@ -45,7 +45,8 @@ impl Statement {
         let head = Self::new("hawser removal")
             .fixed(&group.to_bytes())
             .fixed(&removal.asker.to_bytes())
-            .number(removal.epoch);
+            .number(removal.epoch)
+            .number(removal.whole_accounts.into());
         removal.targets.iter().fold(head, |statement, target| statement.fixed(&target.to_bytes()))
     }
 

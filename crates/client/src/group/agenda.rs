@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_mls::KeyPackage;
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::DEVICE_PROPOSALS;
-use hawser_protocol::wire::{Need, Policy};
+use hawser_protocol::wire::{Need, Policy, Removal};
 
 use super::claims::Claims;
 use super::wishes::{Aim, Pending, Wishes};
+use crate::context::Scope;
 use crate::wish::WishId;
 
 #[derive(Debug, Default)]
@@ -19,6 +20,8 @@ pub(super) struct Agenda<'a> {
     pub(super) add: BTreeMap<DeviceId, &'a KeyPackage>,
     /// A device that is leaving names itself.
     pub(super) remove: BTreeSet<DeviceId>,
+    /// Those of them whose owners are being removed.
+    pub(super) remove_owners: BTreeSet<DeviceId>,
     pub(super) policy: Option<&'a Policy>,
     /// The wishes behind all this, and those behind the removals alone.
     pub(super) wishes: Vec<WishId>,
@@ -53,7 +56,11 @@ impl<'a> Agenda<'a> {
                 }
                 None => return false,
             },
-            Aim::Remove(targets) => self.remove.extend(&targets.devices),
+            Aim::Remove(targets) => {
+                self.remove.extend(&targets.devices);
+                self.remove_owners
+                    .extend(targets.devices.iter().filter(|_| !targets.accounts.is_empty()));
+            }
             Aim::Leave => self.remove.extend([me]),
             Aim::Rotate => self.rotate = true,
             Aim::Policy(policy) => self.policy = Some(policy),
@@ -63,6 +70,16 @@ impl<'a> Agenda<'a> {
         }
         self.wishes.push(wish.id);
         true
+    }
+
+    /// One request for the people who are to go, and one for the other devices.
+    pub(super) fn sign_removals(&self, epoch: u64, cx: &Scope) -> Vec<Removal> {
+        let (identity, people) = (&cx.device.identity, Vec::from_iter(self.remove_owners.clone()));
+        let devices = Vec::from_iter(self.remove.difference(&self.remove_owners).copied());
+        let people =
+            (!people.is_empty()).then(|| identity.removal_of_owners(cx.group, epoch, people));
+        let devices = (!devices.is_empty()).then(|| identity.removal(cx.group, epoch, devices));
+        people.into_iter().chain(devices).collect()
     }
 
     /// What to ask for, removals apart.

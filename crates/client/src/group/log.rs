@@ -195,9 +195,14 @@ impl Group {
     /// When every member is to be removed, nobody is left to commit that, and the group is over.
     fn take_departure(&mut self, record: &Record, warrants: &Warrants, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
+        let roster = &roster;
         let asked = warrants.removals.iter().flat_map(|removal| {
             let meant = |device: &&DeviceId| !self.senders.has_outlived(**device, removal.epoch);
-            removal.targets.iter().filter(meant)
+            let siblings = removal
+                .siblings
+                .iter()
+                .filter(move |it| meant(&&it.target) && roster.contains(it.target));
+            removal.targets.iter().filter(meant).chain(siblings.map(|it| &it.device))
         });
         let revoked = warrants.revocations.iter().map(|revocation| &revocation.device);
         let going: Vec<_> =

@@ -53,10 +53,8 @@ impl Turns {
         let idle = need == Need::Nothing && agenda.remove.is_empty();
         let asked = self.asked.as_ref().is_some_and(|it| (it.0, &it.1) == (need, &agenda.removals));
         if !(idle || asked) || !additions.is_empty() {
-            let targets: Vec<_> = agenda.remove.iter().copied().collect();
-            let removal =
-                (!targets.is_empty()).then(|| cx.device.identity.removal(cx.group, epoch, targets));
-            let (removals, unreadable) = (Vec::from_iter(removal), agenda.unreadable.unwrap_or(0));
+            let (removals, unreadable) =
+                (agenda.sign_removals(epoch, cx), agenda.unreadable.unwrap_or(0));
             let ask = Ask { group: cx.group, need: need.into(), removals, unreadable, additions };
             cx.device.outlet.request(ask.into());
             self.asked = Some((need, agenda.removals.clone()));

@@ -33,7 +33,7 @@ use self::pacing::Pacing;
 use self::queue::CROWD;
 use self::recovery::Recovery;
 use self::removals::Removals;
-pub(crate) use self::removals::{check_removal, check_targets, split};
+pub(crate) use self::removals::{check_removal, check_targets, find_siblings, split};
 use self::repair::Repair;
 pub(crate) use self::tree_search::TreeSearch;
 use self::turned_away::TurnedAway;

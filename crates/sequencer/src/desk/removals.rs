@@ -5,11 +5,11 @@
 //! them together are in proportion to the group. And one Turn or record carries at most
 //! [`WARRANT_BYTES`], with the rest left to the next.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{SPARE_TARGETS, WARRANT_BYTES};
-use hawser_protocol::wire::{Message, Reason, Removal, Warrants};
+use hawser_protocol::wire::{Message, Reason, Removal, Sibling, Warrants};
 use hawser_protocol::{Denial, DeviceId, planted};
 
 use super::moves::Move;
@@ -20,6 +20,8 @@ use crate::state::{Group, State};
 const GRACE: Duration = Duration::from_millis(1500);
 /// The most that protobuf puts before a warrant in a list.
 const PREFIX_BYTES: usize = 4;
+/// The most siblings in one removal. Its asker sees any others, and asks again.
+const SIBLINGS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Removals {
@@ -88,6 +90,7 @@ impl Removals {
     /// Drops those that a commit has carried out, or left without authority.
     pub(super) fn prune(&mut self, group: &Group, state: &State) {
         self.search = Search::default();
+        self.waiting.iter_mut().for_each(|(removal, _)| find_siblings(removal, group, state));
         self.waiting.retain(|(removal, _)| {
             group.targets(removal).next().is_some() && check_removal(removal, group, state).is_ok()
         });
@@ -159,6 +162,20 @@ pub(crate) fn split(warrants: Warrants) -> Vec<Warrants> {
         with_room(&mut batches, &revocation).revocations.push(revocation);
     }
     batches.into_iter().map(|(batch, _)| batch).collect()
+}
+
+/// Fills in the devices that the owners of a removal's targets have had added since it was signed.
+pub(crate) fn find_siblings(removal: &mut Removal, group: &Group, state: &State) {
+    removal.siblings = Vec::new();
+    let newcomers =
+        if removal.whole_accounts { group.added_after(removal.epoch) } else { [].into() };
+    if newcomers.is_empty() {
+        return;
+    }
+    let owners: BTreeMap<_, _> =
+        group.targets(removal).filter_map(|it| Some((state.person(it)?, it))).collect();
+    let sibling = |device| Some(Sibling { device, target: *owners.get(&state.person(device)?)? });
+    removal.siblings = newcomers.into_iter().filter_map(sibling).take(SIBLINGS).collect();
 }
 
 /// Refuses a removal that names devices which its asker cannot have seen as members.

@@ -10,7 +10,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use super::loading::Errand;
-use crate::desk::{Move, Task, check_removal, check_targets, split};
+use crate::desk::{Move, Task, check_removal, check_targets, find_siblings, split};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::owner::{Candidate, Owner};
@@ -93,10 +93,11 @@ impl Sequencer {
         &mut self,
         id: GroupId,
         asker: DeviceId,
-        removal: Removal,
+        mut removal: Removal,
     ) -> Result<(), Denial> {
         let now = self.now.instant;
         let (desk, state) = self.desk_and_state(id)?;
+        find_siblings(&mut removal, &desk.tip, state);
         // A device that is on its way out removes nobody: of two that name each other, one stays.
         if desk.removals.covers(&removal, &desk.tip) || desk.removals.is_going(asker, &desk.tip) {
             return Ok(());

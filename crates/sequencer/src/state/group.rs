@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use hawser_protocol::wire::{
-    CommitBody, MessageBody, Policy, Reason, Record, Removal, Warrants, record::Body,
+    CommitBody, MessageBody, Policy, Reason, Record, Removal, Sibling, Warrants, record::Body,
 };
 use hawser_protocol::{Denial, DeviceId, Window};
 use serde::{Deserialize, Serialize};
@@ -180,10 +180,14 @@ impl Group {
     /// Forgets the part of the departure that a commit has carried out.
     fn prune_departure(&mut self) {
         let mut departure = std::mem::take(&mut self.departure);
-        departure.devices.retain(|device| self.seat(*device).is_ok());
+        let Warrants { removals, revocations } = &mut departure.warrants;
+        removals.retain(|removal| self.targets(removal).next().is_some());
+        revocations.retain(|it| self.seat(it.device).is_ok());
+        // A sibling whose target has gone without it has no warrant any more.
+        let asked = removals.iter().flat_map(|removal| self.targets(removal));
+        let warranted: BTreeSet<_> = asked.chain(revocations.iter().map(|it| it.device)).collect();
+        departure.devices.retain(|device| warranted.contains(device));
         if !departure.devices.is_empty() {
-            departure.warrants.removals.retain(|removal| self.targets(removal).next().is_some());
-            departure.warrants.revocations.retain(|it| self.seat(it.device).is_ok());
             self.departure = departure;
         }
     }
@@ -230,12 +234,21 @@ impl Group {
         self.departure.devices.binary_search(&device).is_ok()
     }
 
-    /// Those of a removal's targets that still hold the seat that its asker meant.
+    /// Those of a removal's targets that still hold the seat that its asker meant, and their siblings.
     pub(crate) fn targets<'a>(&'a self, removal: &'a Removal) -> impl Iterator<Item = DeviceId> {
         let meant = |device: &DeviceId| {
             self.seats.get(device).is_some_and(|seat| seat.epoch <= removal.epoch)
         };
-        removal.targets.iter().copied().filter(meant)
+        let goes_too =
+            move |it: &&Sibling| meant(&it.target) && self.seats.get(&it.device).is_some();
+        let siblings = removal.siblings.iter().filter(goes_too).map(|it| it.device);
+        removal.targets.iter().copied().filter(meant).chain(siblings)
+    }
+
+    /// The members that were added after this epoch, in order.
+    pub(crate) fn added_after(&self, epoch: u64) -> BTreeSet<DeviceId> {
+        let seats = self.seats.iter().take_while(|_| epoch < self.epoch());
+        seats.filter(|(_, seat)| seat.epoch > epoch).map(|(device, _)| *device).collect()
     }
 
     /// Every member, in no order.

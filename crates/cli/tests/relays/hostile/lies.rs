@@ -197,7 +197,13 @@ fn members_who_are_shown_different_histories_have_different_codes_and_are_told()
 fn the_relay_cannot_declare_that_everyone_has_left() {
     let mut quay = Quay::open(3);
     let targets = (0..3).map(|at| quay.id(at)).collect();
-    let removal = Removal { asker: quay.id(0), epoch: 1, targets, signature: vec![0; 64].into() };
+    let removal = Removal {
+        asker: quay.id(0),
+        epoch: 1,
+        targets,
+        signature: vec![0; 64].into(),
+        ..Removal::default()
+    };
     substitute(
         &mut quay,
         Body::Departure(Warrants { removals: vec![removal], revocations: vec![] }),
