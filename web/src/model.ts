@@ -130,7 +130,7 @@ export interface Stretch {
     file: Enclosure | null;
     progress: Progress;
     /** The kind of earlier change that it waits for. */
-    hold: "addition" | "removal" | null;
+    hold: "addition" | "removal" | "revocation" | null;
     withdrawn: boolean;
   }[];
 }

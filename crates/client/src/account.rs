@@ -174,9 +174,11 @@ impl OwnAccount {
 
     /// Takes some of the list. If that does not fit what the device has, it asks for the whole.
     pub(crate) fn handle_list(&mut self, list: &DeviceList, cx: &mut Context) {
+        let known = self.list.head().length;
         if list.account == self.list.id() && !self.extend(list, cx) {
             self.doubt(cx);
         }
+        cx.revoked.learn_from(&self.list, known, &mut cx.outlet);
         self.review(cx);
     }
 
@@ -232,6 +234,7 @@ impl OwnAccount {
                 |id: &DeviceId| self.list.device(*id).is_some_and(|it| it.ended.is_some());
             self.saved.revocations.extend(list.valid_devices().map(|it| it.id).filter(was_ended));
             self.list = list;
+            cx.revoked.learn_from(&self.list, 0, &mut cx.outlet);
         }
         cx.outlet.touch(Key::Account);
         self.review(cx);
@@ -263,8 +266,7 @@ impl OwnAccount {
             self.answered();
             cx.outlet.touch(Key::Account);
             if result.is_ok() {
-                cx.revoked.insert(device);
-                cx.outlet.touch(Key::Revocations);
+                cx.revoked.learn(device, None, &mut cx.outlet);
                 if self.list.device(device).is_none_or(|it| it.ended.is_none()) {
                     self.doubt(cx);
                 }

@@ -1,6 +1,5 @@
 //! What every part of a device works with: who it is, the time, chance, and the way out.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request};
@@ -11,6 +10,7 @@ use crate::config::Config;
 use crate::event::{Event, GroupEvent, Lie};
 use crate::outlet::Outlet;
 use crate::repeat::Repeat;
+use crate::revocations::Revocations;
 use crate::roster::{Roster, Verdict};
 use crate::store::{Key, Part};
 use crate::uploads::Uploads;
@@ -22,8 +22,7 @@ pub(crate) struct Context {
     pub(crate) config: Config,
     pub(crate) chance: Chance,
     pub(crate) outlet: Outlet,
-    /// The devices that this one has revoked. It does not rely on the relay to remove them.
-    pub(crate) revoked: BTreeSet<DeviceId>,
+    pub(crate) revoked: Revocations,
     pub(crate) now_ms: u64,
     /// How far the relays' clock is ahead of the device's.
     pub(crate) skew_ms: i64,

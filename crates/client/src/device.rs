@@ -23,6 +23,7 @@ use crate::event::{Event, Trouble};
 use crate::group::Group;
 use crate::isolation::Isolation;
 use crate::outlet::Outlet;
+use crate::revocations::Revocations;
 use crate::shelf::Shelf;
 use crate::store::Key;
 use crate::uploads::Uploads;
@@ -63,6 +64,8 @@ pub struct Device {
     isolation: Isolation,
     /// The groups that the current call has changed.
     stirred: Vec<GroupId>,
+    /// The latest revocation that every group has been advanced for.
+    revocations_seen: u64,
     /// The groups that need something from the relay, and those in which the user is waiting.
     unsettled: BTreeSet<GroupId>,
     errands: BTreeSet<GroupId>,
@@ -138,7 +141,7 @@ impl Device {
                 outlet: Outlet::new(config.persistent),
                 config,
                 chance,
-                revoked: BTreeSet::new(),
+                revoked: Revocations::default(),
                 now_ms: 0,
                 skew_ms: 0,
                 connected: false,
@@ -151,6 +154,7 @@ impl Device {
             downloads: Downloads::default(),
             isolation: Isolation::default(),
             stirred: Vec::new(),
+            revocations_seen: 0,
             unsettled: BTreeSet::new(),
             errands: BTreeSet::new(),
             expectant: false,
@@ -313,6 +317,9 @@ impl Device {
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
         self.notice_disconnection();
+        if std::mem::replace(&mut self.revocations_seen, self.cx.revoked.latest()) != self.cx.revoked.latest() {
+            self.stirred.extend(self.groups.keys());
+        }
         self.stirred.sort_unstable();
         self.stirred.dedup();
         while let Some(id) = self.stirred.pop() {

@@ -68,12 +68,16 @@ impl Directory {
 ///
 /// A list is not sound if it lacks a revocation that this device knows of: its revoked device could
 /// have signed anything from there on.
-pub(crate) fn listing(found: &Found, handle: &str, prefix: bool, cx: &Context) -> Listing {
+pub(crate) fn listing(found: &Found, handle: &str, prefix: bool, cx: &mut Context) -> Listing {
     let lists = found.lists.iter().take(if prefix { FOUND_ACCOUNTS } else { 1 });
     let mut accounts =
         Vec::from_iter(lists.filter_map(|list| Account::verify(list, &cx.trust).ok()));
     accounts.retain(|it| it.handle() == handle || (prefix && it.handle().starts_with(handle)));
     accounts.retain(|it| !it.valid_devices().any(|device| cx.revoked.contains(&device.id)));
+    // A search shows many accounts that the user has nothing to do with.
+    if !prefix {
+        accounts.iter().for_each(|list| cx.revoked.learn_from(list, 0, &mut cx.outlet));
+    }
     accounts.sort_by(|one, two| one.handle().cmp(two.handle()));
     let devices = accounts.iter().flat_map(Account::valid_devices);
     let named = accounts.iter().filter(|account| !account.display_name().is_empty());

@@ -21,6 +21,7 @@ mod pause;
 mod planted;
 mod refusals;
 mod reseat;
+mod revoked;
 mod saved;
 mod seat;
 mod senders;
@@ -131,6 +132,9 @@ impl Group {
 
     /// The kind of earlier wish that a queued message is waiting for, if any.
     fn hold(&self, id: MessageId) -> Option<Hold> {
+        if matches!(&self.standing, Standing::Member(member) if !member.revoked.is_empty()) {
+            return self.outbox.letter(id).map(|_| Hold::Revocation);
+        }
         let (wish, hold) = self.wishes.first_hold()?;
         (wish <= self.outbox.letter(id)?.after).then_some(hold)
     }
@@ -224,9 +228,13 @@ impl Group {
             let keyed_epoch = member.roster.epoch() + u64::from(!self.offers.is_empty());
             self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);
             self.claims.advance(&self.wishes, cx);
+            member.revoked.refresh(&member.roster, cx);
+            let may_post = member.roster.policy().may_post(cx.device.identity.account());
+            member.revoked.spread(&self.departing, may_post, &mut self.outbox, cx);
             let waiting = self.outbox.first();
-            if !member.footing.copied && member.revoked(cx).next().is_none() {
-                let held_by = self.wishes.first_hold().map(|(wish, _)| wish);
+            if !member.footing.copied {
+                let for_wish = self.wishes.first_hold().map(|(wish, _)| wish);
+                let held_by = if member.revoked.is_empty() { for_wish } else { Some(0) };
                 member.post(&mut self.outbox, held_by, cx);
             }
             if self.outbox.first() != waiting {
@@ -312,11 +320,14 @@ impl Group {
 
     /// When [`Self::expire`] next has something to do.
     pub(crate) fn deadline(&mut self, now_ms: u64) -> Option<u64> {
-        let rotate_ms = match &self.standing {
-            Standing::Member(member) => member.rotate_ms.filter(|time_ms| *time_ms > now_ms),
+        let member_ms = match &self.standing {
+            Standing::Member(member) => {
+                let times = [member.rotate_ms, member.revoked.deadline()].into_iter().flatten();
+                times.filter(|time_ms| *time_ms > now_ms).min()
+            }
             _ => None,
         };
-        let others = [rotate_ms, self.breaker.deadline()];
+        let others = [member_ms, self.breaker.deadline()];
         self.repeats().map(|repeat| repeat.deadline()).into_iter().chain(others).flatten().min()
     }
 

@@ -34,6 +34,7 @@ mod label;
 pub mod native;
 mod outlet;
 mod repeat;
+mod revocations;
 mod roster;
 mod shared;
 mod shelf;

@@ -52,7 +52,8 @@ pub(crate) enum Key {
     Identity,
     Shelf,
     Package(u64),
-    Revocations,
+    /// What is known of one revoked device.
+    Revocation(DeviceId),
     Group(GroupId, Part),
     /// A sealed part of a queued message's file.
     FilePart(GroupId, MessageId, usize),

@@ -30,13 +30,15 @@ pub enum Wish {
     SetPolicy(Policy),
 }
 
-/// The kind of earlier wish that a message is waiting for.
+/// What a message is waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Hold {
     /// Devices are to be added first, so that they can read the message.
     Addition,
     /// Devices are to be removed first, so that they cannot.
     Removal,
+    /// A member has been revoked, and the group has yet to remove it.
+    Revocation,
 }
 
 impl Hold {
@@ -45,6 +47,7 @@ impl Hold {
         match self {
             Self::Addition => "addition",
             Self::Removal => "removal",
+            Self::Revocation => "revocation",
         }
     }
 }

@@ -22,6 +22,7 @@ const ALARMS: Notice["kind"][] = [
   "alarm",
 ];
 const HOLDS = {
+  revocation: "Waiting for a revoked device to be removed",
   addition: "Waiting until people are added",
   removal: "Waiting until people are removed",
 };

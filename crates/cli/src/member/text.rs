@@ -221,6 +221,7 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
 pub(super) fn hold(hold: Hold) -> &'static str {
     match hold {
         Hold::Addition => "it waits until the people you asked for earlier are added",
+        Hold::Revocation => "it waits until a device that has been revoked is out of the group",
         Hold::Removal => "it waits until the people you asked to remove are gone",
     }
 }

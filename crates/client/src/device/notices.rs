@@ -111,7 +111,6 @@ impl Device {
             },
             Kind::Revoked(revoked) => {
                 self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
-                self.stirred.extend(self.groups.keys());
             }
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
             Kind::Slice(slice) => self.handle_slice(&slice),

@@ -54,7 +54,7 @@ impl Device {
                 Key::Format | Key::Identity => {}
                 Key::Shelf => device.shelf.ledger = decode(value)?,
                 Key::Package(number) => device.shelf.load_package(number, value)?,
-                Key::Revocations => device.cx.revoked = decode(value)?,
+                Key::Revocation(id) => device.cx.revoked.load(id, value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
                 Key::FilePart(group, message, _) => {
@@ -113,7 +113,7 @@ impl Device {
             }
             Key::Shelf => Some(encode(&self.shelf.ledger)),
             Key::Package(number) => self.shelf.save_package(*number),
-            Key::Revocations => Some(encode(&self.cx.revoked)),
+            Key::Revocation(id) => self.cx.revoked.save(*id),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
             &Key::FilePart(group, message, index) => {

@@ -1,7 +1,7 @@
 //! What is inside a message's encryption: one byte that says what it is, then the rest.
 
 use bytes::Bytes;
-use hawser_protocol::wire::{GroupName, Message};
+use hawser_protocol::wire::{Revocation, GroupName, Message};
 use serde::{Deserialize, Serialize};
 
 use super::name;
@@ -9,8 +9,9 @@ use super::name;
 const BLANK: u8 = 0;
 const PAYLOAD: u8 = 1;
 const NAME: u8 = 2;
+const REVOCATION: u8 = 3;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Content {
     /// Fills the number of a message that was refused. Unknown kinds read as this too.
     Blank,
@@ -18,6 +19,8 @@ pub(crate) enum Content {
     Payload(Bytes),
     /// A new name for the group.
     Name(GroupName),
+    /// Evidence that a member has been revoked.
+    Revocation(Box<Revocation>),
 }
 
 impl Content {
@@ -25,6 +28,7 @@ impl Content {
         match self {
             Self::Blank => vec![BLANK],
             Self::Payload(payload) => [&[PAYLOAD], &payload[..]].concat(),
+            Self::Revocation(it) => [&[REVOCATION], &it.encode_to_vec()[..]].concat(),
             Self::Name(name) => [&[NAME], &name.encode_to_vec()[..]].concat(),
         }
     }
@@ -33,6 +37,10 @@ impl Content {
         match bytes::Buf::try_get_u8(&mut plaintext) {
             Ok(PAYLOAD) => Self::Payload(plaintext),
             Ok(NAME) => name::decode(&plaintext).map_or(Self::Blank, Self::Name),
+            Ok(REVOCATION) => {
+                // A copy, so that keeping it does not keep the whole plaintext.
+                Revocation::decode(&plaintext[..]).map_or(Self::Blank, |it| Self::Revocation(it.into()))
+            }
             _ => Self::Blank,
         }
     }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
 use hawser_protocol::rules::judge_warrants;
-use hawser_protocol::wire::{
-    Certificate, CommitBody, MessageBody, Record, Stamp, Warrants, Who, record::Body,
-};
+use hawser_protocol::wire::{Revocation, Certificate, CommitBody, MessageBody, Record, Stamp, Warrants, Who, record::Body};
 use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
@@ -90,6 +88,7 @@ impl Group {
                 }
                 cx.event(GroupEvent::Received(received));
             }
+            Some(Content::Revocation(revocation)) => self.hear_of(&[*revocation], cx),
             Some(Content::Name(name)) if self.may_rename(sender) => {
                 cx.event(GroupEvent::Renamed { by: sender, name: name.text.clone() });
                 self.name = Name::verified(name);
@@ -114,6 +113,9 @@ impl Group {
         self.weigh_commit(verdict, cx);
         if self.rests_on_old_removal(verdict) {
             cx.alarm(record.number, Lie::OldRemoval);
+        }
+        if !change.removed.is_empty() {
+            self.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
         }
         self.senders.note(change, epoch, cx);
         self.wishes.note(change, epoch, cx);
@@ -210,9 +212,16 @@ impl Group {
         if !self.is_warranted(&going, warrants, record.time_ms, cx) {
             return cx.alarm(record.number, Lie::UnwarrantedRemoval);
         }
+        self.hear_of(&warrants.revocations, cx);
         self.departing.extend(going);
         if self.departing.len() == roster.public().member_count() {
             self.unseat(roster.epoch() + 1, None, cx);
+        }
+    }
+
+    fn hear_of(&mut self, revocations: &[Revocation], cx: &mut Scope) {
+        if let Standing::Member(member) = &mut self.standing {
+            revocations.iter().for_each(|it| member.revoked.hear(it, &member.roster, cx));
         }
     }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::newcomers::Memory;
 use super::outbox::{Outbox, REORDERING};
+use super::revoked::RevokedMembers;
 use crate::context::Scope;
 use crate::event::{Entered, Failure, GroupEvent, Via};
 use crate::roster::Roster;
@@ -26,6 +27,7 @@ pub(super) struct Member {
     /// When its leaf key is next to be replaced.
     pub(super) rotate_ms: Option<u64>,
     pub(super) memory: Memory,
+    pub(super) revoked: RevokedMembers,
 }
 
 /// What is saved of a member beside its keys.
@@ -79,7 +81,7 @@ impl Member {
         cx: &mut Scope,
     ) -> Self {
         let memory = Memory::since(roster.epoch());
-        let mut member = Self { keys, roster, footing, rotate_ms: None, memory };
+        let mut member = Self { keys, roster, footing, rotate_ms: None, memory, revoked: RevokedMembers::default() };
         member.rotated(member.footing.rotated_ms, cx);
         member
     }
@@ -115,12 +117,6 @@ impl Member {
                 .map(Into::into)
         };
         outbox.post(self.roster.epoch(), held_by, seal, cx);
-    }
-
-    /// The members that this device has revoked, and so must write nothing for.
-    pub(super) fn revoked<'a>(&'a self, cx: &'a Scope) -> impl Iterator<Item = DeviceId> {
-        let peers = cx.device.revoked.iter().filter_map(|device| self.roster.peer(*device));
-        peers.filter(|peer| peer.account == cx.device.identity.account()).map(|peer| peer.device)
     }
 
     /// Notes that the leaf key was replaced at this time.

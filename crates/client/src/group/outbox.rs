@@ -33,6 +33,9 @@ pub(super) const REORDERING: u32 = 4 * FLIGHT_LETTERS as u32;
 /// A letter remembers this many of its ciphertexts, which is more than a window has epochs.
 const FINGERPRINTS: usize = 2 * (Window::EPOCHS + 1);
 
+/// The id of the one letter that goes ahead of all others. Nobody is told how it ends.
+pub(super) const AHEAD: MessageId = 0;
+
 type Fingerprint = [u8; 16];
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -110,10 +113,7 @@ impl Outbox {
     pub(super) fn push(&mut self, content: Content, after: WishId, cx: &mut Scope) -> MessageId {
         self.counters.last_id += 1;
         let id = self.counters.last_id;
-        let (sealed, fingerprints, refused) = Default::default();
-        let (tag, queued_ms) = (cx.device.chance.number(), cx.device.log_ms());
-        let letter = Letter { id, content, after, tag, queued_ms, sealed, fingerprints, refused };
-        self.letters.push_back(letter);
+        self.letters.push_back(Letter::new(id, content, after, cx));
         if hawser_protocol::planted("reordering") && self.letters[0].sealed.is_none() {
             self.letters.rotate_right(1);
         }
@@ -122,8 +122,21 @@ impl Outbox {
         id
     }
 
+    /// Queues a message of the device's own before all of the user's. Returns whether it could: once
+    /// a letter has been encrypted, its number is not free for another.
+    pub(super) fn push_ahead(&mut self, content: Content, cx: &mut Scope) -> bool {
+        let is_free = |letter: &Letter| letter.id != AHEAD && letter.fingerprints.is_empty();
+        let can = self.letters.iter().take(FLIGHT_LETTERS + 1).all(is_free);
+        if can {
+            self.letters.push_front(Letter::new(AHEAD, content, 0, cx));
+            cx.touch(Part::Letter(AHEAD));
+        }
+        can
+    }
+
     /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`, or
-    /// for its file. `seal` encrypts for `epoch`, given the authenticated data and a plaintext.
+    /// for its file. Wish 0 holds
+    /// every letter of the user's. `seal` encrypts for `epoch`, given the authenticated data and a plaintext.
     pub(super) fn post(
         &mut self,
         epoch: u64,
@@ -136,7 +149,7 @@ impl Outbox {
         let most = FLIGHT_LETTERS - self.restraint;
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(letter) = self.letters.get_mut(self.posted) else { break };
-            if held_by.is_some_and(|wish| wish <= letter.after) {
+            if letter.id != AHEAD && held_by.is_some_and(|wish| wish <= letter.after) {
                 break;
             }
             let until_ms = match cx.device.uploads.clearance(cx.group, letter.id) {
@@ -210,8 +223,7 @@ impl Outbox {
                 (GroupEvent::Saved { id, epoch, record: Some(number), time_ms }, letter.content)
             }
         };
-        cx.touch(Part::Letter(id));
-        cx.event(event);
+        report(id, event, cx);
         self.counters.taken = message.sequence;
         self.posted = self.posted.saturating_sub(1);
         self.restraint = self.restraint.saturating_sub(1);
@@ -229,8 +241,7 @@ impl Outbox {
     /// Ends the first letter, which another copy of the device has very likely sent.
     fn lose_track(&mut self, cx: &mut Scope) {
         if let Some(Letter { id, .. }) = self.letters.pop_front() {
-            cx.touch(Part::Letter(id));
-            cx.event(GroupEvent::Failed { id, failure: Failure::Unknown });
+            report(id, GroupEvent::Failed { id, failure: Failure::Unknown }, cx);
         }
     }
 
@@ -252,11 +263,11 @@ impl Outbox {
             };
             let (id, epoch) =
                 (letter.id, letter.epoch().filter(|_| letter.fingerprints.len() == 1));
-            cx.touch(Part::Letter(id));
-            cx.event(match letter.refused {
+            let event = match letter.refused {
                 Some(denial) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
                 None => GroupEvent::Saved { id, epoch, record: None, time_ms },
-            });
+            };
+            report(id, event, cx);
             self.counters.taken += 1;
         }
         if self.counters.taken > taken {
@@ -308,8 +319,7 @@ impl Outbox {
     pub(super) fn fail_all(&mut self, sent: &Failure, unsent: &Failure, cx: &mut Scope) {
         for Letter { id, fingerprints, .. } in std::mem::take(&mut self.letters) {
             let failure = if fingerprints.is_empty() { unsent } else { sent }.clone();
-            cx.touch(Part::Letter(id));
-            cx.event(GroupEvent::Failed { id, failure });
+            report(id, GroupEvent::Failed { id, failure }, cx);
         }
         self.posted = 0;
         self.repeat.reset();
@@ -328,7 +338,21 @@ impl Outbox {
     }
 }
 
+/// Tells the user how one of their messages ended.
+fn report(id: MessageId, event: GroupEvent, cx: &mut Scope) {
+    cx.touch(Part::Letter(id));
+    if id != AHEAD {
+        cx.event(event);
+    }
+}
+
 impl Letter {
+    fn new(id: MessageId, content: Content, after: WishId, cx: &mut Scope) -> Self {
+        let (sealed, fingerprints, refused) = Default::default();
+        let (tag, queued_ms) = (cx.device.chance.number(), cx.device.log_ms());
+        Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused }
+    }
+
     fn epoch(&self) -> Option<u64> {
         self.sealed.as_ref().map(|(epoch, _)| *epoch)
     }

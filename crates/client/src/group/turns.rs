@@ -99,7 +99,11 @@ impl Group {
         let due = due || (member.footing.copied && self.outbox.first().is_some());
         let additions = self.claims.additions(&self.wishes, &member.roster, &member.keys, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
-        agenda.remove.extend(member.revoked(cx));
+        let is_own = |it: &DeviceId| member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account());
+        agenda.remove.extend(member.revoked.devices().filter(is_own));
+        // A Post would make the same offer, but none is made while a revoked device could read it.
+        let volunteers = self.outbox.first().is_some() && !member.revoked.is_empty();
+        let need = if volunteers && agenda.need() == Need::Nothing { Need::Departure } else { agenda.need() };
         if let Some(turn) = turn {
             let empty = Agenda::default();
             let own = if turn.removals_only { &empty } else { &agenda };
@@ -114,7 +118,7 @@ impl Group {
             match answer {
                 // The commit says all that an Ask would, but for a leave.
                 Ok(()) if agenda.remove.contains(&cx.device.id) => {}
-                Ok(()) => self.turns.asked = Some((agenda.need(), agenda.removals.clone())),
+                Ok(()) => self.turns.asked = Some((need, agenda.removals.clone())),
                 Err(Pass::Idle) => pass(cx),
                 Err(Pass::Unwarranted) => {
                     cx.alarm(self.feed.cursor, Lie::UnwarrantedRemoval);
@@ -143,7 +147,7 @@ impl Group {
                 .request(Propose { group: cx.group, epoch, proposals: Vec::new() }.into());
             self.turns.rewind();
         }
-        self.turns.ask(agenda.need(), &agenda, additions, epoch, cx);
+        self.turns.ask(need, &agenda, additions, epoch, cx);
     }
 
     /// Declines every invitation, as a device that is in doubt must. All that it may do is leave.

@@ -190,7 +190,7 @@ impl<'a> GroupView<'a> {
     pub fn unsent(&self) -> impl Iterator<Item = (MessageId, &'a Bytes)> + use<'a> {
         self.group.outbox.letters.iter().filter_map(|letter| match &letter.content {
             Content::Payload(payload) => Some((letter.id, payload)),
-            Content::Blank | Content::Name(_) => None,
+            Content::Blank | Content::Name(_) | Content::Revocation(_) => None,
         })
     }
 
@@ -200,7 +200,7 @@ impl<'a> GroupView<'a> {
         self.group.means_to_send(id)
     }
 
-    /// The kind of earlier wish that an unsent message is waiting for, if any.
+    /// What an unsent message is waiting for, other than the relay.
     pub fn hold(&self, id: MessageId) -> Option<Hold> {
         self.group.hold(id)
     }

@@ -1,0 +1,88 @@
+//! The revoked devices that this one knows of, from whatever source.
+//!
+//! The device encrypts nothing in a group while one of them is a member, adds none of them, and
+//! believes no device list that shows one as valid. So it does not rely on the relay to act on them.
+
+use std::collections::BTreeMap;
+
+use hawser_protocol::wire::Revocation;
+use hawser_protocol::{Account, DeviceId};
+use serde::{Deserialize, Serialize};
+
+use crate::outlet::Outlet;
+use crate::store::{Key, LoadError, decode, encode};
+
+/// Beyond this many, the one that was learnt first is forgotten.
+const KEPT: usize = 1024;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Known {
+    /// Counts them in the order in which they were learnt.
+    number: u64,
+    /// Absent if this device revoked it, and the relay has confirmed that without proof.
+    evidence: Option<Revocation>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Revocations {
+    known: BTreeMap<DeviceId, Known>,
+    /// The number of the latest. It changes whenever the set grows.
+    latest: u64,
+}
+
+impl Revocations {
+    pub(crate) fn contains(&self, device: &DeviceId) -> bool {
+        self.known.contains_key(device)
+    }
+
+    pub(crate) fn devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.known.keys().copied()
+    }
+
+    /// What would convince another member.
+    pub(crate) fn evidence(&self, device: DeviceId) -> Option<&Revocation> {
+        self.known.get(&device)?.evidence.as_ref()
+    }
+
+    pub(crate) fn latest(&self) -> u64 {
+        self.latest
+    }
+
+    /// Notes a revocation. Its evidence, if any, must have been checked.
+    pub(crate) fn learn(&mut self, device: DeviceId, evidence: Option<Revocation>, outlet: &mut Outlet) {
+        if self.known.get(&device).is_some_and(|it| it.evidence.is_some() || evidence.is_none()) {
+            return;
+        }
+        self.latest += 1;
+        self.known.insert(device, Known { number: self.latest, evidence });
+        outlet.touch(Key::Revocation(device));
+        if self.known.len() > KEPT
+            && let Some((&oldest, _)) = self.known.iter().min_by_key(|(_, it)| it.number)
+        {
+            self.known.remove(&oldest);
+            outlet.touch(Key::Revocation(oldest));
+        }
+    }
+
+    /// Notes the revocations in a device list that has been checked, from this position on. An expiry
+    /// is only the relay's word, so it is left to the relay.
+    pub(crate) fn learn_from(&mut self, list: &Account, from: u64, outlet: &mut Outlet) {
+        let ended = list.devices().iter().filter(|it| it.ended.is_some_and(|(_, at)| at >= from));
+        for revocation in ended.filter_map(|device| list.revocation(device.id)) {
+            if revocation.amendment.is_some() {
+                self.learn(revocation.device, Some(revocation), outlet);
+            }
+        }
+    }
+
+    pub(crate) fn save(&self, device: DeviceId) -> Option<Vec<u8>> {
+        self.known.get(&device).map(encode)
+    }
+
+    pub(crate) fn load(&mut self, device: DeviceId, bytes: &[u8]) -> Result<(), LoadError> {
+        let known: Known = decode(bytes)?;
+        self.latest = self.latest.max(known.number);
+        self.known.insert(device, known);
+        Ok(())
+    }
+}
