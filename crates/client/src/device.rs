@@ -317,7 +317,9 @@ impl Device {
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
         self.notice_disconnection();
-        if std::mem::replace(&mut self.revocations_seen, self.cx.revoked.latest()) != self.cx.revoked.latest() {
+        if std::mem::replace(&mut self.revocations_seen, self.cx.revoked.latest())
+            != self.cx.revoked.latest()
+        {
             self.stirred.extend(self.groups.keys());
         }
         self.stirred.sort_unstable();

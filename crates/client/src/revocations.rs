@@ -49,7 +49,12 @@ impl Revocations {
     }
 
     /// Notes a revocation. Its evidence, if any, must have been checked.
-    pub(crate) fn learn(&mut self, device: DeviceId, evidence: Option<Revocation>, outlet: &mut Outlet) {
+    pub(crate) fn learn(
+        &mut self,
+        device: DeviceId,
+        evidence: Option<Revocation>,
+        outlet: &mut Outlet,
+    ) {
         if self.known.get(&device).is_some_and(|it| it.evidence.is_some() || evidence.is_none()) {
             return;
         }

@@ -28,6 +28,8 @@ pub(crate) struct Verdict {
     pub(crate) name: [u8; 32],
     pub(crate) change: Arc<Change>,
     pub(crate) closes_window: bool,
+    /// The devices that it removes only because the relay says that they have expired.
+    pub(crate) expired: Vec<DeviceId>,
 }
 
 impl Roster {
@@ -78,6 +80,7 @@ impl Roster {
             mut updated,
             policy,
             closes_window,
+            expired,
             ..
         } = change;
         updated.extend(commit.has_path().then_some(committer));
@@ -98,7 +101,7 @@ impl Roster {
             bytes: body.commit.len() + body.proposals.iter().map(|p| p.len()).sum::<usize>(),
             repair: body.repair,
         });
-        Ok(Verdict { name: next.public.state_hash(), commit, next, change, closes_window })
+        Ok(Verdict { name: next.public.state_hash(), commit, next, change, closes_window, expired })
     }
 
     pub(crate) fn public(&self) -> &PublicGroup {

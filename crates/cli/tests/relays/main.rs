@@ -1,6 +1,7 @@
 //! Clusters of real `hawser relay` processes, used through the command line and spoken to by the
 //! letter of `docs/protocol.md`.
 
+mod accounts;
 mod admin;
 mod bad_input;
 mod commands;

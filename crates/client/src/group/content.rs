@@ -1,7 +1,7 @@
 //! What is inside a message's encryption: one byte that says what it is, then the rest.
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Revocation, GroupName, Message};
+use hawser_protocol::wire::{GroupName, Message, Revocation};
 use serde::{Deserialize, Serialize};
 
 use super::name;
@@ -39,7 +39,8 @@ impl Content {
             Ok(NAME) => name::decode(&plaintext).map_or(Self::Blank, Self::Name),
             Ok(REVOCATION) => {
                 // A copy, so that keeping it does not keep the whole plaintext.
-                Revocation::decode(&plaintext[..]).map_or(Self::Blank, |it| Self::Revocation(it.into()))
+                Revocation::decode(&plaintext[..])
+                    .map_or(Self::Blank, |it| Self::Revocation(it.into()))
             }
             _ => Self::Blank,
         }

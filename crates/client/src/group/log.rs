@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
 use hawser_protocol::rules::judge_warrants;
-use hawser_protocol::wire::{Revocation, Certificate, CommitBody, MessageBody, Record, Stamp, Warrants, Who, record::Body};
+use hawser_protocol::wire::{
+    Certificate, CommitBody, MessageBody, Record, Revocation, Stamp, Warrants, Who, record::Body,
+};
 use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
@@ -119,6 +121,10 @@ impl Group {
         }
         self.senders.note(change, epoch, cx);
         self.wishes.note(change, epoch, cx);
+        // A relay serves no device that has expired, so this one has not.
+        if verdict.expired.binary_search(&me).is_ok() {
+            cx.alarm(record.number, Lie::UnwarrantedRemoval);
+        }
         if change.removed.binary_search(&me).is_ok() {
             return self.unseat(epoch, Some(change.committer), cx);
         }

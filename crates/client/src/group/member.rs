@@ -3,7 +3,7 @@
 use hawser_mls::{Limits, Padding};
 use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::wire::{Create, Reason};
-use hawser_protocol::{DeviceId, GroupId, Window};
+use hawser_protocol::{GroupId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::newcomers::Memory;
@@ -81,7 +81,14 @@ impl Member {
         cx: &mut Scope,
     ) -> Self {
         let memory = Memory::since(roster.epoch());
-        let mut member = Self { keys, roster, footing, rotate_ms: None, memory, revoked: RevokedMembers::default() };
+        let mut member = Self {
+            keys,
+            roster,
+            footing,
+            rotate_ms: None,
+            memory,
+            revoked: RevokedMembers::default(),
+        };
         member.rotated(member.footing.rotated_ms, cx);
         member
     }

@@ -64,8 +64,11 @@ impl RevokedMembers {
     /// Learns of a member's revocation from the log. Everyone else has read it there too.
     pub(super) fn hear(&mut self, revocation: &Revocation, roster: &Roster, cx: &mut Scope) {
         let (id, device) = (revocation.device, &mut *cx.device);
-        let Some(member) = roster.member(id).filter(|_| revocation.amendment.is_some()) else { return };
-        let is_sound = || device.trust.verify_revocation(revocation, &Certificate::of(member), 0).is_ok();
+        let Some(member) = roster.member(id).filter(|_| revocation.amendment.is_some()) else {
+            return;
+        };
+        let is_sound =
+            || device.trust.verify_revocation(revocation, &Certificate::of(member), 0).is_ok();
         if id != device.id && (device.revoked.evidence(id) == Some(revocation) || is_sound()) {
             device.revoked.learn(id, Some(revocation.clone()), &mut device.outlet);
             self.members.insert(id, None);
@@ -73,9 +76,17 @@ impl RevokedMembers {
     }
 
     /// Tells the group, and the relay again, of each revocation that is overdue.
-    pub(super) fn spread(&mut self, departing: &BTreeSet<DeviceId>, may_post: bool, outbox: &mut Outbox, cx: &mut Scope) {
+    pub(super) fn spread(
+        &mut self,
+        departing: &BTreeSet<DeviceId>,
+        may_post: bool,
+        outbox: &mut Outbox,
+        cx: &mut Scope,
+    ) {
         let now_ms = cx.device.now_ms;
-        for (id, due_ms) in self.members.iter_mut().filter(|(_, it)| it.is_some_and(|ms| ms <= now_ms)) {
+        for (id, due_ms) in
+            self.members.iter_mut().filter(|(_, it)| it.is_some_and(|ms| ms <= now_ms))
+        {
             *due_ms = None;
             let Some(revocation) = cx.device.revoked.evidence(*id).cloned() else { continue };
             // A relay that was restored from a backup has really forgotten it.

@@ -99,11 +99,17 @@ impl Group {
         let due = due || (member.footing.copied && self.outbox.first().is_some());
         let additions = self.claims.additions(&self.wishes, &member.roster, &member.keys, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
-        let is_own = |it: &DeviceId| member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account());
+        let is_own = |it: &DeviceId| {
+            member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
+        };
         agenda.remove.extend(member.revoked.devices().filter(is_own));
         // A Post would make the same offer, but none is made while a revoked device could read it.
         let volunteers = self.outbox.first().is_some() && !member.revoked.is_empty();
-        let need = if volunteers && agenda.need() == Need::Nothing { Need::Departure } else { agenda.need() };
+        let need = if volunteers && agenda.need() == Need::Nothing {
+            Need::Departure
+        } else {
+            agenda.need()
+        };
         if let Some(turn) = turn {
             let empty = Agenda::default();
             let own = if turn.removals_only { &empty } else { &agenda };

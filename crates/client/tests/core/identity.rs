@@ -5,7 +5,7 @@ use hawser_protocol::wire::{Policy, Reason, Who};
 
 use crate::world::{DAY_MS, World, account};
 
-fn rejection(world: &World, phone: usize) -> Option<Reason> {
+pub(crate) fn rejection(world: &World, phone: usize) -> Option<Reason> {
     world.phones[phone].shown.iter().find_map(|(_, event)| match event {
         Event::Rejected(denial) => Some(denial.reason),
         _ => None,

@@ -14,7 +14,7 @@ fn reason(outcome: &Outcome) -> Option<Reason> {
     if let Outcome::Refused(denial) = outcome { Some(denial.reason) } else { None }
 }
 
-fn strict() -> Policy {
+pub(crate) fn strict() -> Policy {
     let admins = Who::Admins.into();
     Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::default() }
 }

@@ -59,7 +59,8 @@ impl Sequencer {
         if desk.tip.is_over() {
             return self.restate_end(group);
         }
-        let (need, volunteers) = if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
+        let (need, volunteers) =
+            if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
         // A person who may not commit can still have others removed.
         let wants_more = need != Need::Nothing || !ask.additions.is_empty();
         let mut outcome =
@@ -67,7 +68,9 @@ impl Sequencer {
         let need = if outcome.is_ok() { need } else { Need::Nothing };
         desk.turns.ask(member, need, now);
         match (ask.removals.is_empty(), need) {
-            (true, _) if volunteers && desk.tip.is_halted() => desk.volunteer(member, state, time.wall_ms),
+            (true, _) if volunteers && desk.tip.is_halted() => {
+                desk.volunteer(member, state, time.wall_ms)
+            }
             (true, _) if volunteers => {}
             (true, Need::Nothing) if !wants_more => desk.turns.pass(member, now),
             (true, _) | (false, Need::Rejoin) => {}

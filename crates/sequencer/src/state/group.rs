@@ -240,7 +240,7 @@ impl Group {
             self.seats.get(device).is_some_and(|seat| seat.epoch <= removal.epoch)
         };
         let goes_too =
-            move |it: &&Sibling| meant(&it.target) && self.seats.get(&it.device).is_some();
+            move |it: &&Sibling| meant(&it.target) && self.seats.contains_key(&it.device);
         let siblings = removal.siblings.iter().filter(goes_too).map(|it| it.device);
         removal.targets.iter().copied().filter(meant).chain(siblings)
     }

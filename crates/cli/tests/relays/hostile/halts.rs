@@ -22,7 +22,7 @@ use crate::member::{Member, text};
 use crate::phone::identity;
 
 /// Only p0 may add or remove other people.
-fn strict(members: usize) -> Quay {
+pub(super) fn strict(members: usize) -> Quay {
     let mut quay = Quay::open(members);
     let admins = Who::Admins.into();
     let policy = Policy {

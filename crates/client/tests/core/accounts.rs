@@ -1,0 +1,314 @@
+//! A person is one account, whose devices come and go.
+
+use hawser_client::{Announcement, Event, GroupEvent, Hold, Outcome, Status, Wish};
+use hawser_protocol::wire::amendment::Action;
+use hawser_protocol::wire::{
+    DeviceList, ListEntry, Message, Post, Reason, Request, Revocation, Revoked,
+    list_entry::Event as ListEvent, notice, record::Body, request,
+};
+use hawser_protocol::{Ending, GroupId};
+
+use crate::identity::rejection;
+use crate::wishes::strict;
+use crate::world::{DAY_MS, World};
+
+fn revoke(world: &mut World, by: usize, target: usize) {
+    let device = world.id(target);
+    world.phones[by].device.revoke(device, world.now_ms);
+}
+
+#[test]
+fn removing_a_person_removes_the_device_that_they_are_adding() {
+    let mut escapes = Vec::new();
+    for lead_ms in (0..300).step_by(10) {
+        let mut world = World::new(1);
+        let group = world.form_group(4, strict());
+        let second = world.enrol_sibling(3);
+        world.run(10_000);
+        world.wish(3, group, Wish::Add(vec![world.id(second)]));
+        world.run(lead_ms);
+        let outcome = world.grant(0, group, Wish::RemovePeople(vec!["p3".into()]));
+        assert!(matches!(outcome, Outcome::Done { .. }));
+        world.send(0, group, "The new gate code is 7291");
+        world.settle();
+        assert_eq!(world.phones[1].heard(group).len(), 1);
+        if !world.phones[second].heard(group).is_empty() {
+            escapes.push(lead_ms);
+        }
+    }
+    assert!(escapes.is_empty(), "p3 read the next message, at leads of {escapes:?} ms");
+}
+
+#[test]
+fn the_device_that_they_were_adding_goes_too_if_the_admin_has_gone_offline() {
+    let mut were_seated = 0;
+    for lead_ms in (0..300).step_by(10) {
+        let mut world = World::new(1);
+        let group = world.form_group(4, strict());
+        let second = world.enrol_sibling(3);
+        world.run(10_000);
+        // The admin hears nothing more, so it never learns of the second device.
+        world.tamper = Box::new(|phone, notice| if phone == 0 { vec![] } else { vec![notice] });
+        world.wish(3, group, Wish::Add(vec![world.id(second)]));
+        world.run(lead_ms);
+        world.wish(0, group, Wish::RemovePeople(vec!["p3".into()]));
+        world.run(100);
+        world.go_offline(0);
+        world.send(1, group, "Is anyone there?");
+        world.run(30_000);
+        world.send(1, group, "The new gate code is 7291");
+        world.settle();
+        assert_eq!(world.phones[2].heard(group).len(), 2, "at a lead of {lead_ms} ms");
+        assert_eq!(world.view(1, group).member_count(), 3, "at a lead of {lead_ms} ms");
+        assert!(!world.phones[second].heard(group).iter().any(|it| it.contains("7291")));
+        were_seated += usize::from(world.phones[second].events(group).next().is_some());
+    }
+    assert!(were_seated > 0, "the addition never came first");
+}
+
+#[test]
+fn a_person_can_change_phones_any_number_of_times() {
+    let mut world = World::new(1);
+    let group = world.form_group(2, strict());
+    let (mut phone, size) = (0, world.phones[0].device.identity().encoded().len());
+    for _ in 0..80 {
+        let next = world.enrol_sibling(phone);
+        world.grant(phone, group, Wish::Add(vec![world.id(next)]));
+        revoke(&mut world, next, phone);
+        world.run(1000);
+        world.go_offline(phone);
+        phone = next;
+    }
+    assert_eq!(world.phones[phone].device.identity().encoded().len(), size);
+    world.send(1, group, "hello");
+    world.settle();
+    assert_eq!(world.phones[phone].heard(group), ["hello"]);
+    // The last phone is still the admin.
+    assert!(matches!(
+        world.grant(phone, group, Wish::RemovePeople(vec!["p1".into()])),
+        Outcome::Done { .. }
+    ));
+    assert_eq!(world.view(phone, group).member_count(), 1);
+}
+
+#[test]
+fn a_device_in_use_never_runs_out_and_one_that_does_leaves_its_groups() {
+    let mut world = World::new(1);
+    world.term_ms = 8 * DAY_MS;
+    let group = world.form_group(3, strict());
+    let mut old_keys = world.view(2, group).keys().unwrap().clone();
+    world.go_offline(2);
+    (0..10).for_each(|_| world.skip_days(3));
+    world.run(60_000);
+    assert_eq!([0, 1].map(|phone| rejection(&world, phone)), [None, None]);
+    assert_eq!(world.view(1, group).member(world.id(2)), None);
+
+    world.send(0, group, "after the expiry");
+    world.settle();
+    assert_eq!(world.phones[1].heard(group), ["after the expiry"]);
+    let Some(Body::Message(message)) = world.relay.records(group).pop().unwrap().body else {
+        panic!("the last record is not the message")
+    };
+    assert!(old_keys.decrypt(&message.ciphertext).is_err());
+    world.go_online(2);
+    world.run(5000);
+    assert_eq!(rejection(&world, 2), Some(Reason::Expired));
+    let is_alarm = |it: &GroupEvent| matches!(it, GroupEvent::Alarm { .. });
+    assert!(!(0..3).any(|phone| world.phones[phone].events(group).any(is_alarm)));
+}
+
+#[test]
+fn a_persons_devices_announce_each_new_one_that_they_did_not_link() {
+    let mut world = World::new(1);
+    let first = world.enrol("ana");
+    world.settle();
+    let second = world.enrol_sibling(first);
+    world.go_offline(first);
+    let third = world.enrol_sibling(second);
+    let fourth = world.enrol("ana");
+    world.settle();
+    world.go_online(first);
+    world.settle();
+    let announced = |world: &World, phone: usize| {
+        let device = |it| match it {
+            Announcement::NewDevice { device, sponsor, .. } => (device, sponsor),
+            Announcement::ListRewritten => panic!("the list was not rewritten"),
+        };
+        Vec::from_iter(world.phones[phone].device.announcements().into_iter().map(device))
+    };
+    let (linked, invited) = ((world.id(third), Some(world.id(second))), (world.id(fourth), None));
+    assert_eq!(announced(&world, first), [linked, invited]);
+    assert_eq!(announced(&world, second), [invited]);
+    assert_eq!(announced(&world, fourth), []);
+
+    let shown = world.phones[first].device.announcements();
+    world.phones[first].device.dismiss_announcements(&shown[..1]);
+    world.settle();
+    let disk = world.phones[first].disk.clone();
+    world.phones[first].device =
+        hawser_client::Device::load(disk, world.config.clone(), [1; 32]).unwrap();
+    assert_eq!(announced(&world, first), [invited]);
+}
+
+#[test]
+fn a_display_name_can_change_and_grants_nothing() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, strict());
+    for name in ["Somebody", "p0"] {
+        world.phones[1].device.set_display_name(name, world.now_ms);
+        world.settle();
+        assert_eq!(world.phones[1].device.device_list().display_name(), name);
+    }
+    let outcome = world.grant(1, group, Wish::RemovePeople(vec!["p2".into()]));
+    assert!(matches!(outcome, Outcome::Refused(denial) if denial.reason == Reason::Forbidden));
+    world.phones[2].device.lookup("p0", false, world.now_ms);
+    world.settle();
+    let Some((_, Event::Found { result: Ok(listing), .. })) = world.phones[2].shown.last() else {
+        panic!()
+    };
+    assert_eq!(Vec::from_iter(listing.devices.iter().map(|it| it.device)), [world.id(0)]);
+}
+
+/// p1 has a second phone in the group, and revokes it. The relay confirms that to p1 alone.
+fn hidden_revocation() -> (World, GroupId, usize) {
+    let mut world = World::new(1);
+    let group = world.form_group(4, strict());
+    let stolen = world.enrol_sibling(1);
+    world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+    let (key, mut list) =
+        (world.authority.endorse(world.key(0)), world.phones[1].device.device_list().clone());
+    let (device, now_ms) = (world.id(stolen), world.now_ms);
+    let asker = world.id(1);
+    world.intercept = Box::new(move |request| match &request.kind {
+        Some(request::Kind::Amend(amendment)) => {
+            let (from, countersignature) = (list.head().length, Some(key.countersign(amendment)));
+            let event = Some(ListEvent::Amended(amendment.clone()));
+            list.append(ListEntry { event, countersignature, ..<_>::default() }, now_ms).unwrap();
+            let entries = list.entries()[from as usize..].into();
+            let news = DeviceList { account: list.id(), from, entries };
+            Some(vec![news.into(), Revoked { device }.into()])
+        }
+        // Nor does it let p1 remove the phone in its own name.
+        Some(request::Kind::Ask(ask)) if ask.removals.iter().any(|it| it.asker == asker) => {
+            Some(vec![])
+        }
+        Some(request::Kind::Commit(_)) => Some(vec![]),
+        _ => None,
+    });
+    revoke(&mut world, 1, stolen);
+    (world, group, stolen)
+}
+
+#[test]
+fn a_revocation_that_the_relay_hides_spreads_within_the_group() {
+    let (mut world, group, stolen) = hidden_revocation();
+    world.run(15_000);
+    assert_eq!(
+        world.phones[1].device.device_list().device(world.id(stolen)).unwrap().ended.unwrap().0,
+        Ending::Revoked
+    );
+    assert_eq!(world.view(stolen, group).status(), Status::Member);
+    let sent = [0, 1, 2, 3].map(|phone| world.send(phone, group, "The new gate code is 7291"));
+    world.run(60_000);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0]);
+    for (phone, id) in sent.into_iter().enumerate() {
+        assert_eq!(world.view(phone, group).hold(id), Some(Hold::Revocation));
+    }
+
+    // Once the relay behaves, the phone goes and the messages follow.
+    world.intercept = Box::new(|_| None);
+    world.run(60_000);
+    assert_eq!(world.view(2, group).member(world.id(stolen)), None);
+    assert_eq!(world.phones[2].heard(group).len(), 3);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0]);
+}
+
+#[test]
+fn an_honest_relay_makes_no_member_spread_a_revocation() {
+    let (mut world, group) = World::with_group(4);
+    let stolen = world.enrol_sibling(1);
+    world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+    let before = world.requests.len();
+    revoke(&mut world, 1, stolen);
+    world.run(120_000);
+    assert_eq!(world.view(2, group).member(world.id(stolen)), None);
+    let posts = world.requests[before..]
+        .iter()
+        .filter(|(_, it)| matches!(it.kind, Some(request::Kind::Post(_))));
+    assert_eq!(posts.count(), 0);
+}
+
+#[test]
+fn evidence_that_no_device_list_took_stops_nobody() {
+    let (mut world, group) = World::with_group(3);
+    let dead = world.enrol_sibling(0);
+    revoke(&mut world, 0, dead);
+    world.run(2000);
+    world.go_offline(dead);
+    let (victim, dead) = (world.id(0), world.phones[dead].device.identity().clone());
+    let forgeries = [
+        Revocation {
+            device: victim,
+            amendment: Some(dead.revoke(victim)),
+            revoker: dead.encoded().clone(),
+            countersignature: None,
+        },
+        Revocation {
+            device: victim,
+            ..world.phones[0].device.device_list().revocation(dead.device()).unwrap()
+        },
+        Revocation { device: victim, ..Revocation::default() },
+    ];
+    let mut keys = world.view(2, group).keys().unwrap().clone();
+    world.go_offline(2);
+    let origin =
+        hawser_sequencer::Origin { node: 0, session: 999, device: world.id(2), near: true };
+    for (revocation, sequence) in forgeries.iter().zip(1..) {
+        let content = [&[3][..], &revocation.encode_to_vec()].concat();
+        let data = hawser_protocol::sequence_data(sequence);
+        let ciphertext = keys
+            .encrypt(&content, &data, hawser_mls::Padding::None, &mut world.rng)
+            .unwrap()
+            .into();
+        let host = &mut world.relay.host;
+        host.sequencer.handle_request(host.now, origin, Post { group, ciphertext }.into());
+    }
+    let cursor = world.view(1, group).cursor();
+    world.run(30_000);
+    assert_eq!(world.view(1, group).cursor(), cursor + 3);
+    world.send(1, group, "hello");
+    world.settle();
+    assert_eq!(world.phones[0].heard(group), ["hello"]);
+}
+
+#[test]
+fn a_device_list_that_has_lost_an_entry_is_announced() {
+    let mut world = World::new(1);
+    let first = world.enrol("ana");
+    world.settle();
+    let stolen = world.enrol_sibling(first);
+    revoke(&mut world, first, stolen);
+    world.run(2000);
+    let length = world.phones[first].device.device_list().head().length;
+    assert_eq!(world.phones[first].device.announcements(), []);
+
+    world.tamper = Box::new(move |_, mut notice| {
+        match &mut notice.kind {
+            Some(notice::Kind::Ready(ready)) => {
+                (ready.list.from, ready.list.entries) = (length - 1, Vec::new());
+            }
+            Some(notice::Kind::Found(found)) => {
+                found.lists[0].entries.truncate(length as usize - 1)
+            }
+            _ => {}
+        }
+        vec![notice]
+    });
+    world.go_offline(first);
+    let before = world.requests.len();
+    world.go_online(first);
+    world.run(2000);
+    assert_eq!(world.phones[first].device.announcements(), [Announcement::ListRewritten]);
+    let revokes_again = |(_, it): &(usize, Request)| matches!(&it.kind, Some(request::Kind::Amend(it)) if it.action == Some(Action::Revoke(world.id(stolen))));
+    assert!(world.requests[before..].iter().any(revokes_again));
+}
