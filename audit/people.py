@@ -176,9 +176,18 @@ class Person:
                 self.confirm(group)
         return [len(read) for read in self.read.values()], self.must("status")[0]["queued"]
 
-    def testify(self, group):
+    def read_all(self, groups):
+        return {group: self.run("read", group, "--all")[1] for group in groups}
+
+    def has_rotations_since(self, group, timeline):
+        """Whether the timeline is all that was read in pieces, and then only changes of keys."""
+        read = self.read[group]
+        later = timeline[len(read) :]
+        rotations = [it for it in later if it["kind"] == "commit" and not (it["added"] or it["removed"] or it["policy"])]
+        return timeline[: len(read)] == read and later and rotations == later
+
+    def testify(self, group, timeline):
         """Turns the timeline into events, which happened no later than when they were read."""
-        timeline = self.run("read", group, "--all")[1]
         if timeline != self.read[group]:
             self.problems.append(f"{self.name}: reading in pieces gave another timeline than reading all")
         for entry in timeline:

@@ -12,6 +12,9 @@ from clock import Clock
 from people import Person
 from search import MARK, TRADE
 
+# After this many, a timeline that still grows is a failure.
+SETTLINGS_MAX = 20
+
 
 def together(people, deed):
     with ThreadPoolExecutor(len(people)) as pool:
@@ -23,7 +26,7 @@ class Port:
         self.hawser, self.folder, self.federation, self.seed = hawser, folder, federation, seed
         (folder / "homes").mkdir(parents=True)
         self.clock = Clock(folder, "people")
-        self.people, self.groups, self.names = [], [], {}
+        self.people, self.settled, self.groups, self.names = [], [], [], {}
 
     def person(self, name):
         environment = self.clock.environment
@@ -68,6 +71,7 @@ class Port:
 
     def settle(self, people):
         """Waits until they have nothing queued, and nothing new to read. Then they save their files."""
+        self.settled = list(people)
         before, now, deadline = None, [], time.monotonic() + 90
         while now != before or any(queued for _, queued in now):
             if time.monotonic() > deadline:
@@ -75,9 +79,24 @@ class Port:
             before, now = now, together(people, lambda person: person.settle(self.groups))
         together(people, lambda person: [person.save_files(group) for group in self.groups])
 
+    def final_timelines(self):
+        """Reads every timeline whole. A device rotates its key unasked, at a time that it draws anew on
+        each start, so this very read may set one off. If nothing else is new, the devices settle again."""
+        for _ in range(SETTLINGS_MAX):
+            timelines = together(self.people, lambda person: person.read_all(self.groups))
+            pairs = [(person, *it) for person, all in zip(self.people, timelines) for it in all.items()]
+            differing = [(person, group, timeline) for person, group, timeline in pairs if timeline != person.read[group]]
+            excused = [person in self.settled and person.has_rotations_since(*rest) for person, *rest in differing]
+            if not differing or not all(excused):
+                break
+            self.settle(self.settled)
+        return timelines
+
     def judge(self):
         """Returns a summary, the problems found, and the history."""
-        together(self.people, lambda person: [person.testify(group) for group in self.groups])
+        for person, timelines in zip(self.people, self.final_timelines()):
+            for group, timeline in timelines.items():
+                person.testify(group, timeline)
         history = [event for person in self.people for event in person.events]
         (self.folder / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in history))
         verdict = check(history)
