@@ -1,4 +1,4 @@
-.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak bench fuzz deny audit
+.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak bench month fuzz deny audit
 
 # Where scripts/setup puts Node.js, promtool and Rust, if it has to.
 export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -74,6 +74,16 @@ test-web: web
 bench: setup
 	cargo build --release --locked -p hawser-cli -p hawser-harness
 	target/release/hawser-load run workloads/harbor-day.toml --out target/bench
+
+# Caches and logs in proportion to the workload, so that they fill in its first days as they would at full size.
+MONTH_SETTINGS := [limits] page_cache_mib=2 [cluster] snapshot_kib=1024 \
+	[archive] recent_mib=4 cache_mib=4 keeper_mib=8
+
+## month: 35 accelerated days on real relays, in 13 minutes on 8 cores; the report goes to target/month
+month: setup
+	cargo build --release --locked -p hawser-cli -p hawser-harness
+	target/release/hawser-load run workloads/month.toml --out target/month \
+		$(foreach line,$(MONTH_SETTINGS),'--relay-toml=$(line)')
 
 ## bench-web: the web app's size, and its speed in a group of 8,000
 bench-web: web

@@ -54,7 +54,7 @@ pub use error::Error;
 pub use event::{Blackout, Commit, Content, Digest, Entry, Event, Flaw, Roster};
 pub use histogram::Spread;
 pub use history::history;
-pub use observations::{Attack, Besieged, Observations, RelayUse, Struck};
+pub use observations::{Attack, Besieged, Footprint, Observations, RelayUse, Struck};
 pub use record::{Record, Recorder};
 pub use report::Report;
 pub use search::{Search, Searched};

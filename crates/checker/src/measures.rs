@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_workload::{GroupId, Time};
+use hawser_workload::{GroupId, Time, Workload};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{Histogram, Wait};
@@ -28,7 +28,7 @@ pub(crate) struct Measures {
     pub(crate) catch_up: Histogram,
     pub(crate) returning: Histogram,
     pub(crate) lateness: Histogram,
-    /// Equal slices of the measured time.
+    /// Equal slices of the measured time: its days, if it is accelerated.
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
     pub(crate) stalls: Vec<Wait>,
@@ -113,11 +113,15 @@ pub(crate) struct CommitCost {
 }
 
 impl Measures {
-    pub(crate) fn new(named_groups: usize, duration_s: f64, faults: usize) -> Self {
+    pub(crate) fn new(workload: &Workload, faults: usize) -> Self {
+        let slices = match workload.days {
+            0 => ((workload.duration_s * 4.0) as usize).clamp(1, 120),
+            days => days as usize,
+        };
         let slice = Slice { waits: Histogram::new(6), slow: 0, live: 0, catch_up: 0 };
         Self {
-            deliveries: vec![DeliveryWaits::default(); SIZE_CLASSES.len() + named_groups],
-            slices: vec![slice; ((duration_s * 4.0) as usize).clamp(1, 120)],
+            deliveries: vec![DeliveryWaits::default(); SIZE_CLASSES.len() + workload.groups.len()],
+            slices: vec![slice; slices],
             stalls: vec![Wait(0); faults],
             ..Self::default()
         }

@@ -17,6 +17,8 @@ pub struct Observations {
     pub faults: Vec<Struck>,
     /// What the relay's nodes used.
     pub relay: RelayUse,
+    /// What they held on each of the workload's `days`.
+    pub days: Vec<Footprint>,
     /// The load generator's CPU time from time 0 to the end of traffic.
     pub client_cpu_s: f64,
     /// The 99th percentile of how long a frame that had reached its phone waited for a CPU.
@@ -91,6 +93,33 @@ pub struct RelayUse {
     pub disk_bytes: u64,
     /// How often a node exited when no fault told it to.
     pub unplanned_exits: u32,
+}
+
+/// What the relay's nodes hold at one moment, according to the operating system.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Footprint {
+    /// The resident memory of the largest node. A node that restarts cannot hide another's leak.
+    pub rss_bytes: u64,
+    /// The size of all nodes' disks.
+    pub disk_bytes: u64,
+    /// The files on all of them.
+    pub files: u64,
+    /// The open descriptors of all nodes, devices' connections included.
+    pub descriptors: u64,
+}
+
+impl Footprint {
+    /// The mean of some samples.
+    pub fn mean(samples: &[Self]) -> Self {
+        let count = samples.len().max(1) as u64;
+        let mean = |of: fn(&Self) -> u64| samples.iter().map(of).sum::<u64>() / count;
+        Self {
+            rss_bytes: mean(|it| it.rss_bytes),
+            disk_bytes: mean(|it| it.disk_bytes),
+            files: mean(|it| it.files),
+            descriptors: mean(|it| it.descriptors),
+        }
+    }
 }
 
 /// An attacker, given a removed device's saved state and all the group's later records.

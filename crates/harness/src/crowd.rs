@@ -281,7 +281,9 @@ impl Crowd {
     }
 
     fn reach_present(&mut self) -> Answer {
-        self.around.clock.catch_up();
+        if self.around.plan.workload().days == 0 {
+            self.around.clock.catch_up();
+        }
         for device in self.seating.devices.clone().map(DeviceId) {
             let online = self.around.plan.devices()[device.index()].online;
             let input = match (online, self.deadline) {

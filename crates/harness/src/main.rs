@@ -6,6 +6,7 @@
 
 mod assault;
 mod attack;
+mod calendar;
 mod cast;
 mod census;
 mod conductor;

@@ -66,6 +66,10 @@ pub(crate) struct Options {
 /// Plays one part, and saves its summary. Only the merged summaries have a verdict.
 pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let plan = options.script.plan()?;
+    anyhow::ensure!(
+        plan.workload().days == 0,
+        "only `run` on Hawser's own relays can accelerate time"
+    );
     if !plan.faults().is_empty() || !past::span(&plan).is_zero() {
         eprintln!("A part leaves the relays alone: faults and past_days are up to you.");
     }

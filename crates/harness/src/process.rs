@@ -68,6 +68,14 @@ impl Process {
         self.child.try_wait().ok().flatten()
     }
 
+    pub(crate) fn rss_bytes(&self) -> u64 {
+        memory_bytes(self.child.id(), "VmRSS:")
+    }
+
+    pub(crate) fn descriptors(&self) -> u64 {
+        fs::read_dir(format!("/proc/{}/fd", self.child.id())).map_or(0, |all| all.count() as u64)
+    }
+
     pub(crate) fn usage(&self) -> Usage {
         Usage::of(self.child.id())
     }
@@ -95,17 +103,21 @@ impl Usage {
 
     /// Zero for a process that is gone.
     fn of(pid: u32) -> Self {
-        let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
-        let (stat, status) = (read("stat"), read("status"));
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
         let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
         let ticks: u64 = after_name.skip(11).take(2).filter_map(|n| n.parse::<u64>().ok()).sum();
-        let peak_kb = (status.lines().find_map(|line| line.strip_prefix("VmHWM:")))
-            .and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
         Self {
             cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()),
-            peak_rss_bytes: peak_kb.unwrap_or(0) * 1024,
+            peak_rss_bytes: memory_bytes(pid, "VmHWM:"),
         }
     }
+}
+
+/// One of the sizes in a process's status, or zero if the process is gone.
+fn memory_bytes(pid: u32, label: &str) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix(label));
+    line.and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0) * 1024
 }
 
 impl std::iter::Sum for Usage {

@@ -16,7 +16,7 @@ use crate::cue::{Casting, Cue, Spoil};
 use crate::progress::Phase;
 use crate::script::{Script, Zero};
 use crate::stage::{Director, Stage, StageOptions};
-use crate::{past, performance};
+use crate::{calendar, past, performance};
 
 /// Between the last cue and the first action, for the crowds to start on their plans.
 pub(crate) const LEAD_IN: Duration = Duration::from_millis(700);
@@ -65,7 +65,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     for stale in ["report.json", "report.html"] {
         let _ = fs::remove_file(out.join(stale));
     }
-    let span = past::span(&plan);
+    let span = past::span(&plan) + calendar::span(&plan);
     let mut stage = Stage::start(&plan, &options.stage, &out.join("relays"), span)?;
     let cores = options.client_cores.clone().unwrap_or_default();
     let casting = Casting {
@@ -89,9 +89,11 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     stage.await_readiness()?;
     performance::enrol(&mut conductor)?;
     let rounds = past::rounds(&plan);
-    performance::play_past(&mut conductor, &rounds, |at| stage.set_clock_back(rounds[at].age))?;
+    performance::play_past(&mut conductor, &rounds, |at| {
+        stage.set_clock_back(rounds[at].age + calendar::span(&plan))
+    })?;
     performance::settle(&mut conductor)?;
-    stage.set_clock_back(Duration::ZERO)?;
+    stage.set_clock_back(calendar::span(&plan))?;
     conductor.cue(&Cue::Present)?;
     performance::settle(&mut conductor)?;
 
@@ -101,13 +103,17 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let keys = Keys::load(&casting)?;
     let group_id = |group| keys.group_id(&plan, group);
     let director = Director::new(&stage, conductor.commits.clone(), &group_id, zero);
-    let ((relay_cpu, client_cpu, ended), faults) = director.during(plan.faults(), || {
+    let ((relay_cpu, client_cpu, days, ended), faults) = director.during(plan.faults(), || {
         performance::watch("Warming up", zero, Time::ZERO, || stage.notice_exits());
         let (relays, clients) = (stage.cpu(), conductor.usage().cpu);
-        performance::watch("Measuring", zero, plan.end(), || stage.notice_exits());
+        let mut days = Vec::new();
+        match plan.workload().days {
+            0 => performance::watch("Measuring", zero, plan.end(), || stage.notice_exits()),
+            _ => days = calendar::play(&stage, &plan, zero)?,
+        }
         let used = (stage.cpu() - relays, conductor.usage().cpu.saturating_sub(clients));
         let ended = performance::drain(&mut conductor, &plan, zero, || stage.notice_exits())?;
-        Ok((used.0, used.1, ended))
+        Ok((used.0, used.1, days, ended))
     })?;
 
     conductor.cue(&Cue::Stop { ended: ended.into() })?;
@@ -128,7 +134,8 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let searched = Search::new(plan.mark(), &findings.secrets).run(&places)?;
     let observations = Observations {
         faults,
-        relay: stage.usage(relay_cpu)?,
+        days,
+        relay: stage.usage(relay_cpu),
         searched: Some(searched),
         ..findings.observations(options.script.name(), client_cpu)
     };

@@ -16,6 +16,8 @@ use crate::workload::{
 
 /// Three days, which is well within what a plaintext's stamp can hold.
 const LONGEST_S: f64 = 259_200.0;
+/// Clocks step 24 times a day, and nodes need about half a second to agree on each step.
+const DAY_S_MIN: f64 = 12.0;
 const SECONDS: Bounds = 0.0..=LONGEST_S;
 const MILLISECONDS: Bounds = 0.0..=LONGEST_S * 1e3;
 const SHARE: Bounds = 0.0..=1.0;
@@ -26,7 +28,7 @@ const MOST: u32 = 1_000_000_000;
 const RESERVED: [&str; 5] = ["all", "upto_100", "upto_1000", "over_1000", "unnamed"];
 
 const TOP: &str =
-    "seed warmup_s duration_s drain_s cluster population group traffic churn event fault";
+    "seed warmup_s duration_s days drain_s cluster population group traffic churn event fault";
 const CLUSTER: &str = "nodes rtt_ms client_rtt_ms";
 const POPULATION: &str =
     "devices groups size_median size_sigma size_max region_share locality device_sigma online";
@@ -57,6 +59,7 @@ impl Workload {
             seed: top.value("seed", None, "an integer", Value::as_integer)? as u64,
             warmup_s: top.number("warmup_s", Some(0.0), SECONDS)?,
             duration_s: top.number("duration_s", None, SECONDS)?,
+            days: top.value("days", Some(0), "a count", count)?,
             drain_s: top.number("drain_s", Some(120.0), SECONDS)?,
             scale: 1.0,
             cluster: cluster(top.table("cluster", CLUSTER)?)?,
@@ -76,6 +79,10 @@ impl Workload {
         for section in top.tables("fault", FAULT)? {
             workload.faults.push(fault(section, &workload)?);
         }
+        let unhurried = workload.duration_s >= DAY_S_MIN * f64::from(workload.days);
+        top.ensure(unhurried, "days", "at most one for every 12 s of duration_s")?;
+        let has_past = workload.groups.iter().any(|group| group.past_days > 0.0);
+        top.ensure(workload.days == 0 || !has_past, "days", "0 if any group has past_days")?;
         Ok(workload)
     }
 

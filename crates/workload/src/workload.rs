@@ -17,6 +17,8 @@ pub struct Workload {
     pub warmup_s: f64,
     /// Measured traffic and churn from time 0.
     pub duration_s: f64,
+    /// How many days the relays' clocks pass through in `duration_s`; 0 if they keep real time.
+    pub days: u32,
     /// The time allowed afterwards for everything owed to arrive.
     pub drain_s: f64,
     /// The factor by which this was scaled down from its file; 1 if it was not.

@@ -104,7 +104,7 @@ fn had_all(
         if !scope.plan.online(device, *first_seen, *first_seen) {
             scope.flag(Promise::Saved, format_args!("{what}, saved while it was offline"));
         }
-        if is_aged(scope, message) {
+        if is_aged(scope, message, scope.plan.end()) {
             scope.flag(Promise::Retention, format_args!("{what}, and was told of no gap"));
         }
         if messages.find(*sender, n + 1).is_some_and(|next| reached[next] == Some(device)) {
@@ -119,15 +119,19 @@ fn named(scope: &Scope<'_>) -> Option<usize> {
     scope.id.index().checked_sub(scope.plan.workload().population.groups as usize)
 }
 
-/// Whether a message is from a past that spans some time by the relay's clocks.
-fn is_aged(scope: &Scope<'_>, message: &Message) -> bool {
-    message.stamp.at == Time::PAST
-        && named(scope).is_some_and(|named| scope.plan.workload().groups[named].past_days > 0.0)
+/// Whether, by the relay's clocks, a message is from a past that spans some time or is a day old at `t`.
+fn is_aged(scope: &Scope<'_>, message: &Message, t: Time) -> bool {
+    let workload = scope.plan.workload();
+    if message.stamp.at == Time::PAST {
+        return named(scope).is_some_and(|named| workload.groups[named].past_days > 0.0);
+    }
+    let age_s = t.since(message.stamp.at).as_secs_f64();
+    workload.days > 0 && age_s * f64::from(workload.days) >= workload.duration_s
 }
 
 /// Counts a delivery as live if the recipient has been online since the message was due.
 fn count(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) {
-    let (aged, measured) = (is_aged(scope, message), scope.measured(t));
+    let (aged, measured) = (is_aged(scope, message, t), scope.measured(t));
     let measures = &mut scope.findings.measures;
     measures.counts.decryptions += 1;
     measures.counts.aged_decryptions += u64::from(aged);

@@ -79,8 +79,7 @@ fn shards(
     let plan = setting.plan;
     let blank = || {
         let workload = plan.workload();
-        let measures =
-            Measures::new(workload.groups.len(), workload.duration_s, setting.faults.len());
+        let measures = Measures::new(workload, setting.faults.len());
         (Findings { measures, ..Findings::default() }, Vec::new())
     };
     let one = |shard| {

@@ -2,6 +2,7 @@
 
 use hawser_workload::{ChangeKind, GroupId};
 
+use super::days::{self, Day};
 use super::judgement::{evidence, judge, owed_after_overtime};
 use super::units::grouped;
 use crate::histogram::Spread;
@@ -29,6 +30,10 @@ pub(super) struct Figures {
     /// Each fault's stall, in milliseconds.
     stalls: Vec<f64>,
     pub(super) moments: Vec<Moment>,
+    /// Empty unless time was accelerated.
+    pub(super) days: Vec<Day>,
+    /// Each cost that did not level off in those.
+    pub(super) growing: Vec<String>,
     /// In order of group and epoch.
     commits: Vec<CommitCost>,
 }
@@ -75,6 +80,14 @@ impl Figures {
             live_per_s: slice.live as f64 / slice_s,
             catch_up_per_s: slice.catch_up as f64 / slice_s,
         });
+        let days = (1..).zip(observations.days.iter().zip(&measures.slices));
+        let days = Vec::from_iter(days.map(|(day, (footprint, slice))| Day {
+            day,
+            footprint: *footprint,
+            deliveries: slice.live + slice.catch_up,
+            wait_p50_ms: slice.waits.spread().p50,
+            wait_p99_ms: slice.waits.spread().p99,
+        }));
         let mut commits = measures.commits.clone();
         commits.sort_by_key(|commit| (commit.group, commit.epoch));
         Self {
@@ -96,6 +109,8 @@ impl Figures {
             lateness_p99_ms: measures.lateness.spread().p99,
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),
+            growing: days::growing(&days),
+            days,
             commits,
         }
     }
@@ -143,6 +158,12 @@ impl Figures {
         match (broken.is_empty(), self.partial) {
             (true, false) if self.observed.keyless => {
                 "Every message arrived, once and in order".into()
+            }
+            (true, false) if !self.growing.is_empty() => {
+                "Nothing was lost, but not every cost levelled off".into()
+            }
+            (true, false) if days::can_level_off(&self.days) => {
+                "Every promise held, and every cost levelled off".into()
             }
             (true, false) => "Every promise held".into(),
             (true, true) => "Nothing broke among these parts; merge all for a verdict".into(),

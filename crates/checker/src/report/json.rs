@@ -68,6 +68,8 @@ pub(super) fn render(figures: &Figures) -> Value {
         "over_time": moments.collect::<Value>(),
         "attacker": observed.besieged,
         "relay": observed.relay,
+        "days": figures.days,
+        "still_growing": figures.growing,
         "clients": {
             "cpu_s": observed.client_cpu_s,
             "lateness_p99_ms": figures.lateness_p99_ms,

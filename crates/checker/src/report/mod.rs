@@ -1,6 +1,7 @@
 //! The report of a run: `report.json` for programs, `report.html` and a short verdict for people.
 
 mod chart;
+mod days;
 mod figures;
 mod html;
 mod json;
@@ -25,9 +26,9 @@ impl Report {
         Self(Figures::new(summary))
     }
 
-    /// Whether every promise held.
+    /// Whether every promise held, and in accelerated time every cost levelled off.
     pub fn held(&self) -> bool {
-        self.0.violations.is_empty()
+        self.0.violations.is_empty() && self.0.growing.is_empty()
     }
 
     /// Some examples of each broken promise.

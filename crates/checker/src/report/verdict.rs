@@ -58,7 +58,11 @@ pub(super) fn render(figures: &Figures, f: &mut Formatter<'_>) -> fmt::Result {
             "overtime    {before} owed at the limit, and {after} after {lasted_s:.0} s more"
         )?;
     }
+    if !figures.days.is_empty() {
+        write!(f, "\n{}", super::days::table(&figures.days))?;
+    }
     writeln!(f)?;
+    figures.growing.iter().try_for_each(|cost| writeln!(f, "     {cost}"))?;
     for examples in figures.violations.chunk_by(|a, b| a.promise == b.promise) {
         for violation in examples.iter().take(2) {
             writeln!(f, "{:<4} {}", violation.promise, violation.detail)?;

@@ -19,6 +19,10 @@ use crate::script::Zero;
 pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let script = options.script.without_key_churn();
     let plan = script.plan()?;
+    anyhow::ensure!(
+        plan.workload().days == 0,
+        "only `run` on Hawser's own relays can accelerate time"
+    );
     refuse_what_cannot_be_played(&plan)?;
     eprintln!("NATS has no keys: nothing is encrypted, and nobody joins, leaves or rotates.");
     fs::create_dir_all(&options.out).with_context(|| options.out.display().to_string())?;

@@ -112,11 +112,19 @@ impl Disk {
         let _ = fs::remove_file(self.journal());
     }
 
-    /// The space that its files take up.
-    pub(super) fn bytes(&self) -> io::Result<u64> {
-        let files = Listing::of(&self.data())?.files;
-        let sizes = files.iter().filter_map(|file| fs::metadata(self.data().join(&file.path)).ok());
-        Ok(sizes.map(|file| file.blocks() * 512).sum())
+    /// The number of files, and their bytes. The relay may be running, and deleting some.
+    pub(super) fn usage(&self) -> (u64, u64) {
+        let (mut files, mut bytes, mut directories) = (0, 0, vec![self.data()]);
+        while let Some(directory) = directories.pop() {
+            for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+                match entry.metadata() {
+                    Ok(found) if found.is_dir() => directories.push(entry.path()),
+                    Ok(file) => (files, bytes) = (files + 1, bytes + file.blocks() * 512),
+                    Err(_) => {}
+                }
+            }
+        }
+        (files, bytes)
     }
 }
 

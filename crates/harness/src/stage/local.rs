@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use hawser_checker::RelayUse;
+use hawser_checker::{Footprint, RelayUse};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::RETENTION_MS;
 use hawser_relay::Layout;
@@ -167,6 +167,21 @@ impl Stage {
         Ok(())
     }
 
+    /// Like [`Self::set_clock_back`], but without waiting for the nodes to follow.
+    pub(crate) fn step_clock(&self, back_by: Duration) -> std::io::Result<()> {
+        self.launcher.shim.set_clock_back(back_by)
+    }
+
+    /// What the nodes hold just now.
+    pub(crate) fn footprint(&self) -> Footprint {
+        self.nodes.iter().map(Node::footprint).fold(Footprint::default(), |all, one| Footprint {
+            rss_bytes: all.rss_bytes.max(one.rss_bytes),
+            disk_bytes: all.disk_bytes + one.disk_bytes,
+            files: all.files + one.files,
+            descriptors: all.descriptors + one.descriptors,
+        })
+    }
+
     pub(crate) fn start_delays(&self) {
         self.network.start_delays();
     }
@@ -218,14 +233,14 @@ impl Stage {
         self.nodes.iter().map(Node::peak_rss_bytes).sum()
     }
 
-    pub(crate) fn usage(&self, cpu: Duration) -> anyhow::Result<RelayUse> {
+    pub(crate) fn usage(&self, cpu: Duration) -> RelayUse {
         let peak = self.nodes.iter().map(Node::peak_rss_bytes).max().unwrap_or(0);
-        Ok(RelayUse {
+        RelayUse {
             cpu_s: cpu.as_secs_f64(),
             peak_rss_mb: peak as f64 / 1e6,
-            disk_bytes: self.nodes.iter().map(|node| node.disk.bytes()).sum::<Result<_, _>>()?,
+            disk_bytes: self.nodes.iter().map(|node| node.disk.usage().1).sum(),
             unplanned_exits: self.nodes.iter().map(Node::unplanned_exits).sum(),
-        })
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use hawser_checker::Footprint;
 use hawser_relay::federation::NodePlan;
 use hawser_workload::Region;
 
@@ -139,6 +140,19 @@ impl Node {
 
     pub(super) fn peak_rss_bytes(&self) -> u64 {
         self.life().usage().peak_rss_bytes
+    }
+
+    pub(super) fn footprint(&self) -> Footprint {
+        let (files, disk_bytes) = self.disk.usage();
+        let life = self.life();
+        let process = life.process.as_ref();
+        let rss_bytes = process.map_or(0, Process::rss_bytes);
+        Footprint {
+            rss_bytes,
+            disk_bytes,
+            files,
+            descriptors: process.map_or(0, Process::descriptors),
+        }
     }
 
     pub(super) fn unplanned_exits(&self) -> u32 {

@@ -1,0 +1,129 @@
+//! A run in accelerated time, day by day, and whether the relays' costs level off.
+//!
+//! History is retained for 30 days, so costs may grow until then. After that each day should free
+//! what it adds.
+
+use serde::Serialize;
+
+use super::units::{bytes, grouped, wait};
+use crate::observations::Footprint;
+
+/// The number of days for which costs may grow.
+const FILLING_DAYS: usize = 30;
+/// With fewer days than this after those, growth cannot be told from noise.
+const STEADY_DAYS_MIN: usize = 5;
+/// A cost has levelled off if it grows at no more than this share of its earlier rate,
+const RATE_SHARE_MAX: f64 = 0.25;
+/// or by no more than this share of itself.
+const NOISE_SHARE: f64 = 0.02;
+/// How much higher the last days' typical latency may be than the first days'.
+const LATENCY_RATIO_MAX: f64 = 1.25;
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct Day {
+    /// Counts from 1.
+    pub(super) day: usize,
+    #[serde(flatten)]
+    pub(super) footprint: Footprint,
+    pub(super) deliveries: u64,
+    pub(super) wait_p50_ms: f64,
+    pub(super) wait_p99_ms: f64,
+}
+
+type Cost = (&'static str, fn(&Footprint) -> u64);
+
+const COSTS: [Cost; 4] = [
+    ("memory", |it| it.rss_bytes),
+    ("disk use", |it| it.disk_bytes),
+    ("the number of files", |it| it.files),
+    ("the number of descriptors", |it| it.descriptors),
+];
+
+/// Whether the run is long enough for [`growing`] to mean anything.
+pub(super) fn can_level_off(days: &[Day]) -> bool {
+    days.len() >= FILLING_DAYS + STEADY_DAYS_MIN
+}
+
+/// Describes each cost that has not levelled off.
+pub(super) fn growing(days: &[Day]) -> Vec<String> {
+    if !can_level_off(days) {
+        return Vec::new();
+    }
+    let (filling, steady) = days.split_at(FILLING_DAYS);
+    let mut growing = Vec::new();
+    for (name, cost) in COSTS {
+        let values =
+            |days: &[Day]| Vec::from_iter(days.iter().map(|it| cost(&it.footprint) as f64));
+        let [before, after] = [filling, steady].map(|days| slope(&values(days)));
+        let noise = NOISE_SHARE * values(steady)[0] / (steady.len() - 1) as f64;
+        if after > noise.max(RATE_SHARE_MAX * before) {
+            growing.push(format!(
+                "{name} still grows by {after:.0} a day, after {before:.0} a day in the first {FILLING_DAYS}"
+            ));
+        }
+    }
+    // A day with a fault has a high percentile of its own, so medians are compared.
+    let [first, last] = [&days[..STEADY_DAYS_MIN], &days[days.len() - STEADY_DAYS_MIN..]]
+        .map(|days| median(days.iter().map(|it| it.wait_p99_ms).collect()));
+    if last > LATENCY_RATIO_MAX * first {
+        growing.push(format!("p99 latency has risen from {} to {}", wait(first), wait(last)));
+    }
+    growing
+}
+
+/// The Theil-Sen slope of values that are one day apart. A day on which nodes were down does not move it.
+fn slope(values: &[f64]) -> f64 {
+    let pairs = (0..values.len()).flat_map(|to| (0..to).map(move |from| (from, to)));
+    median(pairs.map(|(from, to)| (values[to] - values[from]) / (to - from) as f64).collect())
+}
+
+fn median(mut values: Vec<f64>) -> f64 {
+    let middle = values.len() / 2;
+    *values.select_nth_unstable_by(middle, f64::total_cmp).1
+}
+
+pub(super) fn table(days: &[Day]) -> String {
+    let line = |cells: [String; 8]| cells.map(|cell| format!("{cell:>12}")).concat() + "\n";
+    let headings = ["day", "memory", "disk", "files", "descriptors", "deliveries", "p50", "p99"];
+    let rows = days.iter().map(|it| {
+        let Footprint { rss_bytes, disk_bytes, files, descriptors } = it.footprint;
+        let [files, descriptors, deliveries] = [files, descriptors, it.deliveries].map(grouped);
+        let [p50, p99] = [it.wait_p50_ms, it.wait_p99_ms].map(wait);
+        let (memory, disk) = (bytes(rss_bytes), bytes(disk_bytes));
+        [it.day.to_string(), memory, disk, files, descriptors, deliveries, p50, p99]
+    });
+    [headings.map(String::from)].into_iter().chain(rows).map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Thirty-five days, in which every cost levels off until `change` is made to each day.
+    fn verdict(change: impl Fn(&mut Day)) -> Vec<String> {
+        let day = |day: usize| {
+            let level = 1000 + 100 * day.min(30) as u64 + 20 * (day as u64 % 2);
+            let footprint =
+                Footprint { rss_bytes: level, disk_bytes: level, files: level, descriptors: 500 };
+            let mut day =
+                Day { day, footprint, deliveries: 1, wait_p50_ms: 9.0, wait_p99_ms: 99.0 };
+            change(&mut day);
+            day
+        };
+        growing(&Vec::from_iter((1..=35).map(day)))
+    }
+
+    #[test]
+    fn a_cost_that_grows_past_thirty_days_is_named() {
+        assert_eq!(verdict(|_| {}), [""; 0]);
+        assert_eq!(verdict(|it| it.wait_p99_ms += f64::from(it.day == 33) * 900.0), [""; 0]);
+        let named = |change: fn(&mut Day), name| {
+            assert!(matches!(&verdict(change)[..], [only] if only.contains(name)), "{name}");
+        };
+        named(|it| it.footprint.rss_bytes += 50 * it.day as u64, "memory");
+        named(|it| it.footprint.disk_bytes = 100 * it.day as u64, "disk");
+        named(|it| it.footprint.files = 100 * it.day as u64, "files");
+        named(|it| it.footprint.descriptors += 5 * it.day as u64, "descriptors");
+        named(|it| it.wait_p99_ms += it.day as f64, "latency");
+    }
+}
