@@ -125,3 +125,4 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Phones run on event loops, and are lent out for long work](phones-share-processors.md)
 - [In the load generator, a great group's records wait for everything else](throngs-wait.md)
 - [Find flaky tests by starving them, and run the suites side by side](starve-the-tests.md)
+- [The audit's last read raced a key rotation that it had set off itself](the-audit-raced-a-rotation.md)
