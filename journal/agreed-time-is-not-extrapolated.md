@@ -47,3 +47,8 @@ its monotonic clock has made since ([`node/clock.rs`](../crates/relay/src/node/c
 
 The first version also tolerated a step back of under a second, but passed it on to the archive, which subtracted durations and panicked (1 seed of 200).
 The node's own instant now never decreases. After that, 1,500 fresh seeds passed, with 913 leaps forward and 412 back.
+
+Those seeds missed a worse hole, which one seed of the hostile simulator then found. When both of a node's clocks leap together they stay in step, so the node went on
+claiming that its clock had been steady for a minute. Together with the last reading of another node, whose wrong clock had just been put right, that made a majority
+"at one moment", and any leap was believed. A gap of over 500 ms between two readings now ends the steady span, whether it was a leap or a pause. We had listed this
+very case above as the flaw of another option, and had not looked for it in our own.

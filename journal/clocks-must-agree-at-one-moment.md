@@ -39,5 +39,5 @@ far ahead makes every leap count as a stop, which costs only disk.
 A new cluster's logs have no time to be a floor. In 1 of 100,000 runs one node of three died at once and another's clock was eleven years slow,
 so key packages were made that had expired when it was mended. The first entry now waits until a majority of clocks are within a minute of each other.
 
-A clock is read when its node wakes. One that is put right and goes wrong again by the same amount, within one pause of its node,
-passes for steady.
+A clock is read when its node wakes. One that is put right and goes wrong again by the same amount, between two readings,
+passes for steady. That can now last half a second at most.

@@ -73,8 +73,11 @@ impl Telling {
 
 impl Time {
     fn at(self, now: Instant) -> Duration {
-        let age = now.saturating_duration_since(self.0);
-        if age <= EXTRAPOLATION_MAX { self.1 + age } else { self.1 }
+        if self.is_recent(now) { self.1 + now.saturating_duration_since(self.0) } else { self.1 }
+    }
+
+    fn is_recent(self, now: Instant) -> bool {
+        now <= self.0 + EXTRAPOLATION_MAX
     }
 
     /// Whether both of this machine's clocks have advanced alike between this reading and `later`.
@@ -84,10 +87,12 @@ impl Time {
 }
 
 impl Clock {
-    /// Takes this machine's time, and says whether its clock has been set.
+    /// Takes this machine's time, and says whether its clock may have been set.
     pub(crate) fn read(&mut self, now: Instant, time: Duration) -> bool {
         let first = self.own.map(|(first, _)| first);
-        let steady = first.filter(|first| first.is_in_step_with(Time(now, time)));
+        // Both clocks leaping together look just like a pause, so a pause ends the steady span too.
+        let was_watched = self.own.is_some_and(|(_, latest)| latest.is_recent(now));
+        let steady = first.filter(|first| was_watched && first.is_in_step_with(Time(now, time)));
         self.own = Some((steady.unwrap_or(Time(now, time)), Time(now, time)));
         if first.is_some() && steady.is_none() {
             self.set_at = Some(now);
@@ -96,7 +101,8 @@ impl Clock {
     }
 
     pub(crate) fn tell(&self, now: Instant) -> Telling {
-        self.own.map_or_else(Telling::default, |(first, latest)| Telling {
+        let own = self.own.filter(|(_, latest)| latest.is_recent(now));
+        own.map_or_else(Telling::default, |(first, latest)| Telling {
             time: latest.at(now),
             set_ago: now.saturating_duration_since(first.0).min(LONG_AGO),
             read_ago: now.saturating_duration_since(latest.0),

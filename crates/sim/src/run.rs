@@ -155,6 +155,11 @@ fn is_quiet(world: &World, operator: &Operator) -> Verdict {
     if let Some(complaint) = operator.complaint(world) {
         broken!(Drains, "{complaint}");
     }
+    let nodes = world.servers.iter().enumerate().filter_map(|(at, it)| Some((at, it.node()?)));
+    for (server, node) in nodes.filter(|(_, node)| node.is_serving()) {
+        let behind_ms = world.true_ms().saturating_sub(node.time_ms() + world.shape.skew_ms);
+        ensure!(behind_ms < 2000, Retained, "node {server}'s time is {behind_ms} ms behind");
+    }
     for (index, phone) in world.phones.iter().enumerate() {
         let groups = || {
             let views = phone.device.groups();

@@ -221,7 +221,7 @@ impl World {
     /// Does the next thing that happens, unless `end` comes first.
     pub(crate) fn step(&mut self, end: Instant) -> bool {
         if let Some((id, input)) = self.hardware.next(end.min(self.next_load)) {
-            let (now, offset) = (self.hardware.now(), self.clock_offsets.get(&id).copied());
+            let (now, offset) = (self.hardware.clock(id), self.clock_offsets.get(&id).copied());
             let wall_clock = secs(1_800_000_000) + self.elapsed() + offset.unwrap_or_default();
             self.cluster(id).handle_wall_clock(now, wall_clock);
             input.give_to(self.cluster(id), now);

@@ -25,8 +25,9 @@ fn one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed() {
 fn assert_never_ahead(world: &mut World, nodes: u16, span_ms: u64) {
     for _ in 0..span_ms / 5 {
         world.run(ms(5));
-        let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed());
+        let truth = secs(1_800_000_000) + world.elapsed();
         for id in ids(0..nodes) {
+            let now = world.hardware.clock(id);
             assert!(world.cluster(id).wall_time(now) < truth + secs(1), "node {id} is ahead");
         }
     }
@@ -43,6 +44,20 @@ fn clocks_that_go_wrong_in_turn_are_never_a_majority() {
     (0..2).for_each(|node| world.hardware.cut(NodeId(2), NodeId(node)));
     world.clock_offsets = [(NodeId(0), secs(40 * 86_400))].into();
     assert_never_ahead(&mut world, 3, 5000);
+}
+
+#[test]
+fn a_node_whose_two_clocks_leap_together_does_not_pass_for_steady() {
+    let (mut world, leap) = (World::serving(22, 3, 1), secs(40 * 86_400));
+    world.clock_offsets = [(NodeId(0), leap)].into();
+    assert_never_ahead(&mut world, 3, 1000);
+    // The last that node 2 hears of node 0 is its wrong time, which is then put right.
+    world.hardware.cut(NodeId(0), NodeId(2));
+    world.clock_offsets.clear();
+    assert_never_ahead(&mut world, 3, 200);
+    world.clock_offsets = [(NodeId(1), leap)].into();
+    world.hardware.leap_clock(NodeId(1), leap.as_millis() as i64);
+    assert_never_ahead(&mut world, 3, 3000);
 }
 
 #[test]
