@@ -17,7 +17,7 @@ pub struct Observations {
     pub faults: Vec<Struck>,
     /// What the relay's nodes used.
     pub relay: RelayUse,
-    /// What they held on each of the workload's `days`.
+    /// The most that they held on each of the workload's `days`.
     pub days: Vec<Footprint>,
     /// The load generator's CPU time from time 0 to the end of traffic.
     pub client_cpu_s: f64,
@@ -100,24 +100,25 @@ pub struct RelayUse {
 pub struct Footprint {
     /// The resident memory of the largest node. A node that restarts cannot hide another's leak.
     pub rss_bytes: u64,
-    /// The size of all nodes' disks.
-    pub disk_bytes: u64,
-    /// The files on all of them.
+    /// What all nodes' archives take on disk.
+    pub history_bytes: u64,
+    /// What their logs and snapshots take.
+    pub log_bytes: u64,
+    /// The files on all their disks.
     pub files: u64,
     /// The open descriptors of all nodes, devices' connections included.
     pub descriptors: u64,
 }
 
 impl Footprint {
-    /// The mean of some samples.
-    pub fn mean(samples: &[Self]) -> Self {
-        let count = samples.len().max(1) as u64;
-        let mean = |of: fn(&Self) -> u64| samples.iter().map(of).sum::<u64>() / count;
+    /// The greater of each figure.
+    pub fn max(self, other: Self) -> Self {
         Self {
-            rss_bytes: mean(|it| it.rss_bytes),
-            disk_bytes: mean(|it| it.disk_bytes),
-            files: mean(|it| it.files),
-            descriptors: mean(|it| it.descriptors),
+            rss_bytes: self.rss_bytes.max(other.rss_bytes),
+            history_bytes: self.history_bytes.max(other.history_bytes),
+            log_bytes: self.log_bytes.max(other.log_bytes),
+            files: self.files.max(other.files),
+            descriptors: self.descriptors.max(other.descriptors),
         }
     }
 }

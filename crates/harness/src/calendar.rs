@@ -24,7 +24,7 @@ pub(crate) fn span(plan: &Plan) -> Duration {
     HOUR * 24 * plan.workload().days
 }
 
-/// Runs from time 0 to the end of traffic, when the clocks are right. Returns each day's mean.
+/// Runs from time 0 to the end of traffic, when the clocks are right. Returns each day's peak.
 pub(crate) fn play(stage: &Stage, plan: &Plan, zero: Zero) -> io::Result<Vec<Footprint>> {
     let (phase, hours) = (Phase::begin("Measuring"), 24 * plan.workload().days);
     let mut samples = Vec::new();
@@ -38,5 +38,6 @@ pub(crate) fn play(stage: &Stage, plan: &Plan, zero: Zero) -> io::Result<Vec<Foo
         stage.notice_exits();
         phase.show(done, &format!("day {}", hour.div_ceil(24)));
     }
-    Ok(samples.chunks((24 / HOURS_PER_SAMPLE) as usize).map(Footprint::mean).collect())
+    let days = samples.chunks((24 / HOURS_PER_SAMPLE) as usize);
+    Ok(days.map(|day| day.iter().copied().fold(Footprint::default(), Footprint::max)).collect())
 }

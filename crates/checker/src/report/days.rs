@@ -32,9 +32,10 @@ pub(super) struct Day {
 
 type Cost = (&'static str, fn(&Footprint) -> u64);
 
-const COSTS: [Cost; 4] = [
+const COSTS: [Cost; 5] = [
     ("memory", |it| it.rss_bytes),
-    ("disk use", |it| it.disk_bytes),
+    ("history on disk", |it| it.history_bytes),
+    ("the logs on disk", |it| it.log_bytes),
     ("the number of files", |it| it.files),
     ("the number of descriptors", |it| it.descriptors),
 ];
@@ -56,7 +57,10 @@ pub(super) fn growing(days: &[Day]) -> Vec<String> {
             |days: &[Day]| Vec::from_iter(days.iter().map(|it| cost(&it.footprint) as f64));
         let [before, after] = [filling, steady].map(|days| slope(&values(days)));
         let noise = NOISE_SHARE * values(steady)[0] / (steady.len() - 1) as f64;
-        if after > noise.max(RATE_SHARE_MAX * before) {
+        // The logs grow and are trimmed in turn, so a rise within their earlier range means nothing.
+        let [earlier_peak, peak] =
+            [filling, steady].map(|days| values(days).into_iter().fold(0.0, f64::max));
+        if peak > earlier_peak && after > noise.max(RATE_SHARE_MAX * before) {
             growing.push(format!(
                 "{name} still grows by {after:.0} a day, after {before:.0} a day in the first {FILLING_DAYS}"
             ));
@@ -83,14 +87,15 @@ fn median(mut values: Vec<f64>) -> f64 {
 }
 
 pub(super) fn table(days: &[Day]) -> String {
-    let line = |cells: [String; 8]| cells.map(|cell| format!("{cell:>12}")).concat() + "\n";
-    let headings = ["day", "memory", "disk", "files", "descriptors", "deliveries", "p50", "p99"];
+    let line = |cells: [String; 9]| cells.map(|cell| format!("{cell:>12}")).concat() + "\n";
+    let headings =
+        ["day", "memory", "history", "logs", "files", "descriptors", "deliveries", "p50", "p99"];
     let rows = days.iter().map(|it| {
-        let Footprint { rss_bytes, disk_bytes, files, descriptors } = it.footprint;
+        let Footprint { rss_bytes, history_bytes, log_bytes, files, descriptors } = it.footprint;
         let [files, descriptors, deliveries] = [files, descriptors, it.deliveries].map(grouped);
         let [p50, p99] = [it.wait_p50_ms, it.wait_p99_ms].map(wait);
-        let (memory, disk) = (bytes(rss_bytes), bytes(disk_bytes));
-        [it.day.to_string(), memory, disk, files, descriptors, deliveries, p50, p99]
+        let [memory, history, logs] = [rss_bytes, history_bytes, log_bytes].map(bytes);
+        [it.day.to_string(), memory, history, logs, files, descriptors, deliveries, p50, p99]
     });
     [headings.map(String::from)].into_iter().chain(rows).map(line).collect()
 }
@@ -103,8 +108,13 @@ mod tests {
     fn verdict(change: impl Fn(&mut Day)) -> Vec<String> {
         let day = |day: usize| {
             let level = 1000 + 100 * day.min(30) as u64 + 20 * (day as u64 % 2);
-            let footprint =
-                Footprint { rss_bytes: level, disk_bytes: level, files: level, descriptors: 500 };
+            let footprint = Footprint {
+                rss_bytes: level,
+                history_bytes: level,
+                log_bytes: 100 * (day as u64 % 10),
+                files: level,
+                descriptors: 500,
+            };
             let mut day =
                 Day { day, footprint, deliveries: 1, wait_p50_ms: 9.0, wait_p99_ms: 99.0 };
             change(&mut day);
@@ -121,7 +131,8 @@ mod tests {
             assert!(matches!(&verdict(change)[..], [only] if only.contains(name)), "{name}");
         };
         named(|it| it.footprint.rss_bytes += 50 * it.day as u64, "memory");
-        named(|it| it.footprint.disk_bytes = 100 * it.day as u64, "disk");
+        named(|it| it.footprint.history_bytes = 100 * it.day as u64, "history");
+        named(|it| it.footprint.log_bytes += 200 * it.day as u64, "logs");
         named(|it| it.footprint.files = 100 * it.day as u64, "files");
         named(|it| it.footprint.descriptors += 5 * it.day as u64, "descriptors");
         named(|it| it.wait_p99_ms += it.day as f64, "latency");

@@ -112,9 +112,9 @@ impl Disk {
         let _ = fs::remove_file(self.journal());
     }
 
-    /// The number of files, and their bytes. The relay may be running, and deleting some.
-    pub(super) fn usage(&self) -> (u64, u64) {
-        let (mut files, mut bytes, mut directories) = (0, 0, vec![self.data()]);
+    /// The number of files under a folder of its data, and their bytes. The relay may be running, and deleting some.
+    pub(super) fn usage(&self, folder: &str) -> (u64, u64) {
+        let (mut files, mut bytes, mut directories) = (0, 0, vec![self.data().join(folder)]);
         while let Some(directory) = directories.pop() {
             for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
                 match entry.metadata() {

@@ -176,7 +176,8 @@ impl Stage {
     pub(crate) fn footprint(&self) -> Footprint {
         self.nodes.iter().map(Node::footprint).fold(Footprint::default(), |all, one| Footprint {
             rss_bytes: all.rss_bytes.max(one.rss_bytes),
-            disk_bytes: all.disk_bytes + one.disk_bytes,
+            history_bytes: all.history_bytes + one.history_bytes,
+            log_bytes: all.log_bytes + one.log_bytes,
             files: all.files + one.files,
             descriptors: all.descriptors + one.descriptors,
         })
@@ -238,7 +239,7 @@ impl Stage {
         RelayUse {
             cpu_s: cpu.as_secs_f64(),
             peak_rss_mb: peak as f64 / 1e6,
-            disk_bytes: self.nodes.iter().map(|node| node.disk.usage().1).sum(),
+            disk_bytes: self.nodes.iter().map(|node| node.disk.usage("").1).sum(),
             unplanned_exits: self.nodes.iter().map(Node::unplanned_exits).sum(),
         }
     }

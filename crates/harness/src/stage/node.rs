@@ -143,13 +143,16 @@ impl Node {
     }
 
     pub(super) fn footprint(&self) -> Footprint {
-        let (files, disk_bytes) = self.disk.usage();
+        let [(history_files, history_bytes), (log_files, log_bytes)] =
+            ["archive", "log"].map(|folder| self.disk.usage(folder));
+        let files = history_files + log_files;
         let life = self.life();
         let process = life.process.as_ref();
         let rss_bytes = process.map_or(0, Process::rss_bytes);
         Footprint {
             rss_bytes,
-            disk_bytes,
+            history_bytes,
+            log_bytes,
             files,
             descriptors: process.map_or(0, Process::descriptors),
         }
