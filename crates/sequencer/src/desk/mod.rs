@@ -453,6 +453,7 @@ impl Desk {
         if let Some(change) = &change {
             self.additions.prune(change);
             self.recovery.committed(change, &self.tip, tree.public.member_count(), wall_ms);
+            self.turns.note_commit(change.rejoin);
             self.charge(change, &grant, state, now);
             self.overtaken = change.removed.is_empty() && self.is_removing();
         }

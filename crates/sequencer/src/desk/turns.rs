@@ -42,6 +42,8 @@ const NOTICEABLE: usize = 100;
 const SESSIONS: usize = 4;
 /// After this many failed turns, a removal waits for this fraction of a lease before the next.
 const HASTE: u32 = 4;
+/// After a rejoin this many other changes go before the next, which gives each kind equal time.
+const BETWEEN_REJOINS: u8 = 8;
 /// In a group this small no fold is slow or dear, so a crowd is collected at once.
 const SMALL_GROUP: usize = 100;
 
@@ -88,6 +90,8 @@ pub(crate) struct Turns {
     /// Whether this epoch has had a collection, and whether the last one had.
     collected: bool,
     just_folded: bool,
+    /// How many more commits go before those of devices that wait to rejoin.
+    rejoins_yield: u8,
     /// When the latest turn began.
     leased_at: Instant,
     spacing: Spacing,
@@ -106,6 +110,7 @@ impl Turns {
             grants,
             collected,
             just_folded,
+            rejoins_yield: 0,
             leased_at: now,
             spacing: Spacing::new(now),
         }
@@ -363,6 +368,13 @@ impl Turns {
         }
     }
 
+    /// Takes note of the kind of each commit. The group pauses after a rejoin, so a long queue of
+    /// them must not keep everything else waiting.
+    pub(super) fn note_commit(&mut self, rejoin: bool) {
+        self.rejoins_yield =
+            if rejoin { BETWEEN_REJOINS } else { self.rejoins_yield.saturating_sub(1) };
+    }
+
     /// A commit has just shut out the messages in flight. Leaves time to send them again.
     pub(super) fn space(&mut self, now: Instant) {
         self.spacing.start(self.leased_at, now);
@@ -379,7 +391,8 @@ impl Turns {
 
     /// The first in the queue, unless a crowd's changes depend on this turn.
     fn next_holder(&self, now: Instant) -> Option<Move> {
-        let first = self.waiters(now).next()?;
+        let yields = |waiter: &&Waiter| self.rejoins_yield > 0 && waiter.is_rejoining();
+        let first = self.waiters(now).min_by_key(yields)?;
         Some(invite(folder(self.waiters(now)).filter(|_| !is_overdue(first, now)).unwrap_or(first)))
     }
 

@@ -195,3 +195,14 @@ fn a_person_who_revokes_device_after_device_cannot_add_more_at_once() {
     let commit = dock.build(1, vec![add]);
     assert_eq!(dock.refusal(1, commit), Some(Reason::Overloaded));
 }
+
+#[test]
+fn a_long_queue_of_rejoins_does_not_keep_other_changes_waiting() {
+    let mut dock = Dock::open(12);
+    (1..12).for_each(|phone| dock.ask(phone, Need::Rejoin));
+    dock.ask(0, Need::Turn);
+    let entry = dock.public_entry(1);
+    let commit = external_commit(&mut dock, 1, &entry);
+    dock.node.request(dock.id(1), commit);
+    assert_eq!(dock.only_turn().0, 0);
+}
