@@ -1,5 +1,8 @@
 //! A commit that the relay cannot fault and members cannot read costs a gap, not the group.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use bytes::Bytes;
 use hawser_client::{GapCause, GroupEvent, Lie, Status, Via, Wish};
 use hawser_protocol::GroupId;
@@ -359,6 +362,37 @@ fn a_suspended_device_that_is_alone_commits_a_departure_and_nothing_more() {
     world.run(5_000);
     let member = |phone| world.view(7, group).member(world.id(phone));
     assert_eq!((member(6), member(outsider)), (None, None));
+}
+
+#[test]
+fn a_culprit_cannot_have_the_reseat_refused_by_revoking_a_device() {
+    let (mut world, group) = World::with_group(8);
+    let sibling = world.enrol_sibling(7);
+    world.grant(7, group, Wish::Add(vec![world.id(sibling)]));
+    poison(&mut world, 7, group);
+    let is_reseat = |(_, request): &(usize, Request)| matches!(&request.kind, Some(request::Kind::Commit(it)) if it.epoch > 2 && !it.welcome.is_empty());
+    // The revocation leaves just before the reseat, and so overtakes it.
+    let is_invited = Rc::new(Cell::new(false));
+    let seen = is_invited.clone();
+    world.tamper = Box::new(move |_, notice| {
+        seen.set(
+            seen.get()
+                || matches!(&notice.kind, Some(notice::Kind::Turn(it)) if !it.reseat.is_empty()),
+        );
+        vec![notice]
+    });
+    while !is_invited.get() {
+        world.run(1);
+    }
+    let lost = world.id(sibling);
+    world.phones[7].device.revoke(lost, world.now_ms);
+    world.run(5_000);
+    assert_eq!(world.requests.iter().filter(|it| is_reseat(it)).count(), 1);
+    assert_eq!((reseats(&world, group), world.view(0, group).member(lost)), (1, None));
+    world.send(1, group, "after");
+    world.run(1_000);
+    assert_eq!(world.phones[0].heard(group), ["after"]);
+    assert!(world.phones[sibling].heard(group).is_empty());
 }
 
 #[test]

@@ -84,12 +84,16 @@ impl Sequencer {
             grant,
             ..
         } = offer;
-        let Verdict { public, change, certificates, welcomes, exported } = verdict;
+        let Verdict { public, change, mut certificates, welcomes, exported } = verdict;
         let time_ms = self.log_time_ms(self.state.layout.group_shard(group));
         // Members judge lifetimes at the record's time, which is a little after ours was read.
         if time_ms > change.valid_until_ms {
             return Err(Reason::Expired.because("a key package or certificate has just expired"));
         }
+        // A reseat may give a departing device a new leaf, since no message is taken until that is
+        // removed. Otherwise a culprit could have each reseat refused by revoking a device.
+        let tip = &self.desk(group)?.tip;
+        certificates.retain(|(device, _)| !tip.is_departing(*device));
         self.check_enrolled(&certificates)?;
         let (desk, state) = self.desk_and_state(group)?;
         desk.check(&change, &grant)?;
