@@ -50,7 +50,7 @@ pub(super) struct Page {
 impl Page {
     /// The entries must be in order of key.
     pub(super) fn new(entries: &[Entry]) -> Self {
-        let mut writer = Writer { bytes: Vec::with_capacity(MAX_BYTES), previous: [0; 16] };
+        let mut writer = Writer { bytes: Vec::with_capacity(MAX_BYTES), previous: 0 };
         entries.iter().for_each(|entry| writer.push(entry));
         let earliest_end = entries.iter().filter_map(|entry| Some(entry.end?.hour)).min();
         Self { earliest_end, bytes: writer.bytes.into() }
@@ -90,14 +90,14 @@ impl Page {
 
     /// A reader that is at the first entry whose key is at least this one.
     fn seek(&self, key: Key) -> Reader<'_> {
-        let mut reader = Reader { rest: &self.bytes, previous: [0; 16] };
+        let mut reader = Reader { rest: &self.bytes, previous: 0 };
+        let wanted = number(key.device);
         loop {
             let mut next = reader;
             // Most entries are passed on their device alone, without decoding their fields.
             let is_before = next.next_packed().is_some_and(|(device, fields)| {
-                device < key.device
-                    || (device == key.device
-                        && unpack(device, fields).is_some_and(|it| it.key < key))
+                device < wanted
+                    || (device == wanted && unpack(device, fields).is_some_and(|it| it.key < key))
             });
             if !is_before {
                 return reader;
@@ -109,13 +109,13 @@ impl Page {
 
 struct Writer {
     bytes: Vec<u8>,
-    previous: [u8; 16],
+    previous: u128,
 }
 
 impl Writer {
     fn push(&mut self, &Entry { key: Key { device, group, record }, epoch, end }: &Entry) {
-        let device = device.to_bytes();
-        let shared = device.iter().zip(self.previous).take_while(|(a, b)| *a == b).count();
+        let device = number(device);
+        let shared = (device ^ self.previous).leading_zeros() as usize / 8;
         let mut buffer = [0; MAX_FIELD_BYTES];
         let fields = match end {
             Some(End { last_record, hour }) => {
@@ -126,7 +126,7 @@ impl Writer {
         };
         let fields = fields.expect("the buffer holds the longest varints");
         self.bytes.extend([shared as u8, fields.len() as u8]);
-        self.bytes.extend_from_slice(&device[shared..]);
+        self.bytes.extend_from_slice(&device.to_be_bytes()[shared..]);
         self.bytes.extend_from_slice(fields);
         self.previous = device;
     }
@@ -135,19 +135,23 @@ impl Writer {
 #[derive(Clone, Copy)]
 struct Reader<'a> {
     rest: &'a [u8],
-    previous: [u8; 16],
+    previous: u128,
 }
 
 impl<'a> Reader<'a> {
     /// The next entry's device, and its other fields still encoded.
-    fn next_packed(&mut self) -> Option<(DeviceId, &'a [u8])> {
+    fn next_packed(&mut self) -> Option<(u128, &'a [u8])> {
         let (&[shared, length], rest) = self.rest.split_first_chunk()?;
-        let differing = self.previous.get_mut(shared.into()..)?;
-        let (suffix, rest) = rest.split_at_checked(differing.len())?;
-        let (fields, rest) = rest.split_at_checked(length.into())?;
-        differing.copy_from_slice(suffix);
-        self.rest = rest;
-        Some((DeviceId::from_bytes(self.previous), fields))
+        let (suffix, after) = rest.split_at_checked(16usize.checked_sub(shared.into())?)?;
+        let (fields, after) = after.split_at_checked(length.into())?;
+        // Loading 16 bytes and shifting is several times faster than copying just the suffix.
+        let loaded = rest.first_chunk().copied().unwrap_or_else(|| {
+            std::array::from_fn(|index| suffix.get(index).copied().unwrap_or(0))
+        });
+        let shift = |bits: u128| bits.unbounded_shr(8 * u32::from(shared));
+        self.previous = self.previous & !shift(u128::MAX) | shift(u128::from_be_bytes(loaded));
+        self.rest = after;
+        Some((self.previous, fields))
     }
 }
 
@@ -160,10 +164,16 @@ impl Iterator for Reader<'_> {
     }
 }
 
-fn unpack(device: DeviceId, fields: &[u8]) -> Option<Entry> {
+/// Ids and these numbers have the same order.
+fn number(device: DeviceId) -> u128 {
+    u128::from_be_bytes(device.to_bytes())
+}
+
+fn unpack(device: u128, fields: &[u8]) -> Option<Entry> {
+    let device = DeviceId::from_bytes(device.to_be_bytes());
     let ((group, record, epoch), rest): ((u32, u64, u64), _) =
         postcard::take_from_bytes(fields).ok()?;
-    let end = postcard::from_bytes(rest).ok();
+    let end = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
     let end = end.map(|(length, hour)| End { last_record: record.wrapping_add(length), hour });
     Some(Entry { key: Key { device, group, record }, epoch, end })
 }
