@@ -2,7 +2,8 @@
 //!
 //! It is a B+ tree of two levels, whose pages are shared between clones. So a snapshot copies one
 //! pointer for every few hundred entries, and no write moves or copies more than one page. Each page
-//! has a hash index, which makes a lookup nearly as fast as in a plain hash map.
+//! is a hash table with its keys listed in order, so a lookup misses the cache no more often than in
+//! a plain hash map.
 //!
 //! A write to a shared page clones the page's values, so wrap large values in an `Arc`.
 
@@ -12,8 +13,7 @@ use std::hash::Hash;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use foldhash::fast::RandomState;
-use indexmap::IndexMap;
+use foldhash::HashMap;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -21,8 +21,32 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// A page splits at this size, which is the most that a hash table of 512 buckets holds.
 const PAGE_ENTRIES: usize = 448;
 
-/// Its entries are sorted by key.
-type Page<K, V> = IndexMap<K, V, RandomState>;
+#[derive(Clone)]
+struct Page<K, V> {
+    values: HashMap<K, V>,
+    /// The same keys, in order.
+    keys: Vec<K>,
+}
+
+impl<K, V> Default for Page<K, V> {
+    fn default() -> Self {
+        Self { values: HashMap::default(), keys: Vec::new() }
+    }
+}
+
+impl<K: Ord + Hash, V> Page<K, V> {
+    fn iter_from(&self, place: usize) -> impl Iterator<Item = (&K, &V)> {
+        self.keys[place..].iter().map(|key| (key, &self.values[key]))
+    }
+
+    /// The place of the first key that is at least this one.
+    fn place_of<Q: Ord + ?Sized>(&self, key: &Q) -> usize
+    where
+        K: Borrow<Q>,
+    {
+        self.keys.partition_point(|other| other.borrow() < key)
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct PagedMap<K, V> {
@@ -39,7 +63,7 @@ impl<K, V> Default for PagedMap<K, V> {
     }
 }
 
-impl<K, V> PagedMap<K, V> {
+impl<K: Ord + Hash, V> PagedMap<K, V> {
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -50,7 +74,12 @@ impl<K, V> PagedMap<K, V> {
 
     /// Every entry, in order of key.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.pages.iter().flat_map(|page| page.iter())
+        self.iter_at(0, 0)
+    }
+
+    fn iter_at(&self, page: usize, place: usize) -> impl Iterator<Item = (&K, &V)> {
+        let later = self.pages[page + 1..].iter().flat_map(|page| page.iter_from(0));
+        self.pages[page].iter_from(place).chain(later)
     }
 }
 
@@ -59,7 +88,7 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
     where
         K: Borrow<Q>,
     {
-        self.pages[self.page_of(key)].get(key)
+        self.pages[self.page_of(key)].values.get(key)
     }
 
     pub(crate) fn get_mut<Q: Ord + Hash + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
@@ -67,21 +96,28 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         K: Borrow<Q>,
     {
         let page = self.page_of(key);
-        Arc::make_mut(&mut self.pages[page]).get_mut(key)
+        Arc::make_mut(&mut self.pages[page]).values.get_mut(key)
     }
 
     /// Returns the value that the key had before.
     pub(crate) fn insert(&mut self, key: K, value: V) -> Option<V> {
         let at = self.page_of(&key);
         let page = Arc::make_mut(&mut self.pages[at]);
-        let (_, old) = page.insert_sorted(key, value);
-        self.len += usize::from(old.is_none());
-        if page.len() >= PAGE_ENTRIES {
-            let upper = page.split_off(PAGE_ENTRIES / 2);
-            self.bounds.splice(at..at, upper.keys().next().cloned());
-            self.pages.insert(at + 1, Arc::new(upper));
+        if let Some(old) = page.values.get_mut(&key) {
+            return Some(std::mem::replace(old, value));
         }
-        old
+        page.keys.insert(page.place_of(&key), key.clone());
+        page.values.insert(key, value);
+        self.len += 1;
+        if page.keys.len() >= PAGE_ENTRIES {
+            let keys = page.keys.split_off(PAGE_ENTRIES / 2);
+            // Both tables are built anew, as tombstones would make the old one grow.
+            let (lower, values) = page.values.drain().partition(|(key, _)| *key < keys[0]);
+            page.values = lower;
+            self.bounds.insert(at, keys[0].clone());
+            self.pages.insert(at + 1, Arc::new(Page { values, keys }));
+        }
+        None
     }
 
     pub(crate) fn remove<Q: Ord + Hash + ?Sized>(&mut self, key: &Q) -> Option<V>
@@ -89,9 +125,11 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         K: Borrow<Q>,
     {
         let at = self.page_of(key);
-        let old = Arc::make_mut(&mut self.pages[at]).shift_remove(key)?;
+        let page = Arc::make_mut(&mut self.pages[at]);
+        let old = page.values.remove(key)?;
+        page.keys.remove(page.place_of(key));
         self.len -= 1;
-        if self.pages[at].is_empty() && self.pages.len() > 1 {
+        if page.keys.is_empty() && self.pages.len() > 1 {
             self.pages.remove(at);
             self.bounds.remove(at.saturating_sub(1));
         }
@@ -107,9 +145,7 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         K: Borrow<Q>,
     {
         let at = self.page_of(key);
-        let first = self.pages[at].partition_point(|other, _| other.borrow() < key);
-        let later = self.pages[at + 1..].iter().flat_map(|page| page.iter());
-        self.pages[at][first..].iter().chain(later)
+        self.iter_at(at, self.pages[at].place_of(key))
     }
 
     /// The entries from the last whose key is at most this one, or else all of them.
@@ -118,13 +154,11 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
         key: &K,
     ) -> impl Iterator<Item = (&'a K, &'a V)> + use<'a, K, V> {
         let at = self.page_of(key);
-        let (at, first) = match self.pages[at].partition_point(|other, _| other <= key) {
-            0 if at == 0 => (0, 0),
-            0 => (at - 1, self.pages[at - 1].len() - 1),
-            above => (at, above - 1),
-        };
-        let later = self.pages[at + 1..].iter().flat_map(|page| page.iter());
-        self.pages[at][first..].iter().chain(later)
+        match self.pages[at].keys.partition_point(|other| other <= key) {
+            0 if at == 0 => self.iter_at(0, 0),
+            0 => self.iter_at(at - 1, self.pages[at - 1].keys.len() - 1),
+            above => self.iter_at(at, above - 1),
+        }
     }
 
     fn page_of<Q: Ord + ?Sized>(&self, key: &Q) -> usize
@@ -137,16 +171,18 @@ impl<K: Ord + Hash + Clone, V: Clone> PagedMap<K, V> {
     /// Adds an entry whose key is above all the others, or returns false.
     fn push(&mut self, key: K, value: V) -> bool {
         let last = self.pages.last().expect("there is always a page");
-        if last.last().is_some_and(|(other, _)| *other >= key) {
+        if last.keys.last().is_some_and(|other| *other >= key) {
             return false;
         }
         // Room is left, or every page would split on its first insertion.
-        if last.len() >= PAGE_ENTRIES * 7 / 8 {
+        if last.keys.len() >= PAGE_ENTRIES * 7 / 8 {
             self.bounds.push(key.clone());
-            let page = Page::with_capacity_and_hasher(PAGE_ENTRIES, RandomState::default());
-            self.pages.push(Arc::new(page));
+            let values = HashMap::with_capacity_and_hasher(PAGE_ENTRIES, Default::default());
+            self.pages.push(Arc::new(Page { values, keys: Vec::with_capacity(PAGE_ENTRIES) }));
         }
-        Arc::make_mut(self.pages.last_mut().expect("there is always a page")).insert(key, value);
+        let last = Arc::make_mut(self.pages.last_mut().expect("there is always a page"));
+        last.keys.push(key.clone());
+        last.values.insert(key, value);
         self.len += 1;
         true
     }
@@ -163,14 +199,14 @@ impl<K: Ord + Hash + Clone, V: Clone> FromIterator<(K, V)> for PagedMap<K, V> {
     }
 }
 
-impl<K: fmt::Debug, V: fmt::Debug> fmt::Debug for PagedMap<K, V> {
+impl<K: fmt::Debug + Ord + Hash, V: fmt::Debug> fmt::Debug for PagedMap<K, V> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_map().entries(self.iter()).finish()
     }
 }
 
 /// Entries are written in order, so equal maps have equal bytes however they were built.
-impl<K: Serialize, V: Serialize> Serialize for PagedMap<K, V> {
+impl<K: Serialize + Ord + Hash, V: Serialize> Serialize for PagedMap<K, V> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut entries = to.serialize_seq(Some(self.len()))?;
         self.iter().try_for_each(|entry| entries.serialize_element(&entry))?;

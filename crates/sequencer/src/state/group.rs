@@ -29,25 +29,28 @@ pub(crate) struct Seat {
 
 /// Removals that are in the log, but that no member has committed yet.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C)]
 pub(crate) struct Departure {
-    pub(crate) warrants: Warrants,
     pub(crate) devices: Vec<DeviceId>,
+    pub(crate) warrants: Warrants,
     /// The times of its first record and its latest.
     pub(crate) since_ms: u64,
     time_ms: u64,
 }
 
+/// The fields that every message reads come first, and `repr(C)` keeps them together in the cache.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(crate) struct Group {
     pub(crate) next_record: u64,
-    pub(crate) policy: Policy,
-    pub(crate) departure: Departure,
-    pub(crate) checkpoints: Checkpoints,
-    pub(crate) epoch_digest: EpochDigest,
-    window: Window,
-    reseats: Option<Box<Reseats>>,
     #[serde(serialize_with = "crate::format::sorted")]
     seats: HashMap<DeviceId, Seat>,
+    window: Window,
+    pub(crate) departure: Departure,
+    pub(crate) policy: Policy,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) epoch_digest: EpochDigest,
+    reseats: Option<Box<Reseats>>,
 }
 
 impl Group {
