@@ -93,6 +93,8 @@ impl Memberships {
 
     fn spans_while(&self, first: Key, wanted: impl Fn(Key) -> bool) -> impl Iterator<Item = Span> {
         let pages = self.pages.iter_from_floor(&first);
+        let pages = pages.take_while(move |(least, _)| least.device <= first.device);
+        let pages = pages.filter(move |(_, page)| page.may_hold(first.device));
         let entries = pages.flat_map(move |(_, page)| page.entries_from(first));
         entries.take_while(move |entry| wanted(entry.key)).filter_map(
             |Entry { key, epoch, end }| {

@@ -3,6 +3,7 @@
 //! An entry is two lengths, the part of its device id that differs from the previous entry's (front
 //! coding), and its other fields as varints. That is about 25 bytes, where the fields take 72.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use hawser_protocol::DeviceId;
@@ -43,6 +44,7 @@ pub(super) struct End {
 pub(super) struct Page {
     /// No entry ended before this hour, which lets a sweep skip most pages unread.
     earliest_end: Option<u32>,
+    devices: Filter,
     #[serde(with = "crate::format::shared_bytes")]
     bytes: Arc<[u8]>,
 }
@@ -53,7 +55,9 @@ impl Page {
         let mut writer = Writer { bytes: Vec::with_capacity(MAX_BYTES), previous: 0 };
         entries.iter().for_each(|entry| writer.push(entry));
         let earliest_end = entries.iter().filter_map(|entry| Some(entry.end?.hour)).min();
-        Self { earliest_end, bytes: writer.bytes.into() }
+        let mut devices = Filter::default();
+        entries.iter().for_each(|entry| devices.insert(entry.key.device));
+        Self { earliest_end, devices, bytes: writer.bytes.into() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -66,6 +70,10 @@ impl Page {
 
     pub(super) fn may_have_ended_before(&self, hour: u32) -> bool {
         self.earliest_end.is_some_and(|earliest| earliest < hour)
+    }
+
+    pub(super) fn may_hold(&self, device: DeviceId) -> bool {
+        self.devices.may_hold(device)
     }
 
     /// The entries from this key on.
@@ -84,6 +92,7 @@ impl Page {
         entry.iter().chain(&following).for_each(|entry| writer.push(entry));
         writer.bytes.extend_from_slice(reader.rest);
         self.bytes = writer.bytes.into();
+        self.devices.insert(key.device);
         let end = entry.and_then(|entry| Some(entry.end?.hour));
         self.earliest_end = self.earliest_end.into_iter().chain(end).min();
     }
@@ -91,6 +100,8 @@ impl Page {
     /// A reader that is at the first entry whose key is at least this one.
     fn seek(&self, key: Key) -> Reader<'_> {
         let mut reader = Reader { rest: &self.bytes, previous: 0 };
+        // Touching every cache line first lets their misses overlap, which those of a scan cannot.
+        black_box(self.bytes.iter().step_by(64).fold(0, |all, byte| all ^ byte));
         let wanted = number(key.device);
         loop {
             let mut next = reader;
@@ -104,6 +115,26 @@ impl Page {
             }
             reader = next;
         }
+    }
+}
+
+/// A Bloom filter of a page's devices. A device is in few shards, so most lookups end here.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Filter([u64; 4]);
+
+impl Filter {
+    fn insert(&mut self, device: DeviceId) {
+        Self::bits(device).into_iter().for_each(|(word, bit)| self.0[word] |= bit);
+    }
+
+    fn may_hold(&self, device: DeviceId) -> bool {
+        Self::bits(device).into_iter().all(|(word, bit)| self.0[word] & bit != 0)
+    }
+
+    /// An id is a hash already. Its first bytes are skipped, as the ids in a page share those.
+    fn bits(device: DeviceId) -> [(usize, u64); 3] {
+        let [.., a, b, c] = device.high.to_be_bytes();
+        [a, b, c].map(|byte| (usize::from(byte / 64), 1 << (byte % 64)))
     }
 }
 
@@ -140,6 +171,7 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     /// The next entry's device, and its other fields still encoded.
+    #[inline]
     fn next_packed(&mut self) -> Option<(u128, &'a [u8])> {
         let (&[shared, length], rest) = self.rest.split_first_chunk()?;
         let (suffix, after) = rest.split_at_checked(16usize.checked_sub(shared.into())?)?;
