@@ -10,6 +10,7 @@ use super::Sequencer;
 use crate::grant::ForeignAdd;
 use crate::history::Stream;
 use crate::output::{Output, Purpose, Ticket};
+use crate::state::ClaimId;
 use crate::trees::Tree;
 
 impl Sequencer {
@@ -24,8 +25,7 @@ impl Sequencer {
                 self.desk(group)?.additions.forget(&addition);
                 continue;
             }
-            let claimed = self.state.device(device).map(|it| it.claimed(asker, claim, now.wall_ms));
-            match claimed.flatten() {
+            match self.state.claimed(ClaimId { device, claimer: asker, id: claim }, now.wall_ms) {
                 Some(number) => self.out.push_back(Output::Read {
                     ticket: Ticket(Purpose::Addition { group, addition, number }),
                     shard: self.state.layout.device_shard(device),

@@ -22,7 +22,7 @@ use crate::job::{DeviceRequest, ListRequest, Work};
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
-use crate::state::{Appended, Device};
+use crate::state::{Appended, ClaimId, Device};
 
 /// How many of a shard's devices are expired in one round of upkeep.
 const EXPIRIES: usize = 64;
@@ -219,8 +219,9 @@ impl Sequencer {
                 self.notify(to, self.state.active(to.device)?.shelf(self.now.wall_ms));
             }
             DeviceRequest::Claim(Claim { id, device }) => {
-                let claimed = self.state.active(device)?.claimed(to.device, id, self.now.wall_ms);
-                let Some(number) = claimed else {
+                self.state.active(device)?;
+                let claim = ClaimId { device, claimer: to.device, id };
+                let Some(number) = self.state.claimed(claim, self.now.wall_ms) else {
                     self.give_key_package(to, about, device, None);
                     return Ok(());
                 };

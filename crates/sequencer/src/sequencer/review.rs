@@ -10,7 +10,7 @@ use super::Sequencer;
 use crate::layout::ShardId;
 
 /// A slice ends once it has checked this many members.
-const SLICE_MEMBERS: usize = 4096;
+const SLICE_MEMBERS: usize = 1024;
 /// Scheduling a group costs about as much as checking this many.
 const SCHEDULE_MEMBERS: usize = 64;
 

@@ -9,7 +9,7 @@ use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::group::Seat;
-use super::{Appended, Device, Group, Shard, State, Swept};
+use super::{Appended, ClaimId, Device, Group, Shard, State, Swept};
 use crate::entry::{Action, LogEntry, Transition};
 use crate::format;
 use crate::history::{EpochStart, Stream};
@@ -96,8 +96,12 @@ impl State {
                 return Ok(Applied::Stocked(id));
             }
             Action::Claim { device, claimer, person, id } => {
-                if let Some(device) = state.valid_device(device) {
-                    device.claim(claimer, person, id, time_ms);
+                let claim = ClaimId { device, claimer, id };
+                if state.claims.package(claim, time_ms).is_none()
+                    && let Some(device) = state.valid_device(device)
+                    && let Some((package, until_ms)) = device.take_package(person, time_ms)
+                {
+                    state.claims.grant(claim, package, until_ms, time_ms);
                 }
             }
             Action::Sweep => {

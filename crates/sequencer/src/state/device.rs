@@ -1,15 +1,11 @@
 //! One enrolled device: how it stands in its account, and its key packages.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_protocol::wire::Shelf;
-use hawser_protocol::{AccountId, DeviceId, Ending};
+use hawser_protocol::{AccountId, Ending};
 use serde::{Deserialize, Serialize};
-
-/// How many claims are remembered. Repeating an older one only wastes a package.
-const CLAIMS: usize = 16;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Device {
@@ -24,17 +20,9 @@ pub(crate) struct Device {
     one_time: Range<u64>,
     /// When they are no longer handed out: they have expired, or history may have dropped them.
     until_ms: u64,
-    claims: VecDeque<Claim>,
-    /// How many of this batch each person has had.
-    takings: Vec<(AccountId, u32)>,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct Claim {
-    claimer: DeviceId,
-    id: u64,
-    package: u64,
-    until_ms: u64,
+    /// For each package of this batch that has been claimed, 32 random bits of the claimer's account
+    /// id. Two accounts that share those bits would only share an allowance.
+    takers: Box<[u32]>,
 }
 
 impl Device {
@@ -66,7 +54,7 @@ impl Device {
             return 0..0;
         }
         (self.batch, self.until_ms) = (batch, until_ms);
-        self.takings = Vec::new();
+        self.takers = Box::default();
         self.one_time = self.one_time.end..self.one_time.end + one_time as u64;
         if !last_resort.is_empty() {
             self.last_resort = last_resort;
@@ -74,27 +62,16 @@ impl Device {
         self.one_time.clone()
     }
 
-    /// The package that this claim has been given, unless that is now too old to hand out.
-    pub(crate) fn claimed(&self, claimer: DeviceId, id: u64, time_ms: u64) -> Option<u64> {
-        let claim = self.claims.iter().find(|claim| (claim.claimer, claim.id) == (claimer, id));
-        claim.filter(|claim| time_ms < claim.until_ms).map(|claim| claim.package)
-    }
-
-    /// Gives the claim a one-time package, if its person has had fewer than are left. So one person
-    /// gets at most half of a batch, the next half of the rest, and then the last resort.
-    pub(crate) fn claim(&mut self, claimer: DeviceId, person: AccountId, id: u64, time_ms: u64) {
-        let place = self.takings.iter().position(|(taker, _)| *taker == person);
-        let had = place.filter(|_| !self.last_resort.is_empty()).map_or(0, |at| self.takings[at].1);
-        if had >= self.shelf(time_ms).one_time || self.claimed(claimer, id, time_ms).is_some() {
-            return;
+    /// Gives a person a one-time package, if they have had fewer than are left. So one person gets at
+    /// most half of a batch, the next half of the rest, and then the last resort. Returns its number,
+    /// and until when it may be handed out.
+    pub(super) fn take_package(&mut self, person: AccountId, time_ms: u64) -> Option<(u64, u64)> {
+        let taker = person.high as u32;
+        let had = self.takers.iter().filter(|it| **it == taker && !self.last_resort.is_empty());
+        if had.count() >= self.shelf(time_ms).one_time as usize {
+            return None;
         }
-        match place {
-            Some(place) => self.takings[place].1 += 1,
-            None => self.takings.push((person, 1)),
-        }
-        self.claims.truncate(CLAIMS - 1);
-        let (package, until_ms) = (self.one_time.start, self.until_ms);
-        self.claims.push_front(Claim { claimer, id, package, until_ms });
-        self.one_time.start += 1;
+        self.takers = self.takers.iter().copied().chain([taker]).collect();
+        Some((self.one_time.next()?, self.until_ms))
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Directory {
     devices: PagedMap<DeviceId, Arc<Device>>,
     /// The valid devices, by the end of their terms.
     terms: PagedMap<(u64, DeviceId), ()>,
+    /// The other devices. A new leader looks up every member here, so it is kept apart and small.
+    ended: PagedMap<DeviceId, ()>,
     /// The accounts that had an open invitation when they last changed.
     inviting: PagedMap<AccountId, ()>,
 }
@@ -39,6 +41,10 @@ pub(crate) struct Appended {
 impl Directory {
     pub(crate) fn device(&self, id: DeviceId) -> Option<&Device> {
         self.devices.get(&id).map(Arc::as_ref)
+    }
+
+    pub(crate) fn has_ended(&self, id: DeviceId) -> bool {
+        self.ended.get(&id).is_some()
     }
 
     pub(crate) fn device_mut(&mut self, id: DeviceId) -> Option<&mut Device> {
@@ -141,6 +147,7 @@ impl Directory {
         let old_until_ms = std::mem::replace(&mut device.valid_until_ms, valid_until_ms);
         if let Some((ending, _)) = ended {
             device.end(ending);
+            self.ended.insert(id, ());
         }
         self.terms.remove(&(old_until_ms, id));
         if ended.is_none() {

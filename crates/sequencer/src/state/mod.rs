@@ -2,6 +2,7 @@
 
 mod apply;
 mod checkpoints;
+mod claims;
 mod device;
 mod directory;
 mod group;
@@ -17,6 +18,8 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
+pub(crate) use self::claims::ClaimId;
+use self::claims::Claims;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
 pub(crate) use self::group::{Group, stranger};
@@ -72,6 +75,7 @@ pub(crate) struct Shard {
     groups: PagedMap<GroupId, Arc<Group>>,
     memberships: Memberships,
     pub(crate) directory: Directory,
+    claims: Claims,
 }
 
 impl Shard {
@@ -127,6 +131,11 @@ impl State {
         Certificate::decode(self.directory(device.account).certificate(device)).unwrap_or_default()
     }
 
+    /// The one-time key package that a claim was lately given.
+    pub(crate) fn claimed(&self, claim: ClaimId, time_ms: u64) -> Option<u64> {
+        self.shard(self.layout.device_shard(claim.device)).claims.package(claim, time_ms)
+    }
+
     /// Whether no group of this device takes a message that it could read.
     pub(crate) fn is_shut_out(&self, device: DeviceId) -> bool {
         let mut groups = self.groups_of(device).filter_map(|id| self.group(id));
@@ -135,7 +144,7 @@ impl State {
 
     /// Whether a device has been revoked, or has expired.
     pub(crate) fn has_ended(&self, id: DeviceId) -> bool {
-        self.device(id).is_some_and(|device| device.ended.is_some())
+        self.shard(self.layout.device_shard(id)).directory.has_ended(id)
     }
 
     /// The evidence of that, for members.

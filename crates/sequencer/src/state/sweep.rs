@@ -10,12 +10,15 @@ use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::claims::ClaimId;
 use super::memberships::Key;
 
 /// The most groups in a slice. Each seat of a group that is disbanded counts as one too.
 const SLICE_GROUPS: usize = 512;
 /// The most pages of memberships in a slice. Rewriting all of them takes about two milliseconds.
 const SLICE_PAGES: usize = 512;
+/// The most claims in a slice.
+const SLICE_CLAIMS: usize = 1024;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sweep {
@@ -43,6 +46,7 @@ struct Progress {
     unneeded_before_ms: u64,
     next_group: Option<GroupId>,
     next_page: Option<Key>,
+    next_claim: Option<ClaimId>,
 }
 
 /// What a slice did.
@@ -65,14 +69,20 @@ impl Shard {
             unneeded_before_ms: retained_ms,
             next_group: Some(GroupId::default()),
             next_page: Some(Key::default()),
+            next_claim: Some(ClaimId::default()),
         });
         progress.unneeded_before_ms = progress.unneeded_before_ms.min(retained_ms);
 
         let groups = self.sweep_groups(&mut progress, retained_ms);
         progress.next_page = (progress.next_page)
             .and_then(|from| self.memberships.expire(retained_ms, from, SLICE_PAGES));
+        progress.next_claim = (progress.next_claim)
+            .and_then(|from| self.claims.expire(self.time_ms, from, SLICE_CLAIMS));
 
-        let finished = progress.next_group.is_none() && progress.next_page.is_none();
+        let finished = matches!(
+            progress,
+            Progress { next_group: None, next_page: None, next_claim: None, .. }
+        );
         let expire_before_ms = finished.then_some(progress.unneeded_before_ms);
         match finished {
             true => self.sweep.finished_as_of_ms = progress.began_ms,
