@@ -1,5 +1,7 @@
 //! A whole cluster as one sequencer, with its log and history in memory, for tests.
 
+mod entries;
+
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Instant;
 
@@ -7,6 +9,7 @@ use bytes::Bytes;
 use hawser_protocol::wire::Notice;
 use hawser_protocol::{Authority, DeviceId, GroupId};
 
+pub use self::entries::{Entries, Entry};
 use crate::{DirectoryKeys, Layout, Now, Origin, Output, Published, Sequencer, Snapshot, Stream};
 
 const LAYOUT: Layout = Layout { regions: 1, shards_per_region: 1 };

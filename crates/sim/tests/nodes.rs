@@ -141,3 +141,43 @@ fn a_new_log_is_not_dated_by_a_slow_clock_that_nothing_outvotes() {
         assert_eq!(nodes[0].stats().entries > 0, slow_ms == 0);
     }
 }
+
+#[test]
+fn a_node_keeps_replicating_while_a_worker_decodes_its_snapshot_and_serves_only_afterwards() {
+    let mut hardware = Hardware::new(1, |_, _| Duration::from_millis(5));
+    let start = Now { instant: hardware.now(), wall_ms: 1 << 40 };
+    let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
+    let disks = [(); 3].map(|()| hawser_archive::SimDisk::default());
+    // Each hour brings a sweep and a snapshot. The last node's workers may be kept from running.
+    let run = |hardware: &mut Hardware, nodes: &mut [Node], hour: u64, last_works: bool| {
+        let end = hardware.now() + Duration::from_secs(6);
+        while let Some((id, input)) = hardware.next(end) {
+            let (index, instant) = (usize::from(id.0), hardware.now());
+            let node = &mut nodes[index];
+            input.give_to(node.cluster_mut(), instant);
+            let passed_ms = hour * 3_600_000 + (instant - start.instant).as_millis() as u64;
+            node.handle_time(Now { instant, wall_ms: start.wall_ms + passed_ms });
+            node.advance().unwrap();
+            while let Some(job) = (index < 2 || last_works).then(|| node.poll_job()).flatten() {
+                node.handle_done(job.run(&disks[index]));
+            }
+            hardware.collect(node.cluster_mut());
+        }
+    };
+    let applied = |node: &Node| node.cluster().status().shards[0].applied;
+    run(&mut hardware, &mut nodes, 0, true);
+    assert!(nodes.iter().all(|node| node.is_serving() && node.stats().snapshots > 0));
+
+    hardware.kill(NodeId(2));
+    let now = Now { instant: hardware.now(), ..start };
+    nodes[2] = boot(&mut hardware, 2, 3, now);
+    let before = nodes[0].stats().entries;
+    (1..3).for_each(|hour| run(&mut hardware, &mut nodes, hour, false));
+    let missed = nodes[0].stats().entries - before;
+    assert!(missed >= 2 && applied(&nodes[2]) == applied(&nodes[0]));
+    assert!(nodes[2].is_decoding_snapshots() && !nodes[2].is_serving());
+    assert_eq!(nodes[2].stats().entries, 0);
+
+    run(&mut hardware, &mut nodes, 2, true);
+    assert!(nodes[2].is_serving() && nodes[2].stats().entries >= missed);
+}

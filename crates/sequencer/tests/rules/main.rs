@@ -14,5 +14,6 @@ mod phone;
 mod proposals;
 mod removals;
 mod repair;
+mod slices;
 mod stalling;
 mod turns;

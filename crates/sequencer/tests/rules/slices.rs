@@ -1,0 +1,158 @@
+//! Work on a whole shard is done in slices, or by a worker, and still comes out right.
+
+use std::time::Duration;
+
+use hawser_protocol::wire::{CommitBody, Record, record::Body};
+use hawser_protocol::{DeviceId, GroupId};
+use hawser_sequencer::sim::{Entries, Entry};
+use hawser_sequencer::{Layout, Output, Snapshot};
+
+use crate::dock::Dock;
+use crate::phone::GROUP;
+
+const DAY_MS: u64 = 86_400_000;
+const GROUPS: u64 = 1500;
+const MEMBERS: u64 = 10;
+
+fn log(dock: &Dock) -> Entries {
+    let layout = Layout { regions: 1, shards_per_region: 1 };
+    Entries { layout, time_ms: dock.node.host.now.wall_ms }
+}
+
+fn member(group: u64, place: u64) -> DeviceId {
+    DeviceId { high: (group * MEMBERS + place).wrapping_mul(0x9e37_79b9_7f4a_7c15), low: 0 }
+}
+
+/// Applies an entry as a follower does, and returns the time before which history may now go.
+fn follow(dock: &mut Dock, (shard, entry): Entry) -> Option<u64> {
+    let host = &mut dock.node.host;
+    host.sequencer.resign(shard);
+    host.sequencer.apply(host.now, shard, &entry).unwrap();
+    let expiries = std::iter::from_fn(|| host.sequencer.poll()).filter_map(|output| match output {
+        Output::Expire { before_ms, .. } => Some(before_ms),
+        _ => None,
+    });
+    expiries.last()
+}
+
+/// Adds many groups, whose ids come before that of the dock's own.
+fn crowded_dock() -> Dock {
+    let mut dock = Dock::open(3);
+    assert!(GroupId { high: 0, low: GROUPS } < GROUP);
+    for low in 0..GROUPS {
+        let founders = (0..MEMBERS).map(|place| member(low, place)).collect();
+        let entry = log(&dock).create(GroupId { high: 0, low }, founders);
+        follow(&mut dock, entry);
+    }
+    dock
+}
+
+/// Each of those groups removes the member at the place that has this epoch's number.
+fn remove_one_from_each(dock: &mut Dock, epoch: u64) {
+    for low in 0..GROUPS {
+        let (committer, removed) = (member(low, 0), vec![member(low, epoch)]);
+        let commit = CommitBody { committer, epoch, removed, ..CommitBody::default() };
+        let entry = log(dock).commit(GroupId { high: 0, low }, epoch, commit, true);
+        follow(dock, entry);
+    }
+}
+
+fn readers(dock: &Dock, place: u64) -> u64 {
+    let may_read = |low: &u64| !dock.node.host.sequencer.seats(member(*low, place)).is_empty();
+    (0..GROUPS).filter(may_read).count() as u64
+}
+
+fn snapshot(dock: &Dock) -> bytes::Bytes {
+    dock.node.host.sequencer.snapshot(0).encode()
+}
+
+#[test]
+fn a_sweep_takes_several_entries_and_continues_alike_from_a_snapshot_between_any_two() {
+    let [mut steady, mut restarting] = [(); 2].map(|()| {
+        let mut dock = crowded_dock();
+        remove_one_from_each(&mut dock, 1);
+        dock.node.host.now.wall_ms += 2 * DAY_MS;
+        remove_one_from_each(&mut dock, 2);
+        dock.node.host.now.wall_ms += 29 * DAY_MS;
+        dock
+    });
+    let (sweep, mut expiries) = (log(&steady).sweep(0), Vec::new());
+    while expiries.last().is_none_or(Option::is_none) {
+        let (saved, host) = (snapshot(&restarting), &mut restarting.node.host);
+        host.sequencer.restore(host.now, 0, Snapshot::decode(&saved).unwrap());
+        expiries.push(follow(&mut steady, sweep.clone()));
+        assert_eq!(expiries.last(), Some(&follow(&mut restarting, sweep.clone())));
+        assert!(snapshot(&steady) == snapshot(&restarting));
+    }
+    // The dock's own group is visited last, and its only checkpoint is from the first day.
+    assert_eq!(expiries, [None, None, Some(log(&steady).time_ms - 31 * DAY_MS)]);
+    assert_eq!([0, 1, 2].map(|place| readers(&steady, place)), [GROUPS, 0, GROUPS]);
+}
+
+#[test]
+fn a_new_leader_finishes_the_sweep_that_the_last_one_began() {
+    let mut dock = crowded_dock();
+    remove_one_from_each(&mut dock, 1);
+    dock.node.host.now.wall_ms += 31 * DAY_MS;
+    let sweep = log(&dock).sweep(0);
+    assert_eq!(follow(&mut dock, sweep), None);
+    dock.node.fail_over();
+    dock.node.wait(Duration::from_secs(1));
+    let probe = log(&dock).sweep(0);
+    // Had the old sweep been left where it was, two more slices would end it.
+    assert_eq!([(); 2].map(|()| follow(&mut dock, probe.clone())), [None; 2]);
+    assert_eq!(readers(&dock, 1), 0);
+}
+
+#[test]
+fn a_snapshot_is_unchanged_by_what_is_applied_after_it_was_taken() {
+    let mut dock = crowded_dock();
+    let (capture, then) = (dock.node.host.sequencer.snapshot(0), snapshot(&dock));
+    remove_one_from_each(&mut dock, 1);
+    assert!(capture.encode() == then && snapshot(&dock) != then);
+}
+
+#[test]
+fn a_new_leader_of_many_groups_halts_that_of_a_revoked_device_after_its_first_slice() {
+    let mut dock = crowded_dock();
+    dock.node.fail_over();
+    dock.node.host.stalled = true;
+    let revocation = dock.revocation(2);
+    dock.node.request(dock.id(0), revocation);
+    // The revocation is committed, but the leader dies before the departure is.
+    assert!(dock.node.commit_one());
+    dock.node.fail_over();
+    let is_halted = |dock: &Dock| {
+        matches!(dock.node.records.last(), Some(Record { body: Some(Body::Departure(_)), .. }))
+    };
+    assert!(!is_halted(&dock));
+    dock.node.wait(Duration::from_millis(1));
+    assert!(is_halted(&dock));
+}
+
+#[test]
+fn churn_leaves_nothing_behind_once_it_is_past_retention() {
+    let mut dock = Dock::open(3);
+    let sweep_all = |dock: &mut Dock| {
+        while follow(dock, log(dock).sweep(0)).is_none() {}
+        snapshot(dock).len()
+    };
+    let (device, claimer, group) = (dock.id(1), dock.id(2), GroupId::default());
+    let entry = log(&dock).create(group, vec![claimer]);
+    follow(&mut dock, entry);
+    let before = sweep_all(&mut dock);
+    for epoch in 1..=3000 {
+        dock.node.host.now.wall_ms += 1;
+        let (added, removed) = (vec![member(0, epoch)], vec![member(0, epoch - 1)]);
+        let commit = CommitBody { committer: claimer, epoch, added, removed, ..<_>::default() };
+        let log = log(&dock);
+        let stock = log.stock(device, 2, bytes::Bytes::new());
+        let claim = log.claim(device, claimer, Default::default(), epoch);
+        for entry in [stock, claim, log.commit(group, epoch, commit, true)] {
+            follow(&mut dock, entry);
+        }
+    }
+    assert!(sweep_all(&mut dock) > before + 200_000);
+    dock.node.host.now.wall_ms += 31 * DAY_MS;
+    assert!(sweep_all(&mut dock) < before + 200);
+}
