@@ -52,6 +52,9 @@ by the reason for the refusal, means that a hostile committer cannot get anybody
 Validation can have holes, as it had. So it is not what removals rest on: once a turn with removals has failed, every later one in that
 epoch carries nothing else. It goes to a removal's asker first, then to people who have not tried, and leases overlap more and more.
 
+The leader also used to hold an epoch while it validated a commit, and a commit of thousands of Adds takes seconds, valid or not. A removal now
+waits half a second for that, and then its commit races the other. An honest bulk addition can lose that race, and is made again.
+
 ## Operators
 
 A halt with nobody online is normal and can last for days, so an alert on halted groups would be ignored. The alert is on

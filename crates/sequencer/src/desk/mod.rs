@@ -20,7 +20,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::limits::PERSON_DEVICES;
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Addition, Certificate, Message, Reason, Removal, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId, planted};
@@ -29,7 +28,7 @@ use self::additions::Additions;
 use self::attempts::Tried;
 pub(crate) use self::fan_out::FanOut;
 pub(crate) use self::moves::{Move, Task};
-use self::pacing::Pacing;
+use self::pacing::{Pacing, are_owned_by};
 use self::queue::CROWD;
 use self::recovery::Recovery;
 use self::removals::Removals;
@@ -454,7 +453,7 @@ impl Desk {
             self.additions.prune(change);
             self.recovery.committed(change, &self.tip, tree.public.member_count(), wall_ms);
             self.turns.note_commit(change.rejoin);
-            self.charge(change, &grant, state, now);
+            self.pacing.charge_commit(change, &grant, state, now);
             self.overtaken = change.removed.is_empty() && self.is_removing();
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
@@ -491,36 +490,6 @@ impl Desk {
         }
         Some(tree)
     }
-
-    /// Charges a commit to the rate limits. Its author pays only for what it chose to do.
-    fn charge(&mut self, change: &Change, grant: &Grant, state: &State, now: Instant) {
-        if !change.reseated.is_empty() {
-            return;
-        }
-        let (owner, for_removals) = (Owner::of(state, change.committer), !grant.remove.is_empty());
-        if !for_removals {
-            self.pacing.charge_group(change.closes_window, now);
-        }
-        let closes = change.rejoin
-            || change.policy.is_some()
-            || (!for_removals && are_owned_by(owner, &change.removed, state));
-        let is_chore = for_removals || grant.repair || grant.optional;
-        if closes || !is_chore || change.added.len() > grant.foreign_adds.len() {
-            self.pacing.charge_person(owner, closes, now);
-        }
-        // Every member downloads each new leaf, so a person pays for each of their devices that
-        // proposed something, and for each that they add.
-        let proposers = change.served.iter().filter(|device| **device != change.committer);
-        let proposers = proposers.map(|device| Owner::of(state, *device));
-        let own = change.added.iter().map(|it| Owner::of(state, *it)).filter(|it| *it == owner);
-        proposers.chain(own).for_each(|owner| self.pacing.charge_person(owner, false, now));
-    }
-}
-
-/// Whether there are any devices, and all are this person's.
-fn are_owned_by(owner: Owner, devices: &[DeviceId], state: &State) -> bool {
-    (1..=PERSON_DEVICES).contains(&devices.len())
-        && devices.iter().all(|device| Owner::of(state, *device) == owner)
 }
 
 /// Whether a member can make another's addition: it may add others, and has had its seat since.

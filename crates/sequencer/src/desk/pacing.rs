@@ -15,10 +15,14 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_protocol::{Window, planted};
+use hawser_protocol::limits::PERSON_DEVICES;
+use hawser_protocol::rules::Change;
+use hawser_protocol::{DeviceId, Window, planted};
 
 use super::bucket::{Bucket, Buckets};
+use crate::grant::Grant;
 use crate::owner::Owner;
+use crate::state::State;
 
 /// The time that the group's bucket guarantees to a sender.
 const SENDER_TIME: Duration = Duration::from_secs(1);
@@ -59,7 +63,7 @@ impl Pacing {
         self.people.wait(owner, PERSON_BURST, now).filter(|_| !planted("unpaced_commits"))
     }
 
-    pub(super) fn charge_group(&mut self, closes_window: bool, now: Instant) {
+    fn charge_group(&mut self, closes_window: bool, now: Instant) {
         let cost = if closes_window { SENDER_TIME } else { SENDER_TIME / Window::EPOCHS as u32 };
         self.group.charge(cost, GROUP_BURST + SENDER_TIME, now);
     }
@@ -68,6 +72,42 @@ impl Pacing {
         let cost = if closes_window { PERSON_CLOSING } else { PERSON_COMMIT };
         self.people.charge(owner, cost, PERSON_DEBT, now);
     }
+
+    /// Charges a commit to the rate limits. Its author pays only for what it chose to do.
+    pub(super) fn charge_commit(
+        &mut self,
+        change: &Change,
+        grant: &Grant,
+        state: &State,
+        now: Instant,
+    ) {
+        if !change.reseated.is_empty() {
+            return;
+        }
+        let (owner, for_removals) = (Owner::of(state, change.committer), !grant.remove.is_empty());
+        if !for_removals {
+            self.charge_group(change.closes_window, now);
+        }
+        let closes = change.rejoin
+            || change.policy.is_some()
+            || (!for_removals && are_owned_by(owner, &change.removed, state));
+        let is_chore = for_removals || grant.repair || grant.optional;
+        if closes || !is_chore || change.added.len() > grant.foreign_adds.len() {
+            self.charge_person(owner, closes, now);
+        }
+        // Every member downloads each new leaf, so a person pays for each of their devices that
+        // proposed something, and for each that they add.
+        let proposers = change.served.iter().filter(|device| **device != change.committer);
+        let proposers = proposers.map(|device| Owner::of(state, *device));
+        let own = change.added.iter().map(|it| Owner::of(state, *it)).filter(|it| *it == owner);
+        proposers.chain(own).for_each(|owner| self.charge_person(owner, false, now));
+    }
+}
+
+/// Whether there are any devices, and all are this person's.
+pub(super) fn are_owned_by(owner: Owner, devices: &[DeviceId], state: &State) -> bool {
+    (1..=PERSON_DEVICES).contains(&devices.len())
+        && devices.iter().all(|device| Owner::of(state, *device) == owner)
 }
 
 /// The gap between a commit that closes the window and the next turn that carries a removal.

@@ -31,6 +31,9 @@ use crate::trees::Tree;
 const COLLECTION: Duration = Duration::from_millis(250);
 /// How long a collection lasts if much of the crowd is slow, and no removal is waiting.
 const SLOW_COLLECTION: Duration = Duration::from_millis(750);
+/// The longest that a removal waits for another commit's validation, which its author can make
+/// take seconds. It does wait for a reseat's, as few members could commit meanwhile.
+const VALIDATION: Duration = Duration::from_millis(500);
 /// A removal that has waited this long has been held up by another commit.
 const HELD_UP: Duration = Duration::from_millis(150);
 /// A device that has waited this long is no longer passed over for a quicker one.
@@ -60,7 +63,12 @@ enum Phase {
         due: Instant,
         until: Instant,
     },
-    /// A commit is being validated or replicated.
+    /// A commit is being validated. From `due` on, a removal's commit may race it.
+    Validating {
+        committer: Candidate,
+        due: Option<Instant>,
+    },
+    /// A commit is being replicated.
     Committing,
 }
 
@@ -212,7 +220,8 @@ impl Turns {
     pub(crate) fn under_way(&self, urgent: bool, now: Instant) -> Option<Move> {
         let until = match self.phase {
             Phase::Open => return None,
-            Phase::Committing => return Some(Move::Wait(None)),
+            Phase::Validating { due: Some(due), .. } if urgent => due,
+            Phase::Validating { .. } | Phase::Committing => return Some(Move::Wait(None)),
             Phase::Leased { holder, .. }
                 if self.bench.holds(holder.owner, now) && self.is_wanted(urgent, now) =>
             {
@@ -229,10 +238,15 @@ impl Turns {
         (now < until).then_some(Move::Wait(Some(until)))
     }
 
-    /// Ends a lease or a collection that has run out.
+    /// Ends a lease, a collection or a wait for validation that has run out.
     pub(super) fn expire(&mut self, now: Instant) {
-        if let Phase::Leased { holder, .. } = std::mem::replace(&mut self.phase, Phase::Open) {
-            self.bench.send(holder.owner, now);
+        match std::mem::replace(&mut self.phase, Phase::Open) {
+            Phase::Leased { holder, .. } => self.bench.send(holder.owner, now),
+            Phase::Validating { committer, .. } => {
+                self.bench.send(committer.owner, now);
+                self.forget(committer);
+            }
+            _ => {}
         }
         self.queue.drop_silent();
     }
@@ -306,7 +320,7 @@ impl Turns {
     /// turn it is taken only if the group is `quiet` and nobody is waiting.
     pub(super) fn offer(&mut self, member: Candidate, quiet: bool, now: Instant) -> Option<Grant> {
         let grant = match (self.grant(member.device()), self.phase) {
-            (Some(grant), Phase::Committing) => {
+            (Some(grant), Phase::Validating { .. } | Phase::Committing) => {
                 // If the other commit is refused, the removals still need a committer.
                 if !grant.remove.is_empty() && !grant.restricted {
                     self.volunteer(member);
@@ -322,18 +336,19 @@ impl Turns {
                 return None;
             }
         };
-        self.hold();
+        let due = (!grant.reseat).then(|| now + VALIDATION);
+        self.phase = Phase::Validating { committer: member, due };
         Some(grant)
     }
 
-    /// Starts nothing until the next epoch is committed or refused.
+    /// Starts nothing until the next epoch is committed.
     pub(crate) fn hold(&mut self) {
         self.phase = Phase::Committing;
     }
 
     /// The commit was refused through its sender's fault, and its turn is over.
     pub(super) fn refused(&mut self, committer: Candidate, denial: &Denial, now: Instant) {
-        self.phase = Phase::Open;
+        self.end_validation(committer);
         self.bench.send(committer.owner, now);
         self.attempts.note_refusal(committer.device(), &denial.detail);
         self.forget(committer);
@@ -341,7 +356,7 @@ impl Turns {
 
     /// The commit was refused through no fault of its sender's, who may try again at once.
     pub(super) fn excused(&mut self, committer: Candidate) {
-        self.phase = Phase::Open;
+        self.end_validation(committer);
         self.attempts.excuse(committer.owner);
         self.forget(committer);
     }
@@ -378,6 +393,14 @@ impl Turns {
     /// A commit has just shut out the messages in flight. Leaves time to send them again.
     pub(super) fn space(&mut self, now: Instant) {
         self.spacing.start(self.leased_at, now);
+    }
+
+    /// Opens the epoch again, unless it has moved on without waiting for this commit's verdict.
+    fn end_validation(&mut self, refused: Candidate) {
+        if matches!(self.phase, Phase::Validating { committer, .. } if committer.origin == refused.origin)
+        {
+            self.phase = Phase::Open;
+        }
     }
 
     fn is_time_to_collect(&self, held_up: bool, tree: &Tree, now: Instant) -> bool {

@@ -55,6 +55,7 @@ impl Sequencer {
         let checkpoint = bytes <= CHECKPOINTED_COMMIT_BYTES && desk.tip.checkpoints.is_due(time_ms);
         let offer = Offer { origin, about, commit, grant, reign, time_ms, checkpoint };
         self.with_tree(group, epoch, Errand::Judge(Box::new(offer)));
+        self.schedule(group);
         Ok(())
     }
 
@@ -64,6 +65,11 @@ impl Sequencer {
         let shard = self.state.layout.group_shard(about.group);
         if !self.reign(shard).is_ok_and(|current| current.number == reign) {
             return;
+        }
+        // A removal may have won the epoch while this was being validated.
+        if let Err(denial) = self.desk(about.group).and_then(|it| it.tip.check_epoch(about.number))
+        {
+            return self.refuse(origin, about, denial);
         }
         let Err(denial) = verdict.and_then(|verdict| self.accept(*offer, verdict)) else {
             return;
@@ -129,8 +135,9 @@ impl Sequencer {
         };
         self.append(group, Body::Commit(body), Some(Box::new(transition)))?;
         let tree = Arc::new(Tree::new(public, start));
-        self.desk(group)?.proposed =
-            Some(Proposed { tree, change: Some(change), grant, repair_bytes });
+        let desk = self.desk(group)?;
+        desk.turns.hold();
+        desk.proposed = Some(Proposed { tree, change: Some(change), grant, repair_bytes });
         Ok(())
     }
 

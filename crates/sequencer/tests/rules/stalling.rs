@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Ask, Need, Reason, Stock, Who, notice::Kind};
+use hawser_protocol::wire::{Ask, Commit, Need, Reason, Stock, Who, notice::Kind};
+use hawser_sequencer::{Job, Origin, Output};
 
 use crate::commits::external_commit;
 use crate::dock::Dock;
@@ -83,6 +84,63 @@ fn a_reseat_that_one_member_asks_for_and_never_makes_holds_a_removal_for_a_secon
     assert!(dock.only_turn().1.lease_ms > 1400);
     dock.ask_to_remove(0, 1);
     assert!(wait_for_removal(&mut dock, 0, &[]) < Duration::from_millis(1100));
+}
+
+/// Offers a commit, and returns the job that validates it, which the test runs when it likes.
+fn offer_slowly(dock: &mut Dock, phone: usize, commit: Commit) -> Job {
+    let origin = Origin { node: 0, session: 1, device: dock.id(phone), near: true };
+    let host = &mut dock.node.host;
+    host.sequencer.handle_request(host.now, origin, commit.into());
+    let Some(Output::Job(job)) = host.sequencer.poll() else { panic!("it was not taken") };
+    job
+}
+
+fn finish(dock: &mut Dock, job: Job) {
+    dock.node.host.sequencer.handle_done(dock.node.host.now, job.run());
+    dock.node.resume();
+}
+
+#[test]
+fn a_commit_that_is_slow_to_validate_does_not_hold_up_a_removal() {
+    for is_valid in [true, false] {
+        let mut dock = Dock::new(4, Who::Admins);
+        let mut commit = dock.build(2, vec![]);
+        commit.signature.truncate(if is_valid { 64 } else { 0 });
+        let slow = offer_slowly(&mut dock, 2, commit);
+        dock.ask_to_remove(0, 1);
+        dock.node.wait(Duration::from_millis(510));
+        let (_, turn) = dock.only_turn();
+        let removal = dock.phones[0].commit(vec![], &turn, dock.node.host.now.wall_ms);
+        dock.node.host.stalled = true;
+        dock.node.request(dock.id(0), removal);
+
+        // Its verdict comes while the winner is being replicated, and must not reopen the epoch.
+        dock.ask(3, Need::Turn);
+        finish(&mut dock, slow);
+        dock.follow();
+        assert_eq!(dock.members(), [0, 2, 3]);
+        let [Kind::Refusal(refusal)] = &dock.node.notices(dock.id(2))[..] else { panic!() };
+        assert_eq!(refusal.reason(), Reason::WrongEpoch);
+        let turn = dock.only_turn();
+        dock.take(turn);
+    }
+}
+
+#[test]
+fn a_commit_that_is_slow_to_validate_still_wins_if_its_verdict_comes_first() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let commit = dock.build(2, vec![]);
+    let slow = offer_slowly(&mut dock, 2, commit);
+    dock.ask_to_remove(0, 1);
+    dock.node.wait(Duration::from_millis(510));
+    let (_, turn) = dock.only_turn();
+    let removal = dock.phones[0].commit(vec![], &turn, dock.node.host.now.wall_ms);
+    let late = offer_slowly(&mut dock, 0, removal);
+    [slow, late].into_iter().for_each(|job| finish(&mut dock, job));
+    dock.follow();
+    assert_eq!((dock.members(), dock.phones[0].mls().epoch().0), (vec![0, 1, 2], 2));
+    dock.ask_to_remove(0, 1);
+    assert!(wait_for_removal(&mut dock, 0, &[]) < Duration::from_millis(100));
 }
 
 #[test]
