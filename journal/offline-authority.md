@@ -1,5 +1,7 @@
 # The authority stays offline: an invitation is a one-time key
 
+Chains of sponsors and ids taken from invitations were later [replaced by accounts](accounts-are-device-lists.md). The authority still stays offline.
+
 ## The problem
 
 A captured relay must not be able to mint a member, so it cannot hold the authority's key. Yet a new

@@ -1,4 +1,11 @@
-import { ChevronLeft, Megaphone, ShieldAlert, ShieldCheck, TriangleAlert, UserX } from "lucide-react";
+import {
+  ChevronLeft,
+  Megaphone,
+  ShieldAlert,
+  ShieldCheck,
+  TriangleAlert,
+  UserX,
+} from "lucide-react";
 import { useState } from "react";
 import { call } from "../app/device";
 import { hasKeyboard, useArrival } from "../app/focus";

@@ -42,8 +42,8 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
         </p>
       ) : me.relaysFull ? (
         <p className="banner">
-          <HardDrive size={18} /> The servers are full. What you write is kept here, and will be sent
-          when there is room.
+          <HardDrive size={18} /> The servers are full. What you write is kept here, and will be
+          sent when there is room.
         </p>
       ) : (
         sum(1) > 0 && (

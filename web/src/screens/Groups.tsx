@@ -1,4 +1,12 @@
-import { AtSign, BellOff, SearchX, ShieldAlert, SquarePen, TriangleAlert, Users } from "lucide-react";
+import {
+  AtSign,
+  BellOff,
+  SearchX,
+  ShieldAlert,
+  SquarePen,
+  TriangleAlert,
+  Users,
+} from "lucide-react";
 import { useState } from "react";
 import { useQuery } from "../app/device";
 import { useArrival } from "../app/focus";
