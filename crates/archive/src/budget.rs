@@ -10,6 +10,16 @@ use crate::disk::space::DiskSpace;
 /// The rest is for growth, and for the time that an operator needs.
 const FIFTHS: u64 = 4;
 
+/// A change of redundancy is worth making only if it fits this many sixteenths of the budget.
+const SIXTEENTHS: u64 = 15;
+
+/// The space above its reserve that each disk needs, for history of this size to be recoded so that
+/// `needed` fragments give a segment back.
+pub fn space_to_fit(history_bytes: u64, needed: usize) -> u64 {
+    let limit_bytes = history_bytes.div_ceil(needed as u64).div_ceil(SIXTEENTHS).saturating_mul(16);
+    limit_bytes.div_ceil(FIFTHS).saturating_mul(5)
+}
+
 /// All stored history and blobs: their size before coding, by how many fragments they need.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory(BTreeMap<u16, u64>);
@@ -83,7 +93,7 @@ impl Budget {
 
     /// The same with a sixteenth of the budget to spare, which is more than free space fluctuates.
     pub(crate) fn least_needed_with_margin(&self) -> usize {
-        self.needed_within(self.limit_bytes / 16 * 15)
+        self.needed_within(self.limit_bytes / 16 * SIXTEENTHS)
     }
 
     fn needed_within(&self, limit_bytes: u64) -> usize {

@@ -77,7 +77,7 @@ mod walk;
 
 pub use archive::Archive;
 pub use blob::{Blob, BlobName};
-pub use budget::Inventory;
+pub use budget::{Inventory, space_to_fit};
 pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::sim::SimDisk;

@@ -6,6 +6,7 @@ mod init;
 mod invite;
 mod member;
 mod relay;
+mod size;
 
 use std::process::ExitCode;
 
@@ -40,6 +41,7 @@ enum Command {
     Init(init::Args),
     Invite(invite::Args),
     Relay(relay::Args),
+    Size(size::Args),
     /// Print a script that completes hawser's commands in a shell
     #[command(after_help = "Example:\n  source <(hawser completions bash)")]
     Completions {
@@ -60,6 +62,7 @@ fn run(command: Command, options: member::Options) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::Invite(args) => invite::run(args),
         Command::Relay(args) => relay::run(args),
+        Command::Size(args) => size::run(args, options.json),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "hawser", &mut script);

@@ -25,6 +25,7 @@ pub mod link;
 pub mod node;
 mod overload;
 mod runtime;
+pub mod sizing;
 
 pub use config::Config;
 pub use file::FileError;

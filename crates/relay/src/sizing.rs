@@ -1,0 +1,143 @@
+//! What each node of a cluster needs for a given load, with the default settings.
+//!
+//! This is arithmetic on the code's own rules and on a few measured costs, which are the constants
+//! below. `journal/sizes-are-computed.md` says how each was measured.
+
+use std::time::Duration;
+
+use hawser_archive::{DiskSpace, fragments_needed, space_to_fit};
+use serde::Serialize;
+
+use crate::config;
+use crate::gateway::Limits;
+use crate::node::FileLimits;
+
+/// What MLS, padding and the record's envelope add to a message, in history and on the wire alike.
+const RECORD_OVERHEAD_BYTES: f64 = 254.0;
+/// A connection's memory in the process. The kernel's buffers come on top.
+const CONNECTION_BYTES: f64 = 10e3;
+/// A device's entry in the directory, its memberships and its share of trees, on every node.
+const DEVICE_BYTES: f64 = 6.4e3;
+/// The archive's index, for each byte of history.
+const INDEX_RATIO: f64 = 140e6 / 39e12;
+/// The most gateway threads that a node runs by default.
+const GATEWAYS: f64 = 4.0;
+
+const MIB: f64 = (1 << 20) as f64;
+const DAY_S: f64 = 86_400.0;
+
+/// A cluster, and what is asked of it.
+#[derive(Debug, Clone)]
+pub struct Demand {
+    /// How many nodes each region has. There must be at least one, and none may be zero.
+    pub regions: Vec<usize>,
+    /// Enrolled devices.
+    pub devices: f64,
+    /// Connections at the peak.
+    pub connections: f64,
+    /// Messages a second at the peak.
+    pub peak_sends: f64,
+    /// Messages a second over a whole day.
+    pub mean_sends: f64,
+    /// The mean size of a message's plaintext.
+    pub message_bytes: f64,
+    /// The devices that receive the mean message.
+    pub recipients: f64,
+    /// How long history is kept.
+    pub retention: Duration,
+    /// The files that are kept, before coding.
+    pub file_bytes: f64,
+}
+
+/// What one node needs. Sizes are in bytes, and rates in bytes a second.
+#[derive(Debug, Clone, Serialize)]
+pub struct Sizes {
+    /// A message as it is stored and sent.
+    pub record: f64,
+    /// All history and files, before coding.
+    pub history: f64,
+    /// One node's fragments of that.
+    pub share: f64,
+    /// The nodes whose loss is allowed for: the largest region, but no more than a minority.
+    pub lost_nodes: usize,
+    /// The least disk on which history outlasts a further minority after that loss.
+    pub disk: f64,
+    /// Memory, with every cache and backlog at its limit.
+    pub memory: f64,
+    /// What a leader sends at the peak: with every node up, and after the loss.
+    pub egress: [f64; 2],
+    /// What the logs send between regions at the peak.
+    pub wide_area: f64,
+    /// What they send between regions in 30 days.
+    pub wide_area_month: f64,
+    /// Seconds to read a node's share back once.
+    pub scrub_s: f64,
+    /// Seconds to rebuild an emptied disk.
+    pub rebuild_s: f64,
+    /// Seconds to code all history afresh.
+    pub recode_s: f64,
+}
+
+impl Demand {
+    /// Works out the sizes.
+    pub fn sizes(&self) -> Sizes {
+        let archive = config::Archive::default();
+        let nodes: usize = self.regions.iter().sum();
+        let largest = self.regions.iter().copied().max().unwrap_or(0);
+        let lost_nodes = largest.min((nodes - 1) / 2);
+
+        let record = self.message_bytes + RECORD_OVERHEAD_BYTES;
+        // Expired records are freed within a day.
+        let kept_s = self.retention.as_secs_f64() + DAY_S;
+        let history = self.mean_sends * record * kept_s + self.file_bytes;
+        let share = history / fragments_needed(nodes) as f64;
+        // Any majority of the nodes that are left must hold enough fragments.
+        let needed = fragments_needed(nodes).min((nodes - lost_nodes) / 2 + 1);
+        let space = space_to_fit(history as u64, needed)
+            .saturating_add(u64::from(archive.keeper_mib) << 20);
+
+        let repair_rate = f64::from(archive.repair_mib_per_s) * MIB;
+        let elsewhere = self.regions.iter().map(|own| own * (nodes - own)).sum::<usize>();
+        let copies = elsewhere as f64 / nodes as f64;
+        Sizes {
+            record,
+            history,
+            share,
+            lost_nodes,
+            disk: space.saturating_add(DiskSpace::default_reserve(space)) as f64,
+            memory: self.memory(history, nodes - lost_nodes, self.regions.len() * largest),
+            egress: [nodes, nodes - lost_nodes].map(|live| self.egress(record, live, nodes)),
+            wide_area: self.peak_sends * record * copies,
+            wide_area_month: self.mean_sends * record * copies * 30.0 * DAY_S,
+            scrub_s: share / (f64::from(archive.scrub_mib_per_s) * MIB),
+            rebuild_s: history / (repair_rate * (nodes - 1).max(1) as f64),
+            recode_s: history / (repair_rate * self.leaders()),
+        }
+    }
+
+    fn leaders(&self) -> f64 {
+        let per_leader = config::Cluster::default().nodes_per_leader.get().into();
+        self.regions.iter().map(|nodes| nodes.div_ceil(per_leader)).sum::<usize>() as f64
+    }
+
+    /// A leader sends its shards' logs to every other node, and serves its part of the devices.
+    /// What those missed while offline may first cross from another node, so it counts twice.
+    fn egress(&self, record: f64, live: usize, nodes: usize) -> f64 {
+        let leaders = (self.leaders() * live as f64 / nodes as f64).max(1.0);
+        let log = self.peak_sends * record * (live - 1) as f64 / leaders;
+        let offline = (1.0 - self.connections / self.devices).max(0.0);
+        log + self.peak_sends * self.recipients * record * (1.0 + offline) / live as f64
+    }
+
+    fn memory(&self, history: f64, live: usize, shards: usize) -> f64 {
+        let archive = config::Archive::default();
+        let caches_mib = f64::from(archive.recent_mib + archive.cache_mib + archive.file_cache_mib)
+            + 5.0 * f64::from(FileLimits::default().upload_mib)
+            + GATEWAYS * Limits::default().page_cache_mib as f64;
+        let backlog_mib = shards as f64 * f64::from(archive.backlog_mib);
+        (caches_mib + backlog_mib) * MIB
+            + self.devices * DEVICE_BYTES
+            + self.connections / live as f64 * CONNECTION_BYTES
+            + history * INDEX_RATIO
+    }
+}
