@@ -30,3 +30,6 @@ all of its addresses have changed, when no majority can meet to record it.
 **A wrong guess.** At first the folder took every address from the cluster. After such a renumbering the first `status` would have
 overwritten the working addresses with the dead ones, and cut the operator off. Now an address at which a node has just answered
 is kept, and `status` warns that the list differs.
+
+**Found under load.** A node that had moved stayed empty. A device keeps the old address as a retired entry of the same name, and a
+referral found that one first and was dropped.

@@ -214,13 +214,14 @@ impl Connection {
 
     /// The current link's relay names a better one. A device whose user is waiting stays.
     pub(crate) fn referred(&mut self, name: &str, now_ms: u64) {
-        let Some(index) = self.federation.relays.iter().position(|it| it.name == name) else {
+        let (relays, routes) = (&self.federation.relays, &self.routes);
+        // A relay that has moved is also listed at its old address, as retired.
+        let Some(index) = relays.iter().position(|it| it.name == name && !it.retired) else {
             return;
         };
-        let (relays, routes) = (&self.federation.relays, &self.routes);
         let calm = self.search.is_none() && self.dials.is_empty() && !self.pulse.is_urgent();
         let near = |own: usize| own != index && relays[own].region == relays[index].region;
-        let sound = !relays[index].retired && !routes.is_shunned(index, now_ms);
+        let sound = !routes.is_shunned(index, now_ms);
         if calm && sound && self.relay().is_some_and(near) && self.staying_until_ms <= now_ms {
             self.staying_until_ms = now_ms + REFERRAL_MS;
             self.dial(Some(index), now_ms);

@@ -379,6 +379,22 @@ fn a_device_follows_a_referral_within_its_region_and_misses_nothing() {
 }
 
 #[test]
+fn a_referral_to_a_relay_that_has_moved_leads_to_its_new_address() {
+    let mut world = World::new(1);
+    // A device keeps a relay's old address, as retired, ahead of the new one.
+    let relays = &mut world.federation.relays;
+    (relays[0].name, relays[0].retired) = (relays[2].name.clone(), true);
+    world.set_health(2, Health::Dead);
+    world.form_group(2, Policy::default());
+    world.set_health(2, Health::Up);
+    world.run(60_000);
+    assert_eq!(world.phones[0].device.relay(), Some(1));
+    world.refer(0, 2);
+    world.run(1000);
+    assert_eq!(world.phones[0].device.relay(), Some(2));
+}
+
+#[test]
 fn a_referral_to_a_relay_that_does_not_serve_costs_nothing() {
     for health in [Health::Dead, Health::Silent, Health::CutOff] {
         let (mut world, group) = pair(1, 0);
