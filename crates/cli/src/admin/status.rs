@@ -18,16 +18,13 @@ const HEADINGS: [&str; 9] =
 /// How long to wait for a verdict on history that is newer than the question, and between looks.
 const PATIENCE: Duration = Duration::from_secs(6);
 const PAUSE: Duration = Duration::from_millis(100);
-/// How long a shard may be without a leader, while it has a quorum, before that is reported.
-const ELECTION: Duration = Duration::from_secs(3);
+/// How long writes must stay stopped to be reported so. An election is no outage, and nodes that
+/// have just started must not be offered for declaring dead.
+const SETTLING: Duration = Duration::from_secs(3);
 
 pub(super) fn show(console: &mut Console) -> Result<()> {
     let (began, mut looked) = (Instant::now(), look(console)?);
-    // An election is no outage.
-    while looked.1.spare_nodes >= 0
-        && looked.1.writes_stopped().is_some()
-        && began.elapsed() < ELECTION
-    {
+    while looked.1.writes_stopped().is_some() && began.elapsed() < SETTLING {
         thread::sleep(PAUSE);
         looked = look(console)?;
     }
