@@ -50,6 +50,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [An order names its node by a random uid, and the operator's folder is only a copy](orders-name-a-uid.md)
 - [A page needs no relay to be alive, and no single relay can send a false one](pages-need-no-relay.md)
 - [Settings that must match are compared, and the one that may change takes its least value](settings-that-must-match.md)
+- [The guide's sizes come from a command, and the command's costs from measurements](sizes-are-computed.md)
 
 ## History
 

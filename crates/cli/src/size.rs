@@ -62,18 +62,26 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
 }
 
 fn describe(sizes: &Sizes) -> String {
-    let Sizes { record, lost_nodes, .. } = sizes;
-    let [history, share, disk, memory, month] =
-        [sizes.history, sizes.share, sizes.disk, sizes.memory, sizes.wide_area_month]
-            .map(|bytes| DecimalBytes(bytes as u64));
+    let Sizes { record, lost_nodes, cores, .. } = sizes;
+    let [history, share, disk, memory, month, keeper] = [
+        sizes.history,
+        sizes.share,
+        sizes.disk,
+        sizes.memory,
+        sizes.wide_area_month,
+        sizes.keeper_hour,
+    ]
+    .map(|bytes| DecimalBytes(bytes as u64));
     let [whole, reduced, wide_area] = [sizes.egress[0], sizes.egress[1], sizes.wide_area].map(rate);
     let [scrub, rebuild, recode] = [sizes.scrub_s, sizes.rebuild_s, sizes.recode_s].map(time);
     format!(
         "History    {history} with files, at {record} bytes a message. Each node holds {share}.\n\
          Disk       {disk}, to lose {lost_nodes} of the nodes for good and still outlast a minority of the rest.\n\
          Memory     {memory}, with every cache and backlog full.\n\
+         Processor  {cores:.1} cores busy at the peak after that loss.\n\
          Network    {whole} out of a leader at the peak, and {reduced} after that loss.\n\
          Wide area  {wide_area} between regions at the peak, and {month} a month.\n\
+         Keeper     {keeper} on each node, for a region to keep an hour of the peak.\n\
          Scrub      {scrub} to read a disk back once.\n\
          Rebuild    {rebuild} to fill an emptied disk.\n\
          Recode     {recode} to code all history afresh."

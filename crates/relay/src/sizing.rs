@@ -20,6 +20,9 @@ const CONNECTION_BYTES: f64 = 10e3;
 const DEVICE_BYTES: f64 = 6.4e3;
 /// The archive's index, for each byte of history.
 const INDEX_RATIO: f64 = 140e6 / 39e12;
+/// Processor time to apply one message, which every node does, and to deliver it to one device.
+const APPLY_S: f64 = 5e-6;
+const DELIVERY_S: f64 = 15e-6;
 /// The most gateway threads that a node runs by default.
 const GATEWAYS: f64 = 4.0;
 
@@ -64,12 +67,16 @@ pub struct Sizes {
     pub disk: f64,
     /// Memory, with every cache and backlog at its limit.
     pub memory: f64,
+    /// Busy cores at the peak, after the loss.
+    pub cores: f64,
     /// What a leader sends at the peak: with every node up, and after the loss.
     pub egress: [f64; 2],
     /// What the logs send between regions at the peak.
     pub wide_area: f64,
     /// What they send between regions in 30 days.
     pub wide_area_month: f64,
+    /// A node's part of its region's cache of whole segments, for an hour at the peak.
+    pub keeper_hour: f64,
     /// Seconds to read a node's share back once.
     pub scrub_s: f64,
     /// Seconds to rebuild an emptied disk.
@@ -84,6 +91,7 @@ impl Demand {
         let archive = config::Archive::default();
         let nodes: usize = self.regions.iter().sum();
         let largest = self.regions.iter().copied().max().unwrap_or(0);
+        let smallest = self.regions.iter().copied().min().unwrap_or(0);
         let lost_nodes = largest.min((nodes - 1) / 2);
 
         let record = self.message_bytes + RECORD_OVERHEAD_BYTES;
@@ -106,9 +114,12 @@ impl Demand {
             lost_nodes,
             disk: space.saturating_add(DiskSpace::default_reserve(space)) as f64,
             memory: self.memory(history, nodes - lost_nodes, self.regions.len() * largest),
+            cores: self.peak_sends
+                * (APPLY_S + self.recipients * DELIVERY_S / (nodes - lost_nodes) as f64),
             egress: [nodes, nodes - lost_nodes].map(|live| self.egress(record, live, nodes)),
             wide_area: self.peak_sends * record * copies,
             wide_area_month: self.mean_sends * record * copies * 30.0 * DAY_S,
+            keeper_hour: self.peak_sends * record * 3600.0 / smallest as f64,
             scrub_s: share / (f64::from(archive.scrub_mib_per_s) * MIB),
             rebuild_s: history / (repair_rate * (nodes - 1).max(1) as f64),
             recode_s: history / (repair_rate * self.leaders()),

@@ -1,8 +1,9 @@
 //! The dashboard and the alerts, held to what a relay really exports and to the manual.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, HAWSER};
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../../../deploy/prometheus/alerts.test.yml");
@@ -33,6 +34,13 @@ fn every_alert_fires_in_some_test_of_the_rules() {
         let expected = format!("labels: '{{alertname=\"{alert}\"");
         assert!(ALERT_TESTS.contains(&expected), "{alert} is not tested");
     }
+}
+
+#[test]
+fn the_manual_quotes_the_sizes_that_the_command_works_out() {
+    let output = Command::new(HAWSER).arg("size").output().unwrap();
+    let sizes = String::from_utf8(output.stdout).unwrap();
+    assert!(MANUAL.contains(&format!("$ hawser size\n{sizes}```")), "{sizes}");
 }
 
 #[test]
