@@ -174,6 +174,11 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let directory = open(&args.federation)?;
     let accounts = |directory| Accounts::new(Console::new(directory, json)?);
     let console = |directory| Console::new(directory, json);
+    // For commands that do not bring the directory up to date as they go.
+    let reconciled = |directory| {
+        let mut console = console(directory)?;
+        console.reconcile(&[]).map(|_| console)
+    };
     let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
     match args.command {
         Command::Certify { nodes, lifetime } => {
@@ -185,7 +190,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::Status => status::show(&mut console(directory)?),
         Command::Wait => status::wait(&mut console(directory)?),
-        Command::AcknowledgeRollback => rollback::acknowledge(&console(directory)?),
+        Command::AcknowledgeRollback => rollback::acknowledge(&reconciled(directory)?),
         Command::Add { nodes, mode } => {
             nodes::change(console(directory)?, all(Goal::Active, nodes), mode)
         }
@@ -201,10 +206,10 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::DeclareDead { nodes, accept_loss, mode } => {
             nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes), mode)
         }
-        Command::Group { group } => inspect::group(&console(directory)?, group),
-        Command::Halted => halts::list(&console(directory)?),
+        Command::Group { group } => inspect::group(&reconciled(directory)?, group),
+        Command::Halted => halts::list(&reconciled(directory)?),
         Command::Suspend { group, device, span } => {
-            halts::suspend(&console(directory)?, group, device, span)
+            halts::suspend(&reconciled(directory)?, group, device, span)
         }
         Command::Device { device } => accounts(directory)?.device(device),
         Command::People => accounts(directory)?.people(),

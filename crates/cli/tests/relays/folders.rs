@@ -112,9 +112,11 @@ fn the_cluster_itself_refuses_a_node_that_it_does_not_have() {
 #[test]
 fn a_stale_folder_learns_of_new_nodes_before_it_gives_out_an_id() {
     let mut fleet = Fleet::start(1, "");
-    let copy = Copy::of(&fleet);
+    let [copy, another] = [(); 2].map(|()| Copy::of(&fleet));
     (1..3).for_each(|_| fleet.spare());
     fleet.admin(&["add", "n1", "n2"]);
+    another.ok(&["halted"]);
+    assert_eq!(another.federation().nodes.len(), 3);
     copy.ok(&["certify", "x,r0,127.0.0.1:1"]);
     let mut nodes = copy.federation().nodes;
     assert_eq!(nodes.pop().map(|x| (x.id, x.listed)), Some((3, false)));
