@@ -35,21 +35,6 @@ pub(crate) fn sorted<K: Ord + Serialize, V: Serialize, S: Serializer>(
     to.collect_map(pairs)
 }
 
-/// Stores an `Arc<[u8]>` as one run of bytes. By default serde would take a byte at a time.
-pub(crate) mod shared_bytes {
-    use std::sync::Arc;
-
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub(crate) fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(bytes)
-    }
-
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<[u8]>, D::Error> {
-        <&[u8]>::deserialize(from).map(Arc::from)
-    }
-}
-
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
 }

@@ -42,6 +42,7 @@ impl Checkpoints {
     pub(crate) fn add(&mut self, epoch: u64, bytes: usize, time_ms: u64) -> Mark {
         let number = self.marks.last().map_or(0, |last| last.number + 1);
         let mark = Mark { number, epoch, time_ms, used_ms: time_ms };
+        self.marks.reserve_exact(1);
         self.marks.push(mark);
         (self.tree_bytes, self.commits_since, self.bytes_since) = (bytes as u64, 0, 0);
         (self.failures, self.failed_ms) = (0, 0);

@@ -131,6 +131,8 @@ impl Group {
         self.prune_departure();
         let seat = Seat { record: record.number, epoch: commit.epoch, sequence: 1 };
         self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
+        // Removals leave tombstones, which make a table double although it holds no more.
+        self.seats.shrink_to_fit();
         if let Some(policy) = &transition.policy {
             self.policy = policy.clone();
         }

@@ -80,10 +80,10 @@ impl Memberships {
     /// is before this time. Returns the page to continue from, if any is left.
     pub(super) fn expire(&mut self, before_ms: u64, from: Key, pages: usize) -> Option<Key> {
         let hour = hours(before_ms.div_ceil(HOUR_MS));
-        let due = (self.pages.iter_from(&from).take(pages))
-            .filter(|(_, page)| page.may_have_ended_before(hour));
+        let mut ahead = self.pages.iter_from(&from);
+        let due = ahead.by_ref().take(pages).filter(|(_, page)| page.may_have_ended_before(hour));
         let due: Vec<(Key, Page)> = due.map(|(key, page)| (*key, page.clone())).collect();
-        let next = self.pages.iter_from(&from).nth(pages).map(|(key, _)| *key);
+        let next = { ahead }.next().map(|(key, _)| *key);
         for (key, page) in due {
             let kept = |entry: &Entry| entry.end.is_none_or(|end| end.hour >= hour);
             self.store(key, Page::new(&Vec::from_iter(page.entries_from(key).filter(kept))));
@@ -116,26 +116,26 @@ impl Memberships {
     }
 
     fn set(&mut self, key: Key, entry: Option<Entry>) {
-        let found = self.pages.iter_from_floor(&key).next();
-        let (least, mut page) = found.map(|(key, page)| (*key, page.clone())).unwrap_or_default();
+        let Some(least) = self.pages.iter_from_floor(&key).next().map(|(least, _)| *least) else {
+            return self.store(Key::default(), Page::new(entry.as_slice()));
+        };
+        let Some(page) = self.pages.get_mut(&least) else { return };
         page.set(key, entry);
         if page.is_full() {
             let entries = Vec::from_iter(page.entries_from(least));
             let (lower, upper) = entries.split_at(entries.len() / 2);
-            self.pages.insert(upper[0].key, Page::new(upper));
-            page = Page::new(lower);
+            *page = Page::new(lower);
+            self.store(upper[0].key, Page::new(upper));
+        } else if page.is_empty() {
+            self.store(least, Page::default());
         }
-        self.store(least, page);
     }
 
     fn store(&mut self, least: Key, page: Page) {
-        if page.is_empty() && least != Key::default() {
-            self.pages.remove(&least);
-        } else if let Some(old) = self.pages.get_mut(&least) {
-            *old = page;
-        } else {
-            self.pages.insert(least, page);
-        }
+        match page.is_empty() && least != Key::default() {
+            true => self.pages.remove(&least),
+            false => self.pages.insert(least, page),
+        };
     }
 }
 

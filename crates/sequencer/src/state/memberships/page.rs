@@ -4,13 +4,18 @@
 //! coding), and its other fields as varints. That is about 25 bytes, where the fields take 72.
 
 use std::hint::black_box;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use hawser_protocol::DeviceId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// A page splits above this size. A lookup reads half of a page, and a write copies all of it.
-const MAX_BYTES: usize = 2048;
+/// Buffers grow in steps that match an allocator's size classes, less an `Arc`'s header. So the
+/// slack that it would leave anyway lets most writes be made in place.
+const GROWTH_BYTES: usize = 256;
+const ARC_BYTES: usize = 16;
+/// A page splits above this size. A lookup reads half of a page, and a write moves the other half.
+const MAX_BYTES: usize = 2048 - ARC_BYTES;
 /// Room for the longest varints of one entry.
 const MAX_FIELD_BYTES: usize = 40;
 
@@ -45,8 +50,7 @@ pub(super) struct Page {
     /// No entry ended before this hour, which lets a sweep skip most pages unread.
     earliest_end: Option<u32>,
     devices: Filter,
-    #[serde(with = "crate::format::shared_bytes")]
-    bytes: Arc<[u8]>,
+    bytes: Buffer,
 }
 
 impl Page {
@@ -57,7 +61,7 @@ impl Page {
         let earliest_end = entries.iter().filter_map(|entry| Some(entry.end?.hour)).min();
         let mut devices = Filter::default();
         entries.iter().for_each(|entry| devices.insert(entry.key.device));
-        Self { earliest_end, devices, bytes: writer.bytes.into() }
+        Self { earliest_end, devices, bytes: Buffer::new(&[&writer.bytes]) }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -84,14 +88,13 @@ impl Page {
     /// Replaces, inserts or removes the entry with this key.
     pub(super) fn set(&mut self, key: Key, entry: Option<Entry>) {
         let mut reader = self.seek(key);
-        let mut writer =
-            Writer { bytes: Vec::with_capacity(self.bytes.len() + 64), previous: reader.previous };
-        writer.bytes.extend_from_slice(&self.bytes[..self.bytes.len() - reader.rest.len()]);
+        let mut writer = Writer { bytes: Vec::with_capacity(128), previous: reader.previous };
+        let start = self.bytes.len() - reader.rest.len();
         // The following entry is written again, as it is coded relative to its predecessor.
         let following = reader.find(|other| other.key != key);
         entry.iter().chain(&following).for_each(|entry| writer.push(entry));
-        writer.bytes.extend_from_slice(reader.rest);
-        self.bytes = writer.bytes.into();
+        let end = self.bytes.len() - reader.rest.len();
+        self.bytes.splice(start..end, &writer.bytes);
         self.devices.insert(key.device);
         let end = entry.and_then(|entry| Some(entry.end?.hour));
         self.earliest_end = self.earliest_end.into_iter().chain(end).min();
@@ -135,6 +138,54 @@ impl Filter {
     fn bits(device: DeviceId) -> [(usize, u64); 3] {
         let [.., a, b, c] = device.high.to_be_bytes();
         [a, b, c].map(|byte| (usize::from(byte / 64), 1 << (byte % 64)))
+    }
+}
+
+/// Bytes that are shared with snapshots, and copied only if they are changed while shared.
+#[derive(Debug, Clone, Default)]
+struct Buffer {
+    storage: Arc<[u8]>,
+    len: usize,
+}
+
+impl Buffer {
+    fn new(parts: &[&[u8]]) -> Self {
+        let mut bytes = parts.concat();
+        let len = bytes.len();
+        bytes.resize((len + ARC_BYTES).next_multiple_of(GROWTH_BYTES) - ARC_BYTES, 0);
+        Self { storage: bytes.into(), len }
+    }
+
+    fn splice(&mut self, old: Range<usize>, new: &[u8]) {
+        let len = self.len - old.len() + new.len();
+        match Arc::get_mut(&mut self.storage).filter(|storage| len <= storage.len()) {
+            Some(storage) => {
+                storage.copy_within(old.end..self.len, old.start + new.len());
+                storage[old.start..][..new.len()].copy_from_slice(new);
+                self.len = len;
+            }
+            None => *self = Self::new(&[&self[..old.start], new, &self[old.end..]]),
+        }
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.storage[..self.len]
+    }
+}
+
+impl Serialize for Buffer {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Buffer {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(from).map(|bytes| Self::new(&[bytes]))
     }
 }
 
