@@ -1,8 +1,9 @@
 //! Ages Harborline's whole population by 31 days of its mean churn, through one node's sequencer.
 //!
-//! Every hour each shard is swept, and one is snapshotted. On the days that are reported, the node
-//! also leads every shard through a sweep, snapshots them all while every group speaks, and installs
-//! a peer's snapshot of each. A new process then restores them from files. Each report is one line:
+//! Every hour each shard is swept, and one is snapshotted. Every tenth day one is replaced by a
+//! peer's snapshot, and on the last day all are. On the first and last days the node also leads
+//! every shard through a sweep, and snapshots them all while every group speaks. A new process then
+//! restores them from files. Each of those days prints a line:
 //!
 //! | Field | Meaning |
 //! |---|---|
@@ -29,7 +30,7 @@ use std::time::Instant;
 use std::{env, fs};
 
 use hawser_protocol::DeviceId;
-use hawser_sequencer::{Layout, Span};
+use hawser_sequencer::{Layout, ShardId, Span};
 
 use self::node::Node;
 use self::population::Population;
@@ -70,6 +71,11 @@ fn main() {
             month.report(day);
         }
         if day < 31 {
+            let (pause, what) = month.node.longest;
+            eprintln!("day {day}: {} MB, longest pause {pause:.0?} {what}", month.resident_mb());
+            if day % 10 == 0 {
+                month.install_from_peer(day as u16);
+            }
             (24 * day..24 * (day + 1)).for_each(|hour| month.pass_hour(hour));
         }
     }
@@ -117,16 +123,22 @@ impl Month {
         node.set_time(began_ms + HOUR_MS);
     }
 
-    fn report(&mut self, day: u64) {
+    fn resident_mb(&self) -> u64 {
         self.node.await_workers();
-        let resident_mb = memory_mb("VmRSS") - self.base_mb;
+        memory_mb("VmRSS") - self.base_mb
+    }
+
+    fn report(&mut self, day: u64) {
+        let resident_mb = self.resident_mb();
         self.check_answers();
 
         // A report takes an hour with no churn, after which every shard's sweep is due.
         self.node.set_time(self.node.log().time_ms + HOUR_MS);
         self.node.lead_until_swept();
         let message_ns = self.time_messages();
-        self.install_from_peer();
+        if day > 0 {
+            (0..LAYOUT.shards()).for_each(|shard| self.install_from_peer(shard));
+        }
         let (answers, seats_us) = self.check_answers();
 
         let folder = PathBuf::from(env!("CARGO_TARGET_TMPDIR"))
@@ -167,15 +179,13 @@ impl Month {
         (node.busy - before).as_nanos() / u128::from(TIMED_MESSAGES)
     }
 
-    /// Replaces each shard in turn. A peer at the same entry would send the same bytes as these.
-    fn install_from_peer(&mut self) {
-        for shard in 0..LAYOUT.shards() {
-            let (peer, received) = mpsc::channel();
-            let capture = self.node.capture(shard);
-            self.node.encode(capture, move |bytes| peer.send(bytes).unwrap());
-            let decoded = self.node.decode(received.recv().unwrap());
-            self.node.install(shard, decoded.recv().unwrap());
-        }
+    /// A peer at the same entry would send the same bytes as these.
+    fn install_from_peer(&mut self, shard: ShardId) {
+        let (peer, received) = mpsc::channel();
+        let capture = self.node.capture(shard);
+        self.node.encode(capture, move |bytes| peer.send(bytes).unwrap());
+        let decoded = self.node.decode(received.recv().unwrap());
+        self.node.install(shard, decoded.recv().unwrap());
     }
 
     /// The worst case for copy-on-write: every shard is captured, and then every group changes
