@@ -27,6 +27,8 @@ export interface Summary {
   /** What whoever added this device calls the group, if no admin has signed that. */
   unverifiedName: string | null;
   status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed";
+  /** Set if a stranger added this device, until the user answers. */
+  request: { from: string; paused: boolean } | null;
   /** Why this group alone is making no progress. */
   trouble: string | null;
   muted: boolean;
@@ -203,6 +205,8 @@ export interface Commands {
   remove(_: In<{ people: string[] }>): void;
   leave(_: In): void;
   confirm(_: In<{ number: number }>): void;
+  accept(_: In): void;
+  decline(_: In): void;
   retry(_: In): void;
   rotate(_: In): void;
   rule(_: In<{ rule: Rule; adminsOnly: boolean }>): void;

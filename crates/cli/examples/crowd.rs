@@ -71,7 +71,12 @@ impl Crowd {
             shape: Shape::Full,
         };
         let deal = Deal::new(&order, &authority.trust(), rng)?;
-        let config = Config { shared: Some(Shared::new()), persistent: false, ..Config::default() };
+        let config = Config {
+            shared: Some(Shared::new()),
+            persistent: false,
+            unaccepted: None,
+            ..Config::default()
+        };
         let (mut crowd, federation) = (Self { group, members: Vec::new() }, Arc::new(federation));
         for batch in identities.chunks(100) {
             let config = Config { key_packages: None, ..config.clone() };

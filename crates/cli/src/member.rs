@@ -13,6 +13,7 @@ mod messages;
 mod options;
 mod policy;
 mod read;
+mod requests;
 mod send;
 mod session;
 mod text;
@@ -41,6 +42,14 @@ pub(crate) enum Enrolled {
     Groups,
     /// Show a group's members and rules
     Show(groups::Which),
+    /// List the groups that strangers have added you to, and that you have not answered
+    ///
+    /// A stranger is someone who is in none of the groups that you have made, accepted or written in.
+    /// Only a few requests are joined, and only some megabytes of them read, until you accept.
+    Requests,
+    /// Accept a request, and read all of it from when you were added. Sending there does the same
+    Accept(groups::Which),
+    Decline(requests::Decline),
     /// Try a group that was set aside for trouble again now, and show it
     Retry(groups::Which),
     Chat(chat::Args),
@@ -113,6 +122,9 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Create(args) => groups::create(args, session).await,
         Enrolled::Groups => groups::list(session).await,
         Enrolled::Show(which) => groups::show(which.find(session).await?, session).await,
+        Enrolled::Requests => requests::list(session).await,
+        Enrolled::Accept(which) => requests::accept(which.find(session).await?, session).await,
+        Enrolled::Decline(args) => requests::decline(args, session).await,
         Enrolled::Retry(which) => groups::retry(which.find(session).await?, session).await,
         Enrolled::Chat(args) => chat::run(args, session).await,
         Enrolled::Send(args) => send::run(args, session).await,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::consent::Quota;
 use crate::shared::Shared;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -24,6 +25,8 @@ pub struct Config {
     pub key_packages: Option<u32>,
     /// The mean time between the key rotations that the device makes unbidden, in each group.
     pub rotate_every_ms: Option<u64>,
+    /// What groups that the user has not accepted may cost. `None` accepts every group at once.
+    pub unaccepted: Option<Quota>,
     /// Public work that is shared with other devices in this process.
     pub shared: Option<Arc<Shared>>,
     /// What to spoil in each commit that it makes to one group.
@@ -48,6 +51,7 @@ impl Default for Config {
             idle_ping_ms: 20_000,
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),
+            unaccepted: Some(Quota::default()),
             shared: None,
             #[cfg(feature = "dealer")]
             poison: None,

@@ -62,6 +62,10 @@ impl Conversation {
         let source = Source { position, time_ms: entry.time_ms, ends: entry.ends };
         let body = match entry.kind {
             Kind::Message(message) => Body::Said(self.hear(source, message)?),
+            Kind::Declined => {
+                self.erase_all();
+                return None;
+            }
             kind if is_bookkeeping(&kind) => return None,
             kind => Body::Notice(kind),
         };
@@ -199,6 +203,18 @@ impl Conversation {
         expires_ms.map(|time_ms| self.expiries.remove(&(time_ms, first.position)));
         self.erase(first, Kind::Message(left));
         edits.into_iter().for_each(|edit| self.erase(edit, BLANK));
+    }
+
+    fn erase_all(&mut self) {
+        (self.by_record, self.expiries) = Default::default();
+        for Item { position, time_ms, body } in std::mem::take(&mut self.items) {
+            match body {
+                Body::Said(said) => said.sources.into_iter().for_each(|it| self.erase(it, BLANK)),
+                // It says how something that the user asked for ended, which may be waited for.
+                Body::Notice(Kind::Failed { .. }) => {}
+                Body::Notice(_) => self.erase(Source { position, time_ms, ends: None }, BLANK),
+            }
+        }
     }
 
     fn erase(&mut self, Source { position, time_ms, ends }: Source, kind: Kind) {

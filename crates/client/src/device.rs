@@ -3,6 +3,7 @@
 mod commands;
 mod files;
 mod notices;
+mod requests;
 mod saved;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use crate::directory::Directory;
 use crate::downloads::Downloads;
 use crate::event::{Event, Trouble};
 use crate::group::Group;
+use crate::inbox::Inbox;
 use crate::isolation::Isolation;
 use crate::outlet::Outlet;
 use crate::revocations::Revocations;
@@ -61,6 +63,7 @@ pub struct Device {
     account: OwnAccount,
     directory: Directory,
     downloads: Downloads,
+    inbox: Inbox,
     isolation: Isolation,
     /// The groups that the current call has changed.
     stirred: Vec<GroupId>,
@@ -152,6 +155,7 @@ impl Device {
             shelf: Shelf::default(),
             directory: Directory::default(),
             downloads: Downloads::default(),
+            inbox: Inbox::default(),
             isolation: Isolation::default(),
             stirred: Vec::new(),
             revocations_seen: 0,
@@ -290,7 +294,7 @@ impl Device {
         for group in self.groups.values_mut() {
             if group.expire(now_ms) >= SILENCES && !self.connection.is_stalled() {
                 group.note_unanswered();
-                ignored = true;
+                ignored |= group.consent.request().is_none();
             }
         }
         if ignored {
@@ -322,10 +326,13 @@ impl Device {
         {
             self.stirred.extend(self.groups.keys());
         }
-        self.stirred.sort_unstable();
-        self.stirred.dedup();
-        while let Some(id) = self.stirred.pop() {
-            self.advance_group(id);
+        while !self.stirred.is_empty() {
+            self.stirred.sort_unstable();
+            self.stirred.dedup();
+            while let Some(id) = self.stirred.pop() {
+                self.advance_group(id);
+            }
+            self.stirred.extend(self.inbox.review(&mut self.groups, &mut self.cx));
         }
         if self.cx.connected {
             while let Some(id) =
@@ -335,6 +342,7 @@ impl Device {
                 self.advance_group(id);
             }
             self.repeat_by(self.isolation.deadline());
+            self.ask_for_offers();
             self.shelf.advance(&mut self.cx);
             self.account.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);
@@ -366,7 +374,9 @@ impl Device {
             |set: &mut BTreeSet<_>, listed| if listed { set.insert(id) } else { set.remove(&id) };
         list(&mut self.unsettled, !group.is_settled());
         list(&mut self.errands, group.has_errands() && !group.is_paused());
-        if group.take_need_for_other_relay() {
+        self.inbox.note(id, &group.consent);
+        // A stranger's group is no reason to disturb the others.
+        if group.take_need_for_other_relay() && group.consent.request().is_none() {
             self.connection.try_elsewhere(&mut self.cx.chance, self.cx.now_ms);
         }
         let deadline = group.deadline(self.cx.now_ms);

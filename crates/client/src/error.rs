@@ -20,6 +20,9 @@ pub enum CommandError {
     /// Too many messages or wishes are waiting for the relay.
     #[error("too much is waiting to be sent to this group; try again once some has gone")]
     OutboxFull,
+    /// The group is a request that has paused, so no change to it could be seen through.
+    #[error("accept or decline this group first")]
+    Unaccepted,
     /// The confirmation is not for the group as it now stands.
     #[error("that is not the number to confirm; look at who is in the group again")]
     OtherDoubt,

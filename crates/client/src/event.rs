@@ -16,6 +16,8 @@ use hawser_protocol::{AccountId, Denial, DeviceId, GroupId};
 pub use self::lie::Lie;
 pub use self::transfer::{FetchError, Task, Transfer};
 pub use self::trouble::Trouble;
+use crate::consent::GroupRequest;
+pub use crate::peer::Peer;
 use crate::wish::{Hold, Outcome, WishId};
 
 /// Counts a device's messages to one group from 1, across all its seats there.
@@ -170,6 +172,11 @@ pub enum GroupEvent {
         /// What was wrong.
         lie: Lie,
     },
+    /// A stranger has added the device, or that request has paused or resumed. It comes again after
+    /// each restart, until the user answers.
+    Requested(GroupRequest),
+    /// The user has declined a request. Whatever was kept of the group should be erased.
+    Declined,
     /// The device is making no progress in this group. The user should be told.
     Troubled(Trouble),
     /// That has passed.
@@ -313,17 +320,6 @@ pub enum GapCause {
     /// The secret parts of a commit or Welcome were unsound.
     #[error("a member's key change could not be read")]
     Unreadable,
-}
-
-/// A device whose certificate has been checked.
-#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Peer {
-    /// The device.
-    pub device: DeviceId,
-    /// Whose it is. Every right goes by this.
-    pub account: AccountId,
-    /// That account's handle.
-    pub person: String,
 }
 
 impl From<Certificate> for Peer {

@@ -7,6 +7,7 @@
 mod agenda;
 mod breaker;
 mod claims;
+mod consent;
 mod content;
 mod doubt;
 mod draft;
@@ -35,6 +36,7 @@ use hawser_mls::Write;
 use hawser_protocol::wire::{Enter, Follow};
 use hawser_protocol::{Denial, DeviceId};
 
+use crate::consent::Consent;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{GroupEvent, MessageId};
@@ -63,6 +65,7 @@ const NO_EPOCH: u64 = u64::MAX;
 #[derive(Default)]
 pub(crate) struct Group {
     name: Name,
+    pub(crate) consent: Consent,
     standing: Standing,
     feed: Feed,
     /// The time of the last record that was read.
@@ -175,19 +178,17 @@ impl Group {
         if full { Err(CommandError::OutboxFull) } else { Ok(()) }
     }
 
-    /// The cursor for a Hello. It tells the relay which seats are done with, too.
-    pub(crate) fn greet(&mut self, cx: &Scope) -> Option<Follow> {
+    /// Starts afresh on a new connection. Returns the cursor to follow, if the Hello has room.
+    pub(crate) fn greet(&mut self, has_room: bool, cx: &Scope) -> Option<Follow> {
         self.feed.restart();
         self.rewind();
         self.repeats().into_iter().for_each(Repeat::reset);
         self.breaker.expire(cx.device.now_ms);
         match &self.standing {
-            _ if self.is_paused() => None,
+            _ if self.is_paused() || !has_room => None,
             Standing::Member(member) if member.footing.creating => None,
-            Standing::Member(_) | Standing::Watching { .. } | Standing::Removed => {
-                Some(self.feed.follow(cx))
-            }
-            Standing::Invited | Standing::Lost { .. } => None,
+            Standing::Member(_) | Standing::Watching { .. } => Some(self.feed.follow(cx)),
+            Standing::Invited | Standing::Lost { .. } | Standing::Removed => None,
         }
     }
 
@@ -301,7 +302,9 @@ impl Group {
 
     /// Whether there is nothing to wait for: the group is idle, or has been set aside.
     pub(crate) fn is_settled(&self) -> bool {
-        self.is_idle() || (self.breaker.is_open() && self.breaker.is_persistent())
+        self.is_idle()
+            || self.consent.blocks()
+            || (self.breaker.is_open() && self.breaker.is_persistent())
     }
 
     /// Whether nothing is needed from the relay.

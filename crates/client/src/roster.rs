@@ -128,6 +128,12 @@ impl Roster {
         self.member(device).map(peer)
     }
 
+    /// The member that signed this epoch's GroupInfo. For an epoch that a commit began, the relay
+    /// keeps only the committer's.
+    pub(crate) fn signer_of(&self, group_info: &[u8]) -> Option<Peer> {
+        self.public.verify_group_info(&GroupInfo::from_bytes(group_info).ok()?).ok().map(peer)
+    }
+
     /// Admins name a group, or anyone if it has none.
     pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
         self.policy.admins.is_empty()

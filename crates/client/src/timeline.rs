@@ -111,6 +111,8 @@ pub enum Kind {
         /// The members that the device did not know there.
         strangers: Vec<Peer>,
     },
+    /// The user declined the group, which was a request. Every entry before this is to be erased.
+    Declined,
 }
 
 /// A message that the log holds.

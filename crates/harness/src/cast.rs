@@ -188,6 +188,8 @@ pub(crate) fn deal(
             persistent: false,
             key_packages: Some(KEY_PACKAGES),
             rotate_every_ms: None,
+            // The people of a workload want every group that it puts them in.
+            unaccepted: None,
             shared: (!independent).then(|| shared.clone()),
             ..Config::default()
         };

@@ -55,8 +55,20 @@ pub const FREE_LIST_ENTRIES: u64 = 256;
 /// The most bytes of device lists in one notice.
 pub const LIST_BYTES: usize = 4 << 20;
 
-/// A person whose devices hold this many seats, or did within retention, can create no more groups.
-pub const PERSON_SEATS: usize = 4096;
+/// A person who is in this many groups of their own making, or was within retention, can make no more.
+pub const PERSON_GROUPS: usize = 4096;
+
+/// The most Seats in the answer to a Hello or an Offers, those from strangers apart.
+pub const OFFERS: usize = 4096;
+
+/// The most of those that are by one other person, or in one group.
+pub const OFFERS_PER_CONTACT: usize = 256;
+
+/// The most Seats in such an answer by people who share no accepted group with the device.
+pub const OFFERS_FROM_STRANGERS: usize = 256;
+
+/// The most of those that are by one person.
+pub const OFFERS_PER_STRANGER: usize = 16;
 
 /// The largest Ask. It has room to remove [`GROUP_MEMBERS`] devices.
 pub const ASK_BYTES: usize = 512 << 10;

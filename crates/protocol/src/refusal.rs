@@ -81,7 +81,9 @@ impl Request {
     pub fn about(&self) -> About {
         let none = GroupId::default();
         let (subject, group, number) = match &self.kind {
-            None | Some(Kind::Ping(_) | Kind::Credit(_)) => (Subject::Connection, none, 0),
+            None | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Offers(_)) => {
+                (Subject::Connection, none, 0)
+            }
             Some(Kind::Hello(_)) => (Subject::Hello, none, 0),
             Some(Kind::Post(post) | Kind::DatedPost(DatedPost { post, .. })) => {
                 (Subject::Post, post.group, post.header().map_or(0, |header| header.sequence))

@@ -25,7 +25,7 @@ macro_rules! envelope {
 envelope!(Request, request: Post(Post), Hello(Hello), Ping(Ping), Credit(Credit), Follow(Follow),
     Enter(Enter), Create(Create), Ask(Ask), Propose(Propose), Commit(Commit), Stock(Stock),
     Claim(Claim), Lookup(Lookup), Amend(Amendment), Register(Grant), Upload(Upload), Fetch(Fetch),
-    DatedPost(DatedPost), Unfollow(Unfollow));
+    DatedPost(DatedPost), Unfollow(Unfollow), Offers(Offers));
 
 envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Pong(Pong),
     Head(Head), Gap(Gap), Seat(Seat), Entry(Entry), Collect(Collect), TreeWanted(TreeWanted), Turn(Turn), Shelf(Shelf),

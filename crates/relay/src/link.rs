@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Follow, Notice, Relay, Request, Stalled};
+use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Seat, Stalled};
 use hawser_protocol::{DeviceId, GroupId};
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
@@ -53,9 +53,9 @@ pub enum Command {
         caller: Caller,
         /// Where it wants to read from.
         cursors: Vec<Follow>,
-        /// These are all the device's cursors: offer it the seats that they do not cover.
-        complete: bool,
     },
+    /// Asks for the Seats that a device's cursors do not cover.
+    Offers(Caller, Offers),
     /// Asks for a [`Page`].
     Read {
         /// The gateway to answer.
@@ -161,8 +161,8 @@ pub struct Publication {
 /// The seats that a record begins and ends.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Seating {
-    /// The epoch that it begins.
-    pub epoch: u64,
+    /// What to tell those that it adds.
+    pub offer: Seat,
     /// Devices that may read what follows it.
     pub added: Vec<DeviceId>,
     /// Devices for which it is the last record.

@@ -55,6 +55,8 @@ pub struct Published {
     pub record: Bytes,
     /// If it is a message: whose, and its sequence number.
     pub sender: Option<(DeviceId, u64)>,
+    /// If it is a commit or a creation: who made it.
+    pub author: DeviceId,
     /// Devices whose seat begins with it.
     pub added: Vec<DeviceId>,
     /// Devices for which it is the last.

@@ -14,7 +14,7 @@ use crate::files;
 use crate::operator::Operator;
 use crate::shape::{Shape, Variant};
 use crate::siege::Siege;
-use crate::users::{Users, confirm_groups};
+use crate::users::{Users, accept_requests, confirm_groups};
 use crate::violation::{Promise, Verdict, Violation, broken, ensure};
 use crate::world::World;
 
@@ -128,6 +128,7 @@ fn drain(world: &mut World, operator: &mut Operator) -> Verdict {
         world.run_until(world.now() + ROUND)?;
         operator.attend(world);
         nothing_is_lost(world)?;
+        (0..world.phones.len()).for_each(|phone| accept_requests(world, phone));
         if world.now() + DRAIN > end + PONDERING {
             confirm_groups(world);
         }

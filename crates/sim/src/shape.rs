@@ -6,6 +6,7 @@
 use std::num::NonZeroU8;
 use std::time::Duration;
 
+use hawser_client::{Limit, Quota};
 use hawser_cluster::Timing;
 use hawser_relay::Layout;
 
@@ -101,6 +102,21 @@ impl Shape {
                 ..self.archive
             },
             ..self
+        }
+    }
+
+    /// What a phone allows the groups that its user has not accepted. Under attack that is scaled
+    /// down with the gateways' subscriptions. Otherwise every third phone allows next to nothing,
+    /// so that its requests pause and are read only later.
+    pub(crate) fn quota(&self, phone: usize) -> Quota {
+        let (one, kilobytes) = (Limit { each: 1, total: 1 }, Limit { each: 6000, total: 9000 });
+        match self.subscriptions {
+            Some(total) => Quota {
+                from_contacts: Limit { each: total / 8, total: total / 4 },
+                ..Quota::default()
+            },
+            None if phone % 3 == 2 => Quota { requests: one, bytes: kilobytes, from_contacts: one },
+            None => Quota::default(),
         }
     }
 

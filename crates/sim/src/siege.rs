@@ -15,7 +15,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use crate::check::Progress;
 use crate::dice::ms;
 use crate::operator::Operator;
-use crate::users::{Users, confirm_groups, is_stocked, open_policy, wish};
+use crate::users::{Users, accept_requests, confirm_groups, is_stocked, open_policy, wish};
 use crate::violation::{Verdict, ensure};
 use crate::world::World;
 
@@ -228,6 +228,7 @@ impl Siege {
             if !world.phones[phone].online {
                 world.set_online(phone, true);
             }
+            accept_requests(world, phone);
         }
         confirm_groups(world);
         self.watch(world, users);

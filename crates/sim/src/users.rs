@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hawser_adversary::is_hostile_group;
 use hawser_client::{Event, PAYLOAD_BYTES, Status, Wish};
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
@@ -164,6 +165,20 @@ impl Users {
                 phone.diary.commands.push(Command { group, id, order: Order::Send(payload) });
             }
         });
+    }
+}
+
+/// A user accepts the requests that are not an attacker's.
+pub(crate) fn accept_requests(world: &mut World, phone: usize) {
+    let groups = world.phones[phone].device.groups().filter(|it| !is_hostile_group(it.id()));
+    for (group, request) in Vec::from_iter(groups.filter_map(|it| Some((it.id(), it.request()?)))) {
+        world.coverage.hit(match request.paused {
+            true => "device: a request is accepted after it has paused",
+            false => "device: a request is accepted within its quota",
+        });
+        world
+            .with_device(phone, |it, now_ms| it.device.accept(group, now_ms))
+            .expect("it is known");
     }
 }
 

@@ -47,5 +47,7 @@ impl Linking {
 
 /// This device's groups that the other is not in.
 pub(crate) fn lacking(me: &Device, other: DeviceId) -> impl Iterator<Item = GroupView<'_>> {
-    me.groups().filter(move |it| it.status() == Status::Member && it.member(other).is_none())
+    me.groups().filter(move |it| {
+        it.status() == Status::Member && !it.is_set_aside() && it.member(other).is_none()
+    })
 }

@@ -48,6 +48,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "name": group.name(),
         "unverifiedName": group.unverified_name(),
         "status": group.status().name(),
+        "request": group.request().map(|it| json!({ "from": it.adder.person, "paused": it.paused })),
         "trouble": group.trouble().map(ToString::to_string),
         "muted": habits.muted,
         "unread": unread.count,

@@ -40,6 +40,8 @@ pub(crate) enum Request {
     Remove { group: String, people: Vec<String> },
     Leave { group: String },
     Confirm { group: String, number: u32 },
+    Accept { group: String },
+    Decline { group: String },
     Retry { group: String },
     Rotate { group: String },
     Rule { group: String, rule: Rule, admins_only: bool },
@@ -127,6 +129,14 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
         Request::Confirm { group, number } => {
             phone.device.confirm(group.parse()?, number, now_ms)?.into()
+        }
+        Request::Accept { group } => {
+            phone.device.accept(group.parse()?, now_ms)?;
+            Value::Null
+        }
+        Request::Decline { group } => {
+            phone.device.decline(group.parse()?, now_ms)?;
+            Value::Null
         }
         Request::Retry { group } => {
             phone.device.retry_group(group.parse()?, now_ms)?;

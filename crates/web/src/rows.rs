@@ -114,7 +114,9 @@ fn notice(kind: &Kind) -> Value {
         Kind::Gap { reason, .. } => json!({ "kind": "gap", "reason": reason }),
         Kind::Unconfirmed { .. } => json!({ "kind": "unconfirmed" }),
         Kind::Alarm { reason, .. } => json!({ "kind": "alarm", "reason": reason }),
-        Kind::Message(_) | Kind::Done { .. } => unreachable!("a conversation has no such notice"),
+        Kind::Message(_) | Kind::Done { .. } | Kind::Declined => {
+            unreachable!("a conversation has no such notice")
+        }
     }
 }
 

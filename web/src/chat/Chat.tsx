@@ -17,6 +17,7 @@ import { Connection } from "../parts/Connection";
 import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
 import { Composer, type Intent } from "./Composer";
+import { Request } from "./Request";
 import { Timeline } from "./Timeline";
 
 const STATUS: Partial<Record<Group["status"], string>> = {
@@ -60,6 +61,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           </a>
         </p>
       )}
+      <Request group={group} />
       {group.trouble && (
         <p className="banner" role="alert">
           <TriangleAlert size={22} /> This group is held up: {group.trouble}. Your other groups are

@@ -5,6 +5,7 @@ import {
   ShieldAlert,
   SquarePen,
   TriangleAlert,
+  UserPlus,
   Users,
 } from "lucide-react";
 import { useState } from "react";
@@ -63,7 +64,8 @@ export function Groups({ me, current, alone }: Props) {
 }
 
 function Line({ group, current }: { group: Summary; current?: boolean }) {
-  const { id, name, last, unread, muted } = group;
+  const { id, name, last, unread, muted, request } = group;
+  const waiting = request?.paused ? `Request from ${request.from}` : "Getting ready…";
   return (
     <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
       <Avatar name={name} kind="group" />
@@ -73,6 +75,7 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
           {group.status === "unconfirmed" && (
             <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
           )}
+          {group.request && <UserPlus size={15} role="img" aria-label="Request" />}
           {group.trouble && (
             <TriangleAlert size={15} className="danger" role="img" aria-label="Held up" />
           )}
@@ -80,7 +83,7 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
           {last && <time>{when(last.timeMs)}</time>}
         </span>
         <span>
-          <small>{last ? preview(last) : "Getting ready…"}</small>
+          <small>{last ? preview(last) : waiting}</small>
           {group.mentioned && (
             <b className="badge">
               <AtSign size={14} role="img" aria-label="You are mentioned" />

@@ -154,8 +154,9 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
     let client = &session.client;
     session.ask(client.catch_up()).await?;
     let lacking = move |it: &Device| -> Vec<GroupId> {
-        let groups =
-            it.groups().filter(|it| it.status() == Status::Member && it.member(device).is_none());
+        let groups = it.groups().filter(|it| {
+            it.status() == Status::Member && !it.is_set_aside() && it.member(device).is_none()
+        });
         groups.map(|group| group.id()).collect()
     };
     let groups = client.inspect(lacking).await?;

@@ -99,7 +99,11 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     session.freshen().await?;
     let describe = |group: GroupView| {
         let epoch = group.epoch().map_or("-".into(), |epoch| epoch.to_string());
-        let status = if group.trouble().is_some() { "in trouble" } else { group.status().name() };
+        let status = match (group.request(), group.trouble()) {
+            (Some(_), _) => "request",
+            (None, Some(_)) => "in trouble",
+            (None, None) => group.status().name(),
+        };
         let (status, devices) = (status.into(), group.member_count());
         let row = [text::title(group), short(group.id()), status, devices.to_string(), epoch];
         (row, group.id(), shape::group(group))

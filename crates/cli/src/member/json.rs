@@ -29,6 +29,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "unverified_name": group.unverified_name(),
         "topic": group.topic(),
         "status": group.status().name(),
+        "request": group.request().map(|it| json!({ "adder": peer(&it.adder), "paused": it.paused })),
         "trouble": group.trouble().map(ToString::to_string),
         "epoch": group.epoch(),
         "devices": group.member_count(),
@@ -61,6 +62,7 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             (object["epoch"], object["agreement"]) = (json!(epoch), json!(hex(agreement)));
             object
         }
+        Kind::Declined => json!({ "kind": "declined" }),
         Kind::Removed { epoch } => json!({ "kind": "removed", "epoch": epoch }),
         Kind::Renamed { by, name } => {
             let Label { name, topic } = Label::parse(name);

@@ -7,7 +7,7 @@ use anstyle::{AnsiColor, Style};
 use hawser_client::Hold;
 use hawser_client::conversation::{Said, Words};
 use hawser_client::timeline::{Cause, Entry, Kind};
-use hawser_client::{GroupView, Label, Peer};
+use hawser_client::{GroupRequest, GroupView, Label, Peer};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
 use indicatif::HumanBytes;
@@ -98,6 +98,7 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
         }
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
         Kind::Done { .. } => return None,
+        Kind::Declined => return None,
         Kind::Removed { .. } => {
             (ALERT, "* You are no longer in this group, and cannot read what follows".into())
         }
@@ -207,6 +208,13 @@ pub(super) fn title(group: GroupView) -> String {
 
 /// What the user should know before relying on what a group shows, if anything.
 pub(super) fn warning(group: GroupView) -> Option<String> {
+    if let Some(GroupRequest { adder, paused }) = group.request() {
+        let (adder, id) = (line(&adder.person), short(group.id()));
+        let pause = if paused { ", and nothing more is fetched until you answer" } else { "" };
+        return Some(format!(
+            "{adder}, whom you do not know, added you to this group{pause}: hawser accept {id}, or hawser decline {id}"
+        ));
+    }
     let trouble = line(&group.trouble()?.to_string());
     Some(match group.is_set_aside() {
         true => format!(

@@ -234,8 +234,8 @@ impl Phone {
 
     /// Waits to be told of a seat, and takes it.
     pub(crate) fn join(&mut self) {
-        let seat =
-            self.until(&[], |_, it| if let Kind::Seat(seat) = it { Some(*seat) } else { None });
+        let seat = self
+            .until(&[], |_, it| if let Kind::Seat(seat) = it { Some(seat.clone()) } else { None });
         let enter = Enter { group: seat.group, epoch: seat.epoch, rejoin: false };
         let entry = self
             .ask(enter, |it| if let Kind::Entry(entry) = it { Some(entry.clone()) } else { None });

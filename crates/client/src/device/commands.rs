@@ -11,6 +11,7 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
 use super::Device;
 use crate::account::Announcement;
+use crate::consent::Consent;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId};
@@ -60,7 +61,7 @@ impl Device {
         now_ms: u64,
     ) -> Result<MessageId, CommandError> {
         check_length(payload.len(), PAYLOAD_BYTES)?;
-        self.command(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
+        self.write_in(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
     }
 
     /// Queues a message that gives the group a new [`Label`](crate::Label): a name, and perhaps a
@@ -72,7 +73,7 @@ impl Device {
         now_ms: u64,
     ) -> Result<MessageId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
-        self.command(group, now_ms, |group, cx| {
+        self.write_in(group, now_ms, |group, cx| {
             if !group.may_rename(cx.device.id) {
                 return Err(Reason::Forbidden.because("only admins may rename the group").into());
             }
@@ -95,6 +96,9 @@ impl Device {
                     .into());
             }
             _ => {}
+        }
+        if self.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused) {
+            return Err(CommandError::Unaccepted);
         }
         self.command(group, now_ms, |group, cx| group.wish(wish, cx))
     }
@@ -219,9 +223,14 @@ impl Device {
             && self.groups().all(|group| group.trouble().is_none())
     }
 
-    /// Every group that it knows, including those that it is no longer in.
+    /// Every group that it knows, including those that it is no longer in, but for declined requests.
     pub fn groups(&self) -> impl Iterator<Item = GroupView<'_>> {
-        self.groups.iter().map(|(id, group)| group.view(*id))
+        let is_hidden =
+            |group: &Group| matches!(group.consent, Consent::Withdrawn { hidden: true, .. });
+        self.groups
+            .iter()
+            .filter(move |(_, group)| !is_hidden(group))
+            .map(|(id, group)| group.view(*id))
     }
 
     /// One group.
@@ -264,6 +273,16 @@ impl Device {
         let result = run(group, &mut cx);
         self.hurry();
         result
+    }
+
+    /// A command by which the user writes in a group, and so accepts it.
+    pub(super) fn write_in<T>(
+        &mut self,
+        id: GroupId,
+        now_ms: u64,
+        run: impl FnOnce(&mut Group, &mut Scope) -> Result<T, CommandError>,
+    ) -> Result<T, CommandError> {
+        self.command(id, now_ms, run).inspect(|_| self.give_consent(id))
     }
 
     pub(super) fn hurry(&mut self) {

@@ -11,6 +11,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{GroupId, relays_digest};
 
 use super::Device;
+use super::requests::Cursors;
 use crate::connection::LinkId;
 use crate::context::Scope;
 use crate::event::{Event, Trouble};
@@ -65,8 +66,11 @@ impl Device {
     }
 
     fn dispatch(&mut self, kind: Kind) {
-        if followed_group(&kind).is_some_and(|id| self.is_paused(id)) {
-            return;
+        if let Some(group) = followed_group(&kind).and_then(|id| self.groups.get_mut(&id)) {
+            if group.is_paused() {
+                return;
+            }
+            group.charge(&kind);
         }
         match kind {
             Kind::Record(record) => {
@@ -79,15 +83,8 @@ impl Device {
             }
             Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),
             Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
-            Kind::Seat(seat) => {
-                self.groups.entry(seat.group).or_default();
-                self.tell(seat.group, |group, _| group.handle_seat(&seat));
-            }
-            Kind::Entry(entry) => {
-                self.tell_with_shelf(entry.group, |group, shelf, cx| {
-                    group.handle_entry(&entry, shelf, cx);
-                });
-            }
+            Kind::Seat(seat) => self.handle_seat(seat),
+            Kind::Entry(entry) => self.handle_entry(&entry),
             Kind::Collect(call) => {
                 self.tell(call.group, |group, _| group.handle_collect(call.epoch))
             }
@@ -146,7 +143,7 @@ impl Device {
     }
 
     /// For notices that may hold a Welcome.
-    fn tell_with_shelf(
+    pub(super) fn tell_with_shelf(
         &mut self,
         id: GroupId,
         run: impl FnOnce(&mut Group, &mut Shelf, &mut Scope),
@@ -174,10 +171,11 @@ impl Device {
         self.directory.repeat.reset();
         self.account.reconnect();
         self.restart_files();
-        let cursors =
-            self.groups.iter_mut().filter_map(|(id, group)| group.greet(&self.cx.scope(*id)));
+        let Cursors { followed, accepted, unfollowed } = self.greet_groups();
         let hello = Hello {
-            cursors: cursors.collect(),
+            cursors: followed,
+            accepted,
+            unfollowed,
             relays: relays_digest(&self.federation.relays),
             credit: self.cx.config.credit_bytes,
             list_length: self.account.list().head().length,

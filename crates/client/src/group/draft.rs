@@ -4,14 +4,15 @@
 //! out costs the group nothing. An invitation that is repeated gets the same bytes again.
 
 use bytes::Bytes;
-use hawser_mls::{BuiltCommit, CommitRequest, Error, GroupInfo, Proposal, ValidatedProposal, hash};
+use hawser_mls::{
+    BuiltCommit, CommitRequest, Error, Extensions, GroupInfo, Proposal, ValidatedProposal, hash,
+};
 use hawser_protocol::rules::{judge_proposal, unix_time};
 use hawser_protocol::wire::{Commit, CommitBody, Message, Need, Propose, Turn};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::Member;
 use super::agenda::Agenda;
-use super::name::Name;
 use super::offers::{Offer, Offers};
 use crate::context::Scope;
 use crate::event::Upload;
@@ -70,7 +71,7 @@ impl Member {
     /// Answers a Turn.
     pub(super) fn commit(
         &self,
-        name: &Name,
+        welcome: &Extensions,
         agenda: &Agenda,
         turn: &Turn,
         offers: &mut Offers,
@@ -89,7 +90,7 @@ impl Member {
         let basis = basis(agenda, Some(turn));
         if offers.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
             let cited = if agenda.alone { &[][..] } else { &turn.proposals };
-            let built = match self.build(name, agenda, turn, cited, &newcomers, cx) {
+            let built = match self.build(welcome, agenda, turn, cited, &newcomers, cx) {
                 // The engine leaves out what breaks MLS. Only now is the policy worth checking too.
                 Err(Pass::Failed(_)) if !cited.is_empty() => {
                     let (trust, public) = (&cx.device.trust, self.roster.public());
@@ -101,7 +102,7 @@ impl Member {
                         judge_proposal(trust, public, p, cx.device.log_ms()).is_ok_and(stays)
                     };
                     let cited: Vec<Bytes> = cited.iter().filter(fit).cloned().collect();
-                    self.build(name, agenda, turn, &cited, &newcomers, cx)
+                    self.build(welcome, agenda, turn, &cited, &newcomers, cx)
                 }
                 built => built,
             };
@@ -113,7 +114,7 @@ impl Member {
 
     fn build(
         &self,
-        name: &Name,
+        welcome: &Extensions,
         agenda: &Agenda,
         turn: &Turn,
         cited: &[Bytes],
@@ -144,7 +145,7 @@ impl Member {
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
             authenticated_data: &warrants,
             skip_invalid_proposals: true,
-            welcome_extensions: name.for_welcome(&self.roster, cx),
+            welcome_extensions: welcome.clone(),
             ..CommitRequest::default()
         };
         #[cfg(feature = "dealer")]

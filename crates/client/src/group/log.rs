@@ -83,6 +83,7 @@ impl Group {
         match content {
             Some(Content::Payload(_)) if planted("loss") && record.number == 20 => {}
             Some(Content::Payload(payload)) => {
+                self.accept_if_own(sender, cx);
                 let Record { number: record, time_ms, .. } = *record;
                 let received = Received { record, time_ms, sender, sequence, epoch, payload };
                 if planted("duplicate") && record == 20 {

@@ -15,7 +15,7 @@ const REFUSALS: u8 = 36;
 
 impl Group {
     pub(crate) fn is_paused(&self) -> bool {
-        self.breaker.is_open() || self.suspected
+        self.breaker.is_open() || self.suspected || self.consent.blocks()
     }
 
     /// Stops the group's records, and every request that would be repeated.

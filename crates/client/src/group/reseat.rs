@@ -116,7 +116,8 @@ impl Group {
         if matches!(self.standing, Standing::Watching { unreadable: false, .. }) {
             return self.watch_commit(record, verdict, cx);
         }
-        let Some((member, name)) = open_welcome(&body.welcome, &roster, record.time_ms, shelf, cx)
+        let Some((member, extensions)) =
+            open_welcome(&body.welcome, &roster, record.time_ms, shelf, cx)
         else {
             // The relay chose the package, and could have chosen one whose secret is long gone.
             let added = verdict.commit.added().iter();
@@ -128,7 +129,7 @@ impl Group {
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
         if self.name.text().is_empty() {
-            self.name = name;
+            self.name = Name::from_welcome(&extensions, cx.group, &roster);
         }
         self.stand(Standing::Member(Box::new(member)), cx);
     }

@@ -1,6 +1,6 @@
 //! A group's parts, to and from the store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::{PublicGroup, Write};
 use hawser_protocol::DeviceId;
@@ -15,6 +15,7 @@ use super::offers::Offers;
 use super::outbox::Counters;
 use super::reseat::Evidence;
 use super::{Group, Standing};
+use crate::consent::Consent;
 use crate::context::Scope;
 use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
@@ -33,6 +34,9 @@ struct Header {
     departing: BTreeSet<DeviceId>,
     evidence: Option<Evidence>,
     failures: Option<Box<Failures>>,
+    consent: Consent,
+    /// The offers that a device outside the group has yet to take up.
+    seats: BTreeMap<u64, u64>,
     standing: SavedStanding,
 }
 
@@ -91,9 +95,13 @@ impl Group {
             departing,
             evidence,
             failures,
+            consent,
+            seats,
             standing,
         } = decode(header)?;
         let mut group = Self {
+            consent,
+            seats,
             name,
             feed: Feed::at(cursor),
             read_ms,
@@ -158,6 +166,8 @@ impl Group {
             last_wish: self.wishes.last_id,
             departing: self.departing.clone(),
             evidence: self.evidence,
+            consent: self.consent.clone(),
+            seats: if self.roster().is_none() { self.seats.clone() } else { BTreeMap::new() },
             failures: self.breaker.failures.clone(),
             standing,
         }

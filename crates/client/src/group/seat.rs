@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use hawser_mls::{TreeSource, Welcome};
+use hawser_mls::{Extensions, TreeSource, Welcome};
 use hawser_protocol::DeviceId;
 use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Entry, Gap, GroupName, Head, Reason, Record, Seat};
 
+use super::consent::marked_request;
 use super::doubt::Known;
 use super::name::Name;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
 use crate::event::{Failure, GapCause, GroupEvent, Lie, Via};
+use crate::peer::Peer;
 use crate::roster::{Roster, Verdict};
 use crate::shelf::{Pedigree, Shelf};
 use crate::store::Part;
@@ -105,7 +107,13 @@ impl Group {
         }
     }
 
-    pub(crate) fn handle_entry(&mut self, entry: &Entry, shelf: &mut Shelf, cx: &mut Scope) {
+    /// Returns who added the device, if this begins a membership.
+    pub(crate) fn handle_entry(
+        &mut self,
+        entry: &Entry,
+        shelf: &mut Shelf,
+        cx: &mut Scope,
+    ) -> Option<Peer> {
         let lost = matches!(self.standing, Standing::Lost { epoch } if epoch <= entry.epoch)
             && entry.asked == self.wanted_epoch();
         let outside = matches!(self.standing, Standing::Invited | Standing::Removed);
@@ -113,36 +121,47 @@ impl Group {
         // Without a Welcome, it answers a request to rejoin that this seat has overtaken.
         let welcomed = !entry.welcome.is_empty() || entry.record == 0;
         if !(lost || (outside && offered && welcomed)) {
-            return;
+            return None;
         }
         let roster = match cx.import(entry) {
             Ok(roster) => roster,
-            Err(denial) => return self.reject(entry.record, Lie::BadEntry(denial), cx),
+            Err(denial) => {
+                self.reject(entry.record, Lie::BadEntry(denial), cx);
+                return None;
+            }
         };
         let is_old = |known: &Known| entry.epoch < known.epoch() + u64::from(!lost);
         if self.known.as_deref().is_some_and(is_old) {
             let denial = Reason::Invalid.because("it is older than what this device has seen");
-            return self.reject(entry.record, Lie::BadEntry(denial), cx);
+            self.reject(entry.record, Lie::BadEntry(denial), cx);
+            return None;
         }
         self.believe_if(|known| known.accepts(entry, &roster), cx);
         if lost && self.known.is_some() && entry.asked == 0 {
             self.delving = true;
-            return self.restart_at(self.feed.cursor);
+            self.restart_at(self.feed.cursor);
+            return None;
         }
         self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
         (self.read_ms, self.feed.last.time_ms) = (entry.time_ms, entry.time_ms);
         if lost {
-            return self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
+            self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
+            return None;
         }
         self.outbox.renumber(0, cx);
-        let Some((member, name)) = open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
+        let signer = roster.signer_of(&entry.group_info);
+        let Some((member, extensions)) =
+            open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
         else {
-            return self.watch(roster, entry.record, unopened(entry.time_ms, cx), cx);
+            self.watch(roster, entry.record, unopened(entry.time_ms, cx), cx);
+            return signer;
         };
         member.announce(entry.record, entry.time_ms, Via::Welcome, cx);
-        self.name = name;
+        self.name = Name::from_welcome(&extensions, cx.group, &roster);
         self.stand(Standing::Member(Box::new(member)), cx);
         self.senders.seat(cx.device.id, entry.epoch, cx);
+        let is_own = signer.as_ref().is_some_and(|it| it.account == cx.device.identity.account());
+        marked_request(&extensions).filter(|_| is_own).or(signer)
     }
 
     /// The keys are of no more use from this record on, so the device will rejoin.
@@ -223,14 +242,14 @@ impl Group {
     }
 }
 
-/// The membership and the name that a Welcome holds for one of the device's packages.
+/// The membership and the extensions that a Welcome holds for one of the device's packages.
 pub(super) fn open_welcome(
     welcome: &[u8],
     roster: &Roster,
     time_ms: u64,
     shelf: &mut Shelf,
     cx: &mut Scope,
-) -> Option<(Member, Name)> {
+) -> Option<(Member, Extensions)> {
     let welcome = Welcome::from_bytes(welcome).ok()?;
     let (key, tree) = (cx.device.identity.key(), TreeSource::Shared(roster.public()));
     let (number, (keys, info)) = shelf.secrets().find_map(|(number, package)| {
@@ -240,7 +259,7 @@ pub(super) fn open_welcome(
     })?;
     let pedigree = shelf.spend(number, cx.device);
     let member = Member::new(keys, roster.clone(), time_ms, pedigree, cx);
-    Some((member, Name::from_welcome(&info.extensions, cx.group, roster)))
+    Some((member, info.extensions))
 }
 
 /// Why a Welcome of this time would not open. The relay may keep one a little past retention, but

@@ -86,7 +86,8 @@ impl Group {
         }
     }
 
-    pub(crate) fn handle_turn(&mut self, turn: Turn) {
+    pub(crate) fn handle_turn(&mut self, mut turn: Turn) {
+        self.drop_additions_unless_wanted(&mut turn);
         self.turns.turn = Some(Box::new(turn));
     }
 
@@ -117,7 +118,10 @@ impl Group {
                 _ if !self.is_warranted(&turn.remove, &turn.warrants, cx.device.log_ms(), cx) => {
                     Err(Pass::Unwarranted)
                 }
-                true => member.commit(&self.name, own, &turn, &mut self.offers, cx),
+                true => {
+                    let welcome = self.mark_request(self.name.for_welcome(&member.roster, cx));
+                    member.commit(&welcome, own, &turn, &mut self.offers, cx)
+                }
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
                 false => member.reseat(&self.name, &turn, &mut self.offers, cx),
             };

@@ -8,6 +8,7 @@ use hawser_protocol::{DeviceId, GroupId};
 
 use super::content::Content;
 use super::{Group, Standing};
+use crate::consent::GroupRequest;
 use crate::event::{Doubt, MessageId, Peer, Trouble};
 use crate::label::Label;
 use crate::roster::Roster;
@@ -100,6 +101,11 @@ impl<'a> GroupView<'a> {
     /// What the user is to judge, while the status is [`Status::Unconfirmed`].
     pub fn doubt(&self) -> Option<Doubt> {
         self.group.doubt()
+    }
+
+    /// Who added the device, if that was a stranger and the user has yet to answer.
+    pub fn request(&self) -> Option<GroupRequest> {
+        self.group.consent.request()
     }
 
     /// Why the device is making no progress here, if that has gone on for some time.

@@ -161,6 +161,17 @@ impl Client {
         self.run(move |device, now| device.confirm(group, doubt, now)).await
     }
 
+    /// See [`Device::accept`].
+    pub async fn accept(&self, group: GroupId) -> Result<(), Error> {
+        self.run(move |device, now| device.accept(group, now)).await
+    }
+
+    /// See [`Device::decline`]. What was stored of a request is erased.
+    pub async fn decline(&self, group: GroupId) -> Result<(), Error> {
+        self.run(move |device, now| device.decline(group, now)).await?;
+        self.conversation(group).await.map(drop)
+    }
+
     /// See [`Device::retry_group`].
     pub async fn retry_group(&self, group: GroupId) -> Result<(), Error> {
         self.run(move |device, now| device.retry_group(group, now)).await

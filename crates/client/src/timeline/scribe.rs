@@ -120,7 +120,9 @@ impl Scribe {
             GroupEvent::Unconfirmed(doubt) => {
                 Kind::Unconfirmed { strangers: doubt.strangers.clone() }
             }
+            GroupEvent::Declined => Kind::Declined,
             GroupEvent::Progress { .. }
+            | GroupEvent::Requested(_)
             | GroupEvent::Held { .. }
             | GroupEvent::Troubled(_)
             | GroupEvent::Recovered

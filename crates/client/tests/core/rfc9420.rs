@@ -59,7 +59,7 @@ fn s12_4_3_a_welcome_into_a_group_that_the_device_is_in_is_ignored() {
 
     let mut entry = entries.take().pop().unwrap();
     entry.record = 1000;
-    let seat = Seat { group, record: entry.record, epoch: entry.epoch };
+    let seat = Seat { group, record: entry.record, epoch: entry.epoch, ..Seat::default() };
     let mut again: Vec<Notice> = vec![seat.into(), entry.into()];
     world.tamper = Box::new(move |phone, notice| match phone {
         1 => again.drain(..).chain([notice]).collect(),

@@ -221,6 +221,8 @@ impl Seat {
             | GroupEvent::Held { .. }
             | GroupEvent::Troubled(_)
             | GroupEvent::Recovered
+            | GroupEvent::Requested(_)
+            | GroupEvent::Declined
             | GroupEvent::Renamed { .. }
             | GroupEvent::Progress { .. } => {}
         }

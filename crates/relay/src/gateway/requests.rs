@@ -17,6 +17,9 @@ use super::session::Phase;
 use crate::link::{Command, SessionId};
 use crate::overload::{is_removal, overloaded};
 
+/// Answering an Offers visits every membership of the device, so it counts as a large request.
+const OFFERS_WEIGHT_BYTES: usize = 512 << 10;
+
 impl Gateway {
     /// Takes one DeviceFrame, of at most [`frame_limit`](Self::frame_limit) bytes.
     pub fn handle_frame(&mut self, now: Now, id: SessionId, mut frame: &[u8]) {
@@ -68,6 +71,11 @@ impl Gateway {
                     _ => {}
                 }
             }
+            (Some(Kind::Offers(asked)), Phase::Open, Some(caller)) => {
+                let weight = bytes.max(OFFERS_WEIGHT_BYTES);
+                session.noise.charge(now.instant, weight, limits).map_err(|_| flooding())?;
+                self.commands.push_back(Command::Offers(caller, asked.clone()));
+            }
             (Some(kind), Phase::Open, Some(caller)) => {
                 let admitted = match self.congested && !is_removal(&request) {
                     true => Err(Duration::from_secs(1)),
@@ -96,7 +104,7 @@ impl Gateway {
                         let denial = Reason::Unavailable.because("this node is out of touch");
                         self.tell(now, id, request.about().refuse(denial));
                     }
-                    (Ok(()), Kind::Follow(follow)) => self.follow(now, id, vec![*follow], false),
+                    (Ok(()), Kind::Follow(follow)) => self.follow(now, id, vec![*follow]),
                     (Ok(()), _) => self.commands.push_back(Command::Request(caller, request)),
                     (Err(wait), _) => {
                         self.stats.throttled += 1;
@@ -153,7 +161,7 @@ impl Gateway {
     }
 
     /// Subscribes a session from these cursors, as far as its limit allows.
-    pub(super) fn follow(&mut self, now: Now, id: SessionId, all: Vec<Follow>, complete: bool) {
+    pub(super) fn follow(&mut self, now: Now, id: SessionId, all: Vec<Follow>) {
         let mut cursors = Vec::with_capacity(all.len());
         for cursor in all {
             let Some(session) = self.sessions.get(id).filter(|it| it.is_open()) else { return };
@@ -168,7 +176,7 @@ impl Gateway {
             }
         }
         if let Some(caller) = self.sessions.get(id).and_then(|session| session.caller()) {
-            self.commands.push_back(Command::Locate { caller, cursors, complete });
+            self.commands.push_back(Command::Locate { caller, cursors });
         }
     }
 }

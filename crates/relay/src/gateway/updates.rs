@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::{Follow, Notice, Reason, Relay, Relays, Seat, Subject, notice::Kind};
+use hawser_protocol::wire::{Follow, Notice, Offers, Reason, Relay, Relays, Subject, notice::Kind};
 use hawser_protocol::{About, DeviceId, GroupId, digest_number, relays_digest};
 use hawser_sequencer::Now;
 use rand::seq::IteratorRandom;
@@ -84,14 +84,14 @@ impl Gateway {
         for (id, outcome) in changed {
             match (outcome, self.sessions.get(id)) {
                 (Outcome::Reached(next), _) => {
-                    self.follow(now, id, vec![Follow { group, next, ..Follow::default() }], false);
+                    self.follow(now, id, vec![Follow { group, next, ..Follow::default() }]);
                 }
                 (_, Some(session)) => self.feed.unsubscribe(session, group),
                 (_, None) => {}
             }
         }
         if let Some(seating) = &publication.seating {
-            self.offer_seats(now, publication, seating);
+            self.offer_seats(now, seating);
         }
     }
 
@@ -105,9 +105,8 @@ impl Gateway {
         }
     }
 
-    fn offer_seats(&mut self, now: Now, publication: &Publication, seating: &Seating) {
-        let seat =
-            Seat { group: publication.group, record: publication.number, epoch: seating.epoch };
+    fn offer_seats(&mut self, now: Now, seating: &Seating) {
+        let seat = &seating.offer;
         for device in &seating.added {
             for id in self.sessions_of(*device) {
                 let Some(session) = self.sessions.get(id).filter(|it| it.is_open()) else {
@@ -115,7 +114,7 @@ impl Gateway {
                 };
                 let cursor = session.subscription(seat.group).map(|subscription| subscription.next);
                 if !cursor.is_some_and(|next| has_entered(next, seat.record)) {
-                    self.tell(now, id, seat.into());
+                    self.tell(now, id, seat.clone().into());
                 }
             }
         }
@@ -176,7 +175,10 @@ impl Gateway {
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {
             self.tell(now, caller.session, self.relays.0.clone().into());
         }
-        self.follow(now, caller.session, hello.cursors, true);
+        let cursors = [&hello.cursors[..], &hello.unfollowed].concat();
+        let accepted = hello.accepted.min(hello.cursors.len() as u32);
+        self.follow(now, caller.session, hello.cursors);
+        self.commands.push_back(Command::Offers(caller, Offers { cursors, accepted }));
 
         // Only an accepted session displaces another.
         let others = self.sessions_of(caller.device);

@@ -74,11 +74,14 @@ impl Node {
                     self.archive.append(shard, archived(stream), number, time_ms, bytes);
                 }
                 Output::Publish(published) => {
-                    let Published { group, number, epoch, record, sender, added, removed } =
+                    let Published { group, number, epoch, record, sender, author, added, removed } =
                         published;
                     self.stats.records += 1;
                     let seated = !added.is_empty() || !removed.is_empty();
-                    let seating = seated.then(|| Arc::new(Seating { epoch, added, removed }));
+                    let seating = seated.then(|| {
+                        let offer = self.sequencer.offer_by(author, group, number, epoch);
+                        Arc::new(Seating { offer, added, removed })
+                    });
                     let publication = Publication { group, number, record, sender, seating };
                     if self.service != Service::Closed {
                         self.updates.push_back(Update::Publish(publication));

@@ -221,7 +221,8 @@ impl Node {
     pub fn handle_command(&mut self, command: Command) {
         match command {
             Command::Request(caller, request) => self.submit(caller, request),
-            Command::Locate { caller, cursors, complete } => self.locate(caller, cursors, complete),
+            Command::Locate { caller, cursors } => self.locate(caller, &cursors),
+            Command::Offers(caller, asked) => self.offer_seats(caller, &asked),
             Command::Read { gateway, group, from } => {
                 let shard = self.settings.layout.group_shard(group);
                 let reader = Reader::Gateway { gateway, group, from };

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use hawser_archive::{Read, ShardId, Unavailable};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Follow, Seat};
+use hawser_protocol::wire::{Follow, Offers};
 use hawser_sequencer::{Span, StampVerdict, Stream};
 
 use super::Node;
@@ -22,8 +22,8 @@ pub(super) enum Reader {
 }
 
 impl Node {
-    pub(super) fn locate(&mut self, caller: Caller, mut cursors: Vec<Follow>, complete: bool) {
-        for cursor in &cursors {
+    pub(super) fn locate(&mut self, caller: Caller, cursors: &[Follow]) {
+        for cursor in cursors {
             let seats = self.sequencer.seats_in(caller.device, cursor.group);
             let head = self.sequencer.head(cursor.group).unwrap_or(0);
             let verdict = self.sequencer.judge_cursor(cursor);
@@ -39,14 +39,11 @@ impl Node {
                 self.submit(caller, (*cursor).into());
             }
         }
-        if complete {
-            cursors.sort_by_key(|cursor| cursor.group);
-            for Span { group, record, epoch, .. } in self.sequencer.seats(caller.device) {
-                let cursor = cursors.binary_search_by_key(&group, |cursor| cursor.group);
-                if !cursor.is_ok_and(|index| has_entered(cursors[index].next, record)) {
-                    self.tell(caller, Seat { group, record, epoch }.into());
-                }
-            }
+    }
+
+    pub(super) fn offer_seats(&mut self, caller: Caller, asked: &Offers) {
+        for seat in self.sequencer.offers(caller.device, asked) {
+            self.tell(caller, seat.into());
         }
     }
 

@@ -126,7 +126,10 @@ fn a_connected_device_is_told_of_a_new_seat_and_sent_none_of_it_unasked() {
     rig.publish(GROUP, 10, &[members[0].device()], &[]);
     rig.chatter(2, 10);
     rig.settle();
-    assert_eq!(rig.take(id), [Seat { group: GROUP, record: 2, epoch: 0 }.into()]);
+    assert_eq!(
+        rig.take(id),
+        [Seat { group: GROUP, record: 2, epoch: 0, ..Seat::default() }.into()]
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{
     Challenge, DeviceFrame, Federation, Follow, Hello, Message, MessageBody, Notice, Ready, Reason,
-    Record, RelayFrame, Request, Subject, notice::Kind, record, request,
+    Record, RelayFrame, Request, Seat, Subject, notice::Kind, record, request,
 };
 use hawser_protocol::{AccountId, Authority, DeviceId, GroupId, Identity, Terms};
 use hawser_relay::Now;
@@ -124,8 +124,11 @@ impl Rig {
         log.records.push(record.encode_to_vec().into());
         log.seats.extend(added.iter().map(|device| (*device, (number, None))));
         removed.iter().for_each(|device| log.seats.get_mut(device).unwrap().1 = Some(number));
-        let seating =
-            Some(Arc::new(Seating { epoch: 0, added: added.into(), removed: removed.into() }));
+        let seating = Some(Arc::new(Seating {
+            offer: Seat { group, record: number, ..Seat::default() },
+            added: added.into(),
+            removed: removed.into(),
+        }));
         let record = log.records[number as usize].clone();
         self.updates.push_back(Update::Publish(Publication {
             group,
@@ -162,6 +165,7 @@ impl Rig {
                     }
                 }
                 Command::Read { group, from, .. } => self.reads.push((group, from)),
+                Command::Offers(..) => {}
                 other => self.passed_on.push(other),
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::limits::{COMMIT_BYTES, PERSON_SEATS};
+use hawser_protocol::limits::{COMMIT_BYTES, PERSON_GROUPS};
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{
     Commit, CommitBody, Create, CreationBody, Message, Reason, Record, record::Body,
@@ -165,9 +165,13 @@ impl Sequencer {
         } else if self.is_new(create.group, origin.device)? {
             let person = self.state.person(origin.device).unwrap_or_default();
             let account = self.state.account(person);
-            let seats = account.devices().iter().map(|it| self.state.spans(it.id).count());
-            if seats.sum::<usize>() >= PERSON_SEATS {
-                return Err(Reason::TooLarge.because("this person is in too many groups"));
+            // Groups that others made do not count, or a stranger could use up the allowance.
+            let made_by = |device| {
+                let is_own = |id| self.state.group(id).is_some_and(|group| group.creator == device);
+                self.state.spans(device).filter(|it| it.record == 0 && is_own(it.group)).count()
+            };
+            if account.devices().iter().map(|it| made_by(it.id)).sum::<usize>() >= PERSON_GROUPS {
+                return Err(Reason::TooLarge.because("this person has made too many groups"));
             }
             self.start(Work::Found(origin, about, create));
         }

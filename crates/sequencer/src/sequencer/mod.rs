@@ -9,6 +9,7 @@ mod inspection;
 mod loading;
 mod lookups;
 mod lost_trees;
+mod offers;
 mod posts;
 mod proposals;
 mod quota;
@@ -196,7 +197,7 @@ impl Sequencer {
                 self.notify(origin, lookups::look_up(&self.state, &lookup)?);
                 Ok(())
             }
-            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_))
+            Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))
             | Some(Kind::Upload(_) | Kind::Fetch(_))
             | None => Err(Reason::Malformed.because("not a request that the sequencer handles")),
         }

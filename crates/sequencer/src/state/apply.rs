@@ -178,7 +178,7 @@ impl Shard {
             applied = Applied::Epoch(id, author, added.clone());
         }
         let published =
-            Published { group: id, number, epoch, record: bytes, sender, added, removed };
+            Published { group: id, number, epoch, record: bytes, sender, author, added, removed };
         effects.out.push_back(Output::Publish(published));
         Ok(applied)
     }

@@ -25,6 +25,8 @@ pub(crate) struct Seat {
     pub(crate) epoch: u64,
     /// The number of its next message.
     pub(crate) sequence: u64,
+    /// The author of that record.
+    pub(crate) adder: DeviceId,
 }
 
 /// Removals that are in the log, but that no member has committed yet.
@@ -42,6 +44,7 @@ pub(crate) struct Departure {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(crate) struct Group {
+    pub(crate) creator: DeviceId,
     pub(crate) next_record: u64,
     #[serde(serialize_with = "crate::format::sorted")]
     seats: HashMap<DeviceId, Seat>,
@@ -61,10 +64,11 @@ impl Group {
         else {
             return Err(Reason::Invalid.because("a group's first record must create it"));
         };
-        let seat = Seat { record: 0, epoch: creation.epoch, sequence: 1 };
+        let seat = Seat { record: 0, epoch: creation.epoch, sequence: 1, adder: creation.creator };
         let mut checkpoints = Checkpoints::default();
         checkpoints.add(creation.epoch, checkpoint.len(), record.time_ms);
         Ok(Self {
+            creator: creation.creator,
             next_record: 1,
             policy: policy.clone(),
             departure: Departure::default(),
@@ -129,7 +133,12 @@ impl Group {
             self.seats.remove(device);
         }
         self.prune_departure();
-        let seat = Seat { record: record.number, epoch: commit.epoch, sequence: 1 };
+        let seat = Seat {
+            record: record.number,
+            epoch: commit.epoch,
+            sequence: 1,
+            adder: commit.committer,
+        };
         self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
         // Removals leave tombstones, which make a table double although it holds no more.
         self.seats.shrink_to_fit();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_mls::{Group, Padding, SigningKey};
-use hawser_protocol::limits::{CREDENTIAL_BYTES, HANDLE_BYTES, PERSON_SEATS, TREE_BYTES};
+use hawser_protocol::limits::{CREDENTIAL_BYTES, HANDLE_BYTES, PERSON_GROUPS, TREE_BYTES};
 use hawser_protocol::wire::{Claim, Create, Policy, Post, Reason, Stock, notice::Kind};
 use hawser_protocol::{AccountId, GroupId, Identity, Terms, sequence_data};
 
@@ -122,8 +122,8 @@ fn a_person_founds_only_so_many_groups_whatever_their_devices() {
         let group = new_group(&mut dock, phone, number);
         dock.refusal(phone, creation(&group))
     };
-    // The person has one seat already.
-    assert!((1..PERSON_SEATS).all(|number| found([1, twin][number % 2], number).is_none()));
+    // The group that somebody else made, which the person is in already, does not count.
+    assert!((1..=PERSON_GROUPS).all(|number| found([1, twin][number % 2], number).is_none()));
     assert_eq!([found(1, 0), found(twin, 0)], [Some(Reason::TooLarge); 2]);
     assert_eq!(found(0, 0), None);
 }

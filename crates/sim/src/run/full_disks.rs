@@ -68,6 +68,7 @@ fn small_cluster(seed: u64) -> (World, GroupId) {
     });
     let others = world.phones[1..].iter().map(|phone| phone.device.id()).collect();
     wish(&mut world, group, Wish::Add(others));
+    (1..4).for_each(|phone| crate::users::accept_requests(&mut world, phone));
     (world, group)
 }
 

@@ -51,6 +51,7 @@ impl World {
             region: self.shape.region(index) as u32,
             credit_bytes: self.shape.credit_bytes,
             key_packages: Some(self.shape.key_packages),
+            unaccepted: Some(self.shape.quota(index)),
             ..Config::default()
         };
         let device = Device::enrol(&invitation, config.clone(), self.dice.seed());

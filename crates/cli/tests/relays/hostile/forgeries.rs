@@ -124,7 +124,7 @@ fn a_forged_welcome_does_not_take_the_place_of_a_seat_that_is_said_to_have_ended
     let forged = Entry { record, time_ms: now_ms(), ..forge(&quay, 2) };
     let (group, epoch) = (forged.group, forged.epoch);
     expire(&mut quay, move |notice| match notice {
-        Kind::Entry(_) => vec![Kind::Seat(Seat { group, record, epoch })],
+        Kind::Entry(_) => vec![Kind::Seat(Seat { group, record, epoch, ..Seat::default() })],
         Kind::Refusal(it) if it.subject() == Subject::Enter => {
             vec![Kind::Entry(forged.clone())]
         }
@@ -167,7 +167,7 @@ fn a_welcome_from_before_what_a_device_has_seen_is_refused() {
     quay.grant(0, Wish::Remove(vec![quay.id(1)]));
     quay.run_until("its removal", |quay| quay.view(1).status() == Status::Removed);
     quay.handsets[1].tamper = Box::new(move |notice| {
-        let seat = Seat { group: old.group, record, epoch: old.epoch };
+        let seat = Seat { group: old.group, record, epoch: old.epoch, ..Seat::default() };
         vec![notice, Kind::Seat(seat), Kind::Entry(Entry { record, ..old.clone() })]
     });
     quay.handsets[1].device.lookup("p0", false, now_ms());
@@ -197,7 +197,7 @@ fn a_device_is_not_led_back_to_a_real_tree_that_holds_a_member_since_removed() {
         Kind::Found(_) => {
             let (subject, reason) = (Subject::Enter.into(), Reason::Expired.into());
             let expired = Refusal { subject, reason, group, number: epoch, ..Refusal::default() };
-            let seat = Seat { group, record, epoch };
+            let seat = Seat { group, record, epoch, ..Seat::default() };
             vec![notice, Kind::Seat(seat), Kind::Refusal(expired), Kind::Entry(old.clone())]
         }
         notice => vec![notice],

@@ -76,7 +76,12 @@ impl World {
             now_ms,
             relay: Relay::new(&authority, now_ms),
             phones: Vec::new(),
-            config: Config { key_packages: Some(2), rotate_every_ms: None, ..Config::default() },
+            config: Config {
+                key_packages: Some(2),
+                rotate_every_ms: None,
+                unaccepted: None,
+                ..Config::default()
+            },
             federation: Federation { authority_key, relays, ..Federation::default() },
             term_ms: 900 * DAY_MS,
             invitations: Vec::new(),

@@ -15,7 +15,7 @@ struct Session {
     device: DeviceId,
     ready: bool,
     credit: i64,
-    hello_cursors: Vec<Follow>,
+    hello: Hello,
     cursors: BTreeMap<GroupId, u64>,
 }
 
@@ -83,11 +83,12 @@ impl Relay {
                 let certificate = self.trust.verify(hello.certificate.clone()).unwrap();
                 assert!(certificate.is_proved_by(&session.challenge, &hello.proof));
                 (session.device, session.credit) = (certificate.device(), hello.credit as i64);
-                session.hello_cursors = hello.cursors.clone();
+                session.hello = hello.clone();
                 self.host.sequencer.handle_request(self.host.now, self.origin(id), request);
             }
             _ if !session.ready => panic!("a request before Ready: {request:?}"),
             Some(Kind::Unfollow(unfollow)) => drop(session.cursors.remove(&unfollow.group)),
+            Some(Kind::Offers(asked)) => self.offer(id, asked),
             Some(Kind::Follow(follow)) => self.follow(id, *follow),
             _ => self.host.sequencer.handle_request(self.host.now, self.origin(id), request),
         }
@@ -130,14 +131,14 @@ impl Relay {
     fn welcome(&mut self, id: u64) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.ready = true;
-        let (device, cursors) = (session.device, std::mem::take(&mut session.hello_cursors));
+        let Hello { cursors, accepted, unfollowed, .. } = std::mem::take(&mut session.hello);
         cursors.iter().for_each(|follow| self.follow(id, *follow));
-        for span in self.host.sequencer.seats(device) {
-            let covers =
-                |f: &Follow| f.group == span.group && (f.next > span.record || span.record == 0);
-            if !cursors.iter().any(covers) {
-                self.tell(id, Seat { group: span.group, record: span.record, epoch: span.epoch });
-            }
+        self.offer(id, &Offers { cursors: [cursors, unfollowed].concat(), accepted });
+    }
+
+    fn offer(&mut self, id: u64, asked: &Offers) {
+        for seat in self.host.sequencer.offers(self.sessions[&id].device, asked) {
+            self.tell(id, seat);
         }
     }
 
@@ -174,7 +175,9 @@ impl Relay {
                 let (group, record, epoch) = (published.group, published.number, published.epoch);
                 for id in self.ready_sessions() {
                     if published.added.contains(&self.sessions[&id].device) {
-                        self.tell(id, Seat { group, record, epoch });
+                        let seat =
+                            self.host.sequencer.offer_by(published.author, group, record, epoch);
+                        self.tell(id, seat);
                     }
                 }
             }

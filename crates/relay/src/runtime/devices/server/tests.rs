@@ -56,6 +56,7 @@ impl Bench {
         self.server.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         self.server.round(self.now, &events, &self.shared);
         self.shared.node.collect(&mut mail);
+        mail.retain(|mail| !matches!(mail, NodeMail::Command(Command::Offers(..))));
         let answers = mail.into_iter().map(|mail| match mail {
             NodeMail::Command(Command::Request(caller, _)) => {
                 Update::Notify(caller, Box::new(Ready::default().into()))

@@ -1,0 +1,68 @@
+//! `hawser requests`, `accept` and `decline`.
+
+use anyhow::Result;
+use hawser_client::{Device, GroupView};
+use hawser_protocol::GroupId;
+use serde_json::json;
+
+use super::groups::Which;
+use super::session::Session;
+use super::text::{self, count, line, short, table};
+
+/// Leave a group at once, and forget it if it is a request
+///
+/// Unlike `leave`, it reads nothing more and waits for no other member. What is queued there fails.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub(crate) struct Decline {
+    /// The group's name, or the start of its id
+    group: Option<String>,
+    /// Decline every request from this person that `hawser requests` lists
+    #[arg(long, value_name = "PERSON")]
+    from: Option<String>,
+}
+
+pub(super) async fn list(session: &Session) -> Result<()> {
+    session.freshen().await?;
+    let describe = |group: GroupView| {
+        let request = group.request()?;
+        let state = if request.paused { "paused" } else { "reading" }.into();
+        let row = [line(&request.adder.person), text::title(group), short(group.id()), state];
+        Some((row, super::json::group(group)))
+    };
+    let look = move |device: &Device| Vec::from_iter(device.groups().filter_map(describe));
+    let (mut rows, objects): (Vec<_>, Vec<_>) =
+        session.client.inspect(look).await?.into_iter().unzip();
+    objects.into_iter().try_for_each(|object| session.say(object, ""))?;
+    rows.sort();
+    session.options.say_aside(match rows.is_empty() {
+        true => "No request is waiting.".into(),
+        false => table(["FROM", "NAME", "ID", "STATE"], &rows),
+    })
+}
+
+pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
+    session.client.accept(group).await?;
+    session.freshen().await?;
+    let (object, title) =
+        session.view(group, |it| (super::json::group(it), text::title(it))).await?;
+    session.say(object, format!("Accepted \"{title}\" ({}).", short(group)))
+}
+
+pub(super) async fn decline(Decline { group, from }: Decline, session: &Session) -> Result<()> {
+    session.freshen().await?;
+    let is_theirs =
+        move |it: &GroupView| it.request().is_some_and(|it| Some(it.adder.person) == from);
+    let theirs = move |it: &Device| it.groups().filter(is_theirs).map(|it| it.id()).collect();
+    let groups: Vec<GroupId> = match group {
+        Some(group) => vec![Which { group }.find(session).await?],
+        None => session.client.inspect(theirs).await?,
+    };
+    for group in &groups {
+        session.client.decline(*group).await?;
+        session.say(json!({ "group": group.to_string(), "declined": true }), "")?;
+    }
+    // This gives the relay time to hear of it. If it does not, a later command tells it.
+    session.freshen().await?;
+    session.options.say_aside(format!("Declined {}.", count(groups.len(), "group")))
+}

@@ -1,0 +1,110 @@
+//! Whether a device's user wants a group, and how much the groups that nobody has accepted may cost.
+//!
+//! Anyone enrolled can add anyone. A *contact* is a device that is in a group which the user has
+//! made, accepted or written in, and anybody else is a *stranger*. A group that a stranger adds the
+//! device to is a [`GroupRequest`]: it is joined and read as usual, but only within a [`Quota`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::peer::Peer;
+
+/// What the groups that the user has not accepted may take of a device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Quota {
+    /// How many requests are joined. The rest wait, unopened.
+    pub requests: Limit,
+    /// How many bytes are downloaded for those, and so stored, before they pause. The frame that
+    /// crosses the limit is finished, and a tree is one frame.
+    pub bytes: Limit,
+    /// How many groups contacts may add the device to without asking. Further ones are requests.
+    pub from_contacts: Limit,
+}
+
+/// A bound on what one person causes, and on what all do together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Limit {
+    /// For one person, with all their devices.
+    pub each: usize,
+    /// For everybody.
+    pub total: usize,
+}
+
+impl Limit {
+    pub(crate) fn is_reached(self, one: usize, all: usize) -> bool {
+        one >= self.each || all >= self.total
+    }
+}
+
+impl Default for Quota {
+    /// One person's bytes hold two trees of 8,000 members. The groups in all are about a quarter
+    /// of what a relay lets one connection follow.
+    fn default() -> Self {
+        Self {
+            requests: Limit { each: 8, total: 32 },
+            bytes: Limit { each: 8 << 20, total: 64 << 20 },
+            from_contacts: Limit { each: 128, total: 1024 },
+        }
+    }
+}
+
+/// A group that a stranger has added the device to, which the user may
+/// [accept](crate::Device::accept) or [decline](crate::Device::decline).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct GroupRequest {
+    /// Who committed the addition, which may have been at another member's wish. Until the group is
+    /// joined, this is only the relay's word.
+    pub adder: Peer,
+    /// Whether the [`Quota`] is used up, so that nothing more is fetched. Accepting fetches all of
+    /// it from the addition on, for as long as the relays keep it.
+    pub paused: bool,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) enum Consent {
+    /// The user made the group, accepted it or wrote in it, on this device or another.
+    #[default]
+    Given,
+    /// A contact added the device.
+    Implied(Box<Peer>),
+    Pending(Box<Pending>),
+    /// The user has left without waiting for the log.
+    Withdrawn {
+        /// Whether it was a request, of which nothing is to be shown any more.
+        hidden: bool,
+        /// Whether the relay has said that the membership is over.
+        confirmed: bool,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Pending {
+    pub(crate) adder: Peer,
+    /// What has been downloaded for the group. `None` until it has a place in the quota.
+    pub(crate) bytes: Option<usize>,
+    /// Whether the device may fetch anything for it now.
+    #[serde(skip)]
+    pub(crate) running: bool,
+    /// What the user was last told of [`GroupRequest::paused`].
+    #[serde(skip)]
+    pub(crate) paused: Option<bool>,
+}
+
+impl Consent {
+    pub(crate) fn pending(adder: Peer, bytes: Option<usize>) -> Self {
+        Self::Pending(Box::new(Pending { adder, bytes, running: false, paused: None }))
+    }
+
+    pub(crate) fn is_given(&self) -> bool {
+        matches!(self, Self::Given)
+    }
+
+    /// Whether nothing may be fetched for the group.
+    pub(crate) fn blocks(&self) -> bool {
+        matches!(self, Self::Pending(pending) if !pending.running)
+    }
+
+    pub(crate) fn request(&self) -> Option<GroupRequest> {
+        let Self::Pending(pending) = self else { return None };
+        Some(GroupRequest { adder: pending.adder.clone(), paused: pending.paused != Some(false) })
+    }
+}

@@ -1,0 +1,156 @@
+//! Being added to groups: the relay's offers, and the user's answers.
+
+use std::cmp::Reverse;
+
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Entry, Follow, Offers, Seat};
+
+use super::Device;
+use crate::consent::Consent;
+use crate::error::CommandError;
+use crate::inbox::Inbox;
+use crate::peer::Peer;
+use crate::store::Part;
+
+/// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
+/// that a relay takes from a device which it has yet to accept. Any other group follows later.
+const FOLLOWED: usize = 2048;
+const LISTED: usize = 4096;
+
+/// What a Hello says of the device's groups.
+pub(super) struct Cursors {
+    pub(super) followed: Vec<Follow>,
+    /// How many of those, from the first, the user has accepted.
+    pub(super) accepted: u32,
+    pub(super) unfollowed: Vec<Follow>,
+}
+
+impl Device {
+    /// Lifts the [`Quota`](crate::Quota) from a group, and makes its members contacts. Sending
+    /// there does the same.
+    pub fn accept(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        self.command(group, now_ms, |_, _| Ok(()))?;
+        self.give_consent(group);
+        Ok(())
+    }
+
+    /// Leaves a group at once, without reading on or waiting for any other member, as
+    /// [`Wish::Leave`](crate::Wish::Leave) does. What is queued there fails. A
+    /// [request](crate::GroupRequest) is also forgotten, which makes room for another.
+    pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
+        self.command(group, now_ms, |group, cx| {
+            group.decline(cx);
+            Ok(())
+        })
+    }
+
+    pub(super) fn give_consent(&mut self, id: GroupId) {
+        if self.stir(id).is_some_and(|(group, mut cx)| group.accept(&mut cx)) {
+            self.promote_requests();
+            self.hurry();
+        }
+    }
+
+    /// The user has new contacts, whose requests need no answer any more.
+    fn promote_requests(&mut self) {
+        for id in Vec::from_iter(self.inbox.requests()) {
+            let Some(request) = self.groups[&id].consent.request() else { continue };
+            let consent = Inbox::classify(id, request.adder, false, &self.groups, &self.cx);
+            if !matches!(consent, Consent::Pending(_)) {
+                self.tell(id, |group, cx| {
+                    group.consent = consent;
+                    cx.touch(Part::Header);
+                });
+            }
+        }
+    }
+
+    pub(super) fn handle_seat(&mut self, seat: Seat) {
+        let id = seat.group;
+        if seat.more {
+            self.inbox.backlog.note_exists();
+        }
+        let group = self.groups.entry(id).or_default();
+        if group.handle_declined_seat(&seat, &mut self.cx.scope(id)) {
+            if seat.ended {
+                self.inbox.backlog.note_room();
+            }
+            return;
+        }
+        if group.has_seats_enough() {
+            return self.inbox.backlog.note_exists();
+        }
+        let consent = group
+            .needs_consent_for(&seat)
+            .then(|| Inbox::classify(id, Peer::adder(&seat), false, &self.groups, &self.cx));
+        self.tell(id, |group, _| {
+            consent.into_iter().for_each(|consent| group.consent = consent);
+            group.handle_seat(&seat);
+        });
+    }
+
+    /// Enters a group, and decides its consent again now that a signature shows who the adder was.
+    pub(super) fn handle_entry(&mut self, entry: &Entry) {
+        let (id, mut adder) = (entry.group, None);
+        self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
+        let Some(adder) = adder else { return };
+        self.inbox.backlog.note_room();
+        let bytes = match &self.groups[&id].consent {
+            Consent::Pending(pending) => pending.bytes,
+            Consent::Implied(_) => Some(entry.tree.len()),
+            Consent::Given | Consent::Withdrawn { .. } => return,
+        };
+        let verdict = Inbox::classify(id, adder, true, &self.groups, &self.cx);
+        self.tell(id, |group, _| match (&mut group.consent, verdict) {
+            (Consent::Pending(old), Consent::Pending(new)) => old.adder = new.adder,
+            (consent, Consent::Pending(new)) => *consent = Consent::pending(new.adder, bytes),
+            (consent, verdict) => *consent = verdict,
+        });
+    }
+
+    /// Restarts every group for a new connection. Accepted groups come first, as a relay follows
+    /// only so many.
+    pub(super) fn greet_groups(&mut self) -> Cursors {
+        self.inbox.backlog.note_asked(self.cx.now_ms);
+        let mut groups = Vec::from_iter(&mut self.groups);
+        groups.sort_by_key(|(_, group)| !group.consent.is_given());
+        let (mut followed, mut accepted, mut unfollowed) = (Vec::new(), 0, Vec::new());
+        for (id, group) in groups {
+            let cx = self.cx.scope(*id);
+            match group.greet(followed.len() < FOLLOWED, &cx) {
+                Some(cursor) => {
+                    accepted += u32::from(group.consent.is_given());
+                    followed.push(cursor);
+                }
+                None => unfollowed.extend(group.covering_cursor(&cx)),
+            }
+        }
+        unfollowed.sort_by_key(|(rank, _)| Reverse(*rank));
+        let unfollowed = unfollowed.into_iter().take(LISTED).map(|(_, cursor)| cursor).collect();
+        Cursors { followed, accepted, unfollowed }
+    }
+
+    /// Asks for the offers that were held back, once those that came have been dealt with.
+    pub(super) fn ask_for_offers(&mut self) {
+        let Some(due_ms) = self.inbox.backlog.deadline() else { return };
+        let is_entering = |id: &GroupId| self.groups[id].is_fetching_tree();
+        if self.unsettled.iter().any(is_entering) {
+            return;
+        }
+        if self.cx.now_ms < due_ms {
+            return self.repeat_by(Some(due_ms));
+        }
+        let mut cursors = Vec::new();
+        for (id, group) in &self.groups {
+            let accepted = group.consent.is_given() && !group.is_over();
+            let covering = group.covering_cursor(&self.cx.scope(*id));
+            cursors.extend(covering.map(|(rank, cursor)| (Reverse((accepted, rank)), cursor)));
+        }
+        cursors.sort_by_key(|(rank, _)| *rank);
+        cursors.truncate(FOLLOWED + LISTED);
+        let accepted = cursors.partition_point(|(Reverse((accepted, _)), _)| *accepted) as u32;
+        let cursors = cursors.into_iter().map(|(_, cursor)| cursor).collect();
+        self.cx.outlet.request(Offers { cursors, accepted }.into());
+        self.inbox.backlog.note_asked(self.cx.now_ms);
+    }
+}

@@ -1,0 +1,183 @@
+//! What a group does about its user's [`Consent`].
+
+use hawser_mls::wire::{Content, PublicMessage};
+use hawser_mls::{Extensions, Proposal};
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::{Ask, Follow, Message, Seat, Turn, notice::Kind};
+
+use super::{Group, Standing};
+use crate::consent::Consent;
+use crate::context::Scope;
+use crate::event::{Failure, GroupEvent};
+use crate::peer::Peer;
+use crate::store::Part;
+
+/// What storing a record costs besides its length.
+const RECORD_OVERHEAD_BYTES: usize = 128;
+/// The most memberships of one request that are remembered before they are entered.
+const QUEUED_SEATS: usize = 16;
+/// In a Welcome, it says that the group is only a request on the committer's device. It holds an
+/// encoded Seat, of which only the adder is set.
+const REQUEST_EXTENSION: u16 = 0xF0A3;
+
+/// The stranger whose request this is on the device that wrote these extensions, if it is one.
+pub(super) fn marked_request(extensions: &Extensions) -> Option<Peer> {
+    Seat::decode(extensions.get(REQUEST_EXTENSION)?).ok().map(|seat| Peer::adder(&seat))
+}
+
+impl Group {
+    /// Notes in a Welcome's extensions that the group is a request, so that it stays one on a new
+    /// device of the same person.
+    pub(super) fn mark_request(&self, extensions: Extensions) -> Extensions {
+        let Some(request) = self.consent.request() else { return extensions };
+        let Peer { device: adder, account, person: handle } = request.adder;
+        extensions.with(
+            REQUEST_EXTENSION,
+            Seat { adder, account, handle, ..Seat::default() }.encode_to_vec(),
+        )
+    }
+
+    pub(crate) fn has_member(&self, device: DeviceId) -> bool {
+        self.roster().is_some_and(|roster| roster.contains(device))
+    }
+
+    /// Whether the device has left or been removed, and has not been added again.
+    pub(crate) fn is_over(&self) -> bool {
+        matches!(self.standing, Standing::Removed) && self.seats.is_empty()
+    }
+
+    /// Whether it is a request of which nothing has been fetched or saved.
+    pub(crate) fn is_only_offered(&self) -> bool {
+        self.is_blank() && matches!(&self.consent, Consent::Pending(it) if it.bytes.is_none())
+    }
+
+    /// Whether the next thing that it needs is an Entry, and that is not in trouble.
+    pub(crate) fn is_fetching_tree(&self) -> bool {
+        let needs_tree = match self.standing {
+            Standing::Invited | Standing::Removed => !self.seats.is_empty(),
+            Standing::Lost { .. } => true,
+            Standing::Member(_) | Standing::Watching { .. } => false,
+        };
+        needs_tree && !self.breaker.is_open() && self.breaker.trouble().is_none()
+    }
+
+    /// Whether this offer begins something that the user has not consented to yet.
+    pub(crate) fn needs_consent_for(&self, seat: &Seat) -> bool {
+        let is_outside = matches!(self.standing, Standing::Invited | Standing::Removed);
+        let is_first = self.seats.is_empty() && seat.record >= self.feed.cursor;
+        is_outside
+            && is_first
+            && !self.has_errands()
+            && !matches!(self.consent, Consent::Pending(_))
+    }
+
+    /// Whether a request has so many memberships to work through that the next can be left for later.
+    pub(crate) fn has_seats_enough(&self) -> bool {
+        matches!(self.consent, Consent::Pending(_)) && self.seats.len() >= QUEUED_SEATS
+    }
+
+    /// Counts something that was downloaded against the quota.
+    pub(crate) fn charge(&mut self, notice: &Kind) {
+        if let Consent::Pending(pending) = &mut self.consent
+            && matches!(notice, Kind::Record(_) | Kind::Entry(_) | Kind::Turn(_))
+        {
+            let bytes = notice.encoded_len();
+            pending.bytes = Some(pending.bytes.unwrap_or(0) + bytes + RECORD_OVERHEAD_BYTES);
+        }
+    }
+
+    /// Returns whether consent had yet to be given.
+    pub(crate) fn accept(&mut self, cx: &mut Scope) -> bool {
+        let is_open = matches!(self.consent, Consent::Implied(_) | Consent::Pending(_));
+        if is_open {
+            self.consent = Consent::Given;
+            cx.touch(Part::Header);
+        }
+        is_open
+    }
+
+    /// The user has written here on another device, which is as good as accepting on this one.
+    pub(super) fn accept_if_own(&mut self, sender: DeviceId, cx: &mut Scope) {
+        let is_own = |peer: Peer| peer.account == cx.device.identity.account();
+        if !self.consent.is_given()
+            && self.roster().and_then(|it| it.peer(sender)).is_some_and(is_own)
+        {
+            self.accept(cx);
+        }
+    }
+
+    /// Leaves at once. Nothing is read any more, so the log cannot confirm that: instead the device
+    /// repeats its Removal whenever the relay still [offers](Self::handle_declined_seat) the seat.
+    pub(crate) fn decline(&mut self, cx: &mut Scope) {
+        let hidden = match self.consent {
+            Consent::Withdrawn { .. } => return,
+            Consent::Pending(_) => true,
+            Consent::Given | Consent::Implied(_) => false,
+        };
+        let offered = self.seats.last_key_value().map(|(record, epoch)| (*record, *epoch));
+        let epoch = offered.map(|(_, epoch)| epoch).or(self.view(cx.group).epoch());
+        epoch.into_iter().for_each(|epoch| ask_to_leave(epoch, cx));
+        self.feed.unfollow(cx);
+        // A founder's seat begins at record 0, which its cursor may not have passed.
+        self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
+        self.seats.clear();
+        let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
+        if hidden {
+            cx.event(GroupEvent::Declined);
+        } else if !self.is_over() {
+            cx.event(GroupEvent::Removed { epoch: next_epoch, by: None });
+        }
+        self.close(next_epoch, &Failure::Unknown, cx);
+        (self.breaker, self.read_ms) = (<_>::default(), cx.device.log_ms());
+        self.consent = Consent::Withdrawn { hidden, confirmed: false };
+        if hidden {
+            self.name = <_>::default();
+            self.believe_if(|_| true, cx);
+        }
+    }
+
+    /// Takes an offer of a membership that the user has declined. Returns whether it was one.
+    pub(crate) fn handle_declined_seat(&mut self, seat: &Seat, cx: &mut Scope) -> bool {
+        let Consent::Withdrawn { confirmed, .. } = &mut self.consent else { return false };
+        if seat.record >= self.feed.cursor {
+            return false;
+        }
+        if seat.ended {
+            *confirmed = true;
+            cx.touch(Part::Header);
+        } else {
+            ask_to_leave(seat.epoch, cx);
+        }
+        true
+    }
+
+    /// A cursor that tells the relay which seats not to offer, with how much that matters: groups
+    /// that the device is in come first, and then those that it left most recently.
+    pub(crate) fn covering_cursor(&self, cx: &Scope) -> Option<(u64, Follow)> {
+        let unconfirmed = matches!(self.consent, Consent::Withdrawn { confirmed: false, .. });
+        let has_entered = self.feed.cursor > 0 || self.roster().is_some();
+        let rank = if self.roster().is_some() { u64::MAX } else { self.read_ms };
+        let cursor = Follow { group: cx.group, next: self.feed.cursor, ..Follow::default() };
+        (has_entered && !unconfirmed).then_some((rank, cursor))
+    }
+
+    /// A device commits no other member's addition in a group that is only a request. Otherwise a
+    /// stranger could have it add its own contacts, to whom it would look like this user's doing.
+    pub(super) fn drop_additions_unless_wanted(&self, turn: &mut Turn) {
+        if matches!(self.consent, Consent::Pending(_)) {
+            let is_add = |message: PublicMessage| {
+                matches!(message.content.content, Content::Proposal(Proposal::Add(_)))
+            };
+            turn.proposals
+                .retain(|proposal| !PublicMessage::from_bytes(proposal).is_ok_and(is_add));
+            turn.newcomers.clear();
+        }
+    }
+}
+
+fn ask_to_leave(epoch: u64, cx: &mut Scope) {
+    if cx.device.connected {
+        let removals = vec![cx.device.identity.removal(cx.group, epoch, vec![cx.device.id])];
+        cx.device.outlet.request(Ask { group: cx.group, removals, ..Ask::default() }.into());
+    }
+}

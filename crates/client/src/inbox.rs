@@ -1,0 +1,196 @@
+//! Admission control for the groups that others add a device to.
+//!
+//! Each group holds its own [`Consent`]. The inbox decides it, and shares the [`Quota`] out among
+//! the requests, person by person.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
+use hawser_protocol::{AccountId, GroupId};
+
+use crate::consent::{Consent, Quota};
+use crate::context::Context;
+use crate::event::GroupEvent;
+use crate::group::Group;
+use crate::peer::Peer;
+
+/// The relay is asked for the offers that it held back at most this often.
+const ASKING_MS: u64 = 1000;
+
+type Groups = BTreeMap<GroupId, Box<Group>>;
+
+#[derive(Debug, Default)]
+pub(crate) struct Inbox {
+    /// The groups whose consent is pending.
+    requests: BTreeSet<GroupId>,
+    /// Whether one of them has changed since the last review.
+    changed: bool,
+    /// The request whose tree is being fetched. A tree's size is not known beforehand, so fetching
+    /// one at a time is what keeps the total within a frame of the quota.
+    entering: Option<GroupId>,
+    pub(crate) backlog: Backlog,
+}
+
+/// Offers that the relay held back, or that the device had no room to keep. They are asked for
+/// again only once some others have been dealt with, so a flood is not downloaded over and over.
+#[derive(Debug, Default)]
+pub(crate) struct Backlog {
+    exists: bool,
+    has_room: bool,
+    not_before_ms: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    groups: usize,
+    bytes: usize,
+}
+
+impl Inbox {
+    /// The consent for a group that this device has added ours to. `verified` says that a signature
+    /// shows who it was, and that it is not just the relay's word.
+    pub(crate) fn classify(
+        id: GroupId,
+        adder: Peer,
+        verified: bool,
+        groups: &Groups,
+        cx: &Context,
+    ) -> Consent {
+        let Some(quota) = cx.config.unaccepted else { return Consent::Given };
+        let others = || groups.iter().filter(|(other, _)| **other != id).map(|(_, group)| group);
+        if adder.account == cx.identity.account() {
+            return if verified { Consent::Given } else { Consent::Implied(Box::new(adder)) };
+        }
+        if others().any(|group| group.consent.is_given() && group.has_member(adder.device)) {
+            let adders = others().filter(|group| !group.is_over()).filter_map(|group| match &group
+                .consent
+            {
+                Consent::Implied(adder) if adder.account != cx.identity.account() => {
+                    Some(adder.account)
+                }
+                _ => None,
+            });
+            let (own, all) = adders
+                .fold((0, 0), |(own, all), it| (own + usize::from(it == adder.account), all + 1));
+            if !quota.from_contacts.is_reached(own, all) {
+                return Consent::Implied(Box::new(adder));
+            }
+        }
+        Consent::pending(adder, None)
+    }
+
+    pub(crate) fn requests(&self) -> impl Iterator<Item = GroupId> {
+        self.requests.iter().copied()
+    }
+
+    /// Must follow every change to a group.
+    pub(crate) fn note(&mut self, id: GroupId, consent: &Consent) {
+        if matches!(consent, Consent::Pending(_)) {
+            self.requests.insert(id);
+            self.changed = true;
+        } else if self.requests.remove(&id) {
+            (self.changed, self.backlog.has_room) = (true, true);
+        }
+    }
+
+    /// Decides which requests may fetch, if any has changed. Returns those that it started or stopped.
+    pub(crate) fn review(&mut self, groups: &mut Groups, cx: &mut Context) -> Vec<GroupId> {
+        if !std::mem::take(&mut self.changed) {
+            return Vec::new();
+        }
+        self.forget_surplus(groups);
+        // Without a quota, these are requests that were saved while the device had one.
+        let quota = cx.config.unaccepted.unwrap_or_default();
+        let (mut by_person, mut total) = self.usage(groups);
+        let is_entering =
+            |id: &GroupId| self.requests.contains(id) && groups[id].is_fetching_tree();
+        self.entering = self.entering.filter(is_entering);
+        let mut changed = Vec::new();
+        for id in &self.requests {
+            let Some(group) = groups.get_mut(id) else { continue };
+            let needs_tree = group.is_fetching_tree();
+            let Consent::Pending(pending) = &mut group.consent else { continue };
+            let own = by_person.entry(pending.adder.account).or_default();
+            let paused = is_spent(quota, *own, total, pending.bytes.is_some());
+            let running = !paused && (!needs_tree || *self.entering.get_or_insert(*id) == *id);
+            if running && pending.bytes.is_none() {
+                pending.bytes = Some(0);
+                (own.groups, total.groups) = (own.groups + 1, total.groups + 1);
+            }
+            if paused {
+                self.entering.take_if(|entering| entering == id);
+            }
+            if std::mem::replace(&mut pending.running, running) != running {
+                changed.push(*id);
+            }
+            // One that only waits for its turn to fetch a tree may yet find the quota spent.
+            let is_decided = paused || pending.bytes.is_some();
+            if is_decided && pending.paused.replace(paused) != Some(paused) {
+                let request = group.consent.request().map(GroupEvent::Requested);
+                request.into_iter().for_each(|event| cx.scope(*id).event(event));
+            }
+        }
+        changed
+    }
+
+    fn usage(&self, groups: &Groups) -> (BTreeMap<AccountId, Usage>, Usage) {
+        let (mut by_person, mut total) = (BTreeMap::<_, Usage>::new(), Usage::default());
+        for id in &self.requests {
+            if let Consent::Pending(pending) = &groups[id].consent
+                && let Some(bytes) = pending.bytes
+            {
+                for usage in [by_person.entry(pending.adder.account).or_default(), &mut total] {
+                    (usage.groups, usage.bytes) = (usage.groups + 1, usage.bytes + bytes);
+                }
+            }
+        }
+        (by_person, total)
+    }
+
+    /// Keeps no more unopened requests than a relay would offer at once, dropping those of whoever
+    /// has made the most. The relay still has them.
+    fn forget_surplus(&mut self, groups: &mut Groups) {
+        let mut unopened: BTreeMap<AccountId, Vec<GroupId>> = BTreeMap::new();
+        for id in self.requests.iter().filter(|id| groups[*id].is_only_offered()) {
+            if let Consent::Pending(pending) = &groups[id].consent {
+                unopened.entry(pending.adder.account).or_default().push(*id);
+            }
+        }
+        let ranked = unopened.into_values().flat_map(|ids| ids.into_iter().enumerate());
+        let mut ranked: Vec<(usize, GroupId)> = ranked.collect();
+        ranked.sort_unstable();
+        let kept = ranked.partition_point(|(rank, _)| *rank < OFFERS_PER_STRANGER);
+        for (_, id) in ranked.drain(kept.min(OFFERS_FROM_STRANGERS)..) {
+            groups.remove(&id);
+            self.requests.remove(&id);
+            self.backlog.exists = true;
+        }
+    }
+}
+
+/// Whether a request must wait, given what its adder and everybody have used.
+fn is_spent(quota: Quota, own: Usage, total: Usage, has_place: bool) -> bool {
+    quota.bytes.is_reached(own.bytes, total.bytes)
+        || (!has_place && quota.requests.is_reached(own.groups, total.groups))
+}
+
+impl Backlog {
+    pub(crate) fn note_exists(&mut self) {
+        self.exists = true;
+    }
+
+    /// An offer has been dealt with, so the relay would not make it again.
+    pub(crate) fn note_room(&mut self) {
+        self.has_room = true;
+    }
+
+    /// When to ask for more offers.
+    pub(crate) fn deadline(&self) -> Option<u64> {
+        (self.exists && self.has_room).then_some(self.not_before_ms)
+    }
+
+    /// The relay has been asked, by a Hello or otherwise.
+    pub(crate) fn note_asked(&mut self, now_ms: u64) {
+        *self = Self { not_before_ms: now_ms + ASKING_MS, ..Self::default() };
+    }
+}

@@ -1,0 +1,299 @@
+//! Groups that the user has not accepted take only a bounded share of a device.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use hawser_client::{CommandError, GroupEvent, Limit, Quota, Status, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
+use hawser_protocol::wire::{Message, Policy, notice, request};
+
+use crate::world::{DAY_MS, World};
+
+const FRIEND: usize = 0;
+const VICTIM: usize = 1;
+const QUOTA: Quota = Quota {
+    requests: Limit { each: 2, total: 5 },
+    bytes: Limit { each: 100_000, total: 250_000 },
+    from_contacts: Limit { each: 3, total: 4 },
+};
+
+/// The victim has accepted one group, which it shares with its friend. Phones from 2 on are strangers.
+fn scene(strangers: usize) -> (World, GroupId) {
+    let mut world = World::new(1);
+    world.config.unaccepted = Some(QUOTA);
+    let real = world.form_group(2, Policy::default());
+    accept(&mut world, VICTIM, real);
+    (0..strangers).for_each(|at| _ = world.enrol(&format!("stranger{at}")));
+    world.settle();
+    (world, real)
+}
+
+fn accept(world: &mut World, phone: usize, group: GroupId) {
+    world.phones[phone].device.accept(group, world.now_ms).unwrap();
+    world.settle();
+}
+
+fn decline(world: &mut World, group: GroupId) {
+    world.phones[VICTIM].device.decline(group, world.now_ms).unwrap();
+    world.pump(VICTIM);
+}
+
+/// A phone makes so many groups, and adds the victim to each.
+fn add_to_new(world: &mut World, adder: usize, count: usize) -> Vec<GroupId> {
+    let found = |_| {
+        let group =
+            world.phones[adder].device.create_group("junk", Policy::default(), world.now_ms);
+        let group = group.unwrap();
+        world.wish(adder, group, Wish::Add(vec![world.id(VICTIM)]));
+        group
+    };
+    let groups = (0..count).map(found).collect();
+    world.settle();
+    groups
+}
+
+/// How many requests the victim knows of, and how many of those it has joined.
+fn requests(world: &World) -> (usize, usize) {
+    let requests = || world.phones[VICTIM].device.groups().filter(|it| it.request().is_some());
+    (requests().count(), requests().filter(|it| it.keys().is_some()).count())
+}
+
+fn is_paused(world: &World, group: GroupId) -> bool {
+    world.view(VICTIM, group).request().unwrap().paused
+}
+
+/// Counts the bytes of the notices that the victim is sent from now on.
+fn meter(world: &mut World) -> Rc<Cell<usize>> {
+    let bytes = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&bytes);
+    world.tamper = Box::new(move |phone, notice| {
+        counter.set(counter.get() + if phone == VICTIM { notice.encoded_len() } else { 0 });
+        vec![notice]
+    });
+    bytes
+}
+
+fn reconnect(world: &mut World) {
+    world.crash(VICTIM);
+    world.settle();
+    world.run(5000);
+}
+
+#[test]
+fn a_stranger_makes_a_request_but_a_contact_or_ones_own_device_does_not() {
+    let (mut world, _) = scene(1);
+    let invitation = world.phones[VICTIM].device.sponsor(DAY_MS, world.now_ms);
+    let own = world.unbox(invitation);
+    world.go_online(own);
+    world.settle();
+    let [by_stranger, by_friend, by_own] =
+        [2, FRIEND, own].map(|adder| add_to_new(&mut world, adder, 1)[0]);
+    for _ in 0..2 {
+        let adder = |group| world.view(VICTIM, group).request().map(|it| it.adder.person);
+        assert_eq!(
+            [by_stranger, by_friend, by_own].map(adder),
+            [Some("stranger0".into()), None, None]
+        );
+        reconnect(&mut world);
+    }
+    assert!(
+        world.phones[VICTIM].first_shown(|it| matches!(it, GroupEvent::Requested(_))).is_some()
+    );
+
+    // Within the quota a request reads like any group, and answering on either device accepts it.
+    world.grant(VICTIM, by_stranger, Wish::Add(vec![world.id(own)]));
+    let adder = |phone| world.view(phone, by_stranger).request().map(|it| it.adder.device);
+    assert_eq!([VICTIM, own].map(adder), [Some(world.id(2)); 2], "sharing it accepts nothing");
+    world.send(2, by_stranger, "hello?");
+    world.settle();
+    assert_eq!(world.phones[VICTIM].heard(by_stranger), ["hello?"]);
+    world.send(own, by_stranger, "hello");
+    world.settle();
+    assert_eq!([VICTIM, own].map(|phone| world.view(phone, by_stranger).request()), [None, None]);
+}
+
+#[test]
+fn a_stranger_gets_only_a_share_of_the_data_and_accepting_later_brings_everything() {
+    let (mut world, real) = scene(1);
+    let (group, bytes) = (add_to_new(&mut world, 2, 1)[0], meter(&mut world));
+    let texts = Vec::from_iter((0..200).map(|at| format!("{at:05}").repeat(2000)));
+    for text in &texts {
+        world.send(2, group, text);
+        world.run(100);
+    }
+    world.grant(2, group, Wish::Rotate);
+    reconnect(&mut world);
+    assert!(is_paused(&world, group));
+    assert!(bytes.get() < QUOTA.bytes.each + 30_000, "{bytes:?} of 2 MB");
+    let leave = world.phones[VICTIM].device.wish(group, Wish::Leave, world.now_ms);
+    assert_eq!(leave, Err(CommandError::Unaccepted));
+
+    // Nor is another group of that stranger opened.
+    let unopened = add_to_new(&mut world, 2, 1)[0];
+    world.send(2, unopened, "first");
+    world.send(FRIEND, real, "real");
+    world.settle();
+    assert_eq!(world.view(VICTIM, unopened).status(), Status::Joining);
+    assert_eq!(world.phones[VICTIM].heard(real), ["real"]);
+
+    world.skip_days(29);
+    accept(&mut world, VICTIM, group);
+    assert_eq!(world.phones[VICTIM].heard(group), texts);
+    assert_eq!(world.phones[VICTIM].heard(unopened), ["first"], "its adder is now a contact");
+    [group, unopened].into_iter().for_each(|group| world.verify(group));
+}
+
+#[test]
+fn strangers_together_get_no_more_than_the_total_of_data() {
+    let (mut world, _) = scene(5);
+    let groups = Vec::from_iter((2..7).map(|adder| (adder, add_to_new(&mut world, adder, 1)[0])));
+    let bytes = meter(&mut world);
+    for _ in 0..20 {
+        for (adder, group) in &groups {
+            world.send(*adder, *group, &"x".repeat(10_000));
+            world.run(100);
+        }
+    }
+    assert!(groups.iter().all(|(_, group)| is_paused(&world, *group)));
+    assert!(bytes.get() < QUOTA.bytes.total + 30_000, "{bytes:?} of 1 MB");
+}
+
+#[test]
+fn many_strangers_crowd_out_neither_a_devices_groups_nor_a_contacts_new_one() {
+    const STRANGERS: usize = 20;
+    let (mut world, real) = scene(STRANGERS);
+    (2..2 + STRANGERS).for_each(|adder| _ = add_to_new(&mut world, adder, OFFERS_PER_STRANGER + 2));
+    let (known, joined) = requests(&world);
+    assert_eq!((known - joined, joined), (OFFERS_FROM_STRANGERS, QUOTA.requests.total));
+
+    world.go_offline(VICTIM);
+    let new = add_to_new(&mut world, FRIEND, 1)[0];
+    let latest = world.enrol("latest");
+    world.settle();
+    let wanted = add_to_new(&mut world, latest, 1)[0];
+    for (phone, group) in [(FRIEND, real), (FRIEND, new), (latest, wanted)] {
+        world.send(phone, group, "hello");
+    }
+    let (bytes, before) = (meter(&mut world), world.requests.len());
+    world.crash(VICTIM);
+    world.go_online(VICTIM);
+    world.run(60_000);
+    assert_eq!([real, new].map(|group| world.phones[VICTIM].heard(group)), [["hello"]; 2]);
+    assert!(bytes.get() < 80_000, "{bytes:?} for one connection");
+    let hello = world.requests[before..].iter().find_map(|(_, request)| match &request.kind {
+        Some(request::Kind::Hello(hello)) => Some(hello),
+        _ => None,
+    });
+    let cursors = &hello.unwrap().cursors;
+    assert_eq!((cursors[0].group, cursors.len()), (real, 1 + QUOTA.requests.total));
+
+    // One more stranger's request is still listed. An answer that is given offline outlasts a restart.
+    assert!(is_paused(&world, wanted));
+    world.go_offline(VICTIM);
+    accept(&mut world, VICTIM, wanted);
+    world.crash(VICTIM);
+    world.go_online(VICTIM);
+    world.settle();
+    assert_eq!(world.phones[VICTIM].heard(wanted), ["hello"]);
+}
+
+#[test]
+fn offers_that_were_held_back_come_without_reconnecting() {
+    let mut world = World::new(1);
+    ["clerk", "new hire"].into_iter().for_each(|person| _ = world.enrol(person));
+    world.settle();
+    world.go_offline(VICTIM);
+    let groups = add_to_new(&mut world, 0, 3 * OFFERS_PER_STRANGER);
+    world.go_online(VICTIM);
+    world.run(10_000);
+    assert!(groups.iter().all(|group| world.view(VICTIM, *group).status() == Status::Member));
+    assert_eq!(world.phones[VICTIM].dials, 2);
+}
+
+#[test]
+fn a_contacts_additions_are_bounded_too_and_make_no_more_contacts() {
+    let (mut world, _) = scene(1);
+    let first = add_to_new(&mut world, FRIEND, 1)[0];
+    world.grant(FRIEND, first, Wish::Add(vec![world.id(2)]));
+    add_to_new(&mut world, 2, 1);
+    assert_eq!(requests(&world), (1, 1));
+    add_to_new(&mut world, FRIEND, 9);
+    assert_eq!(requests(&world), (1 + 10 - QUOTA.from_contacts.each, 1 + QUOTA.requests.each));
+}
+
+#[test]
+fn declining_leaves_the_group_with_nobody_else_online_and_makes_room() {
+    let (mut world, _) = scene(1);
+    let groups = add_to_new(&mut world, 2, 6);
+    world.go_offline(2);
+    let (joined, unopened): (Vec<_>, Vec<_>) =
+        groups.iter().partition(|it| !is_paused(&world, **it));
+    let declined = [joined[0], unopened[0], unopened[1]];
+    decline(&mut world, declined[1]);
+    decline(&mut world, declined[0]);
+    world.settle();
+    // The last is declined offline, so the relay first hears of it after a restart.
+    world.go_offline(VICTIM);
+    decline(&mut world, declined[2]);
+    world.phones[VICTIM].online = true;
+    for _ in 0..2 {
+        reconnect(&mut world);
+        assert_eq!(requests(&world), (3, QUOTA.requests.each));
+        assert_eq!(world.phones[VICTIM].device.groups().count(), 4);
+    }
+    world.tamper = Box::new(move |_, notice| {
+        assert!(
+            !matches!(&notice.kind, Some(notice::Kind::Seat(it)) if declined.contains(&it.group))
+        );
+        vec![notice]
+    });
+    reconnect(&mut world);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.go_online(2);
+    declined.into_iter().for_each(|group| _ = world.send(2, group, "still there?"));
+    world.settle();
+    assert!(declined.iter().all(|group| world.view(2, *group).member_count() == 1));
+
+    world.grant(2, declined[0], Wish::Add(vec![world.id(VICTIM)]));
+    assert!(world.view(VICTIM, declined[0]).request().is_some());
+}
+
+#[test]
+fn declining_an_accepted_group_ends_at_once_what_leaving_would_wait_for() {
+    let (mut world, real) = scene(0);
+    world.go_offline(FRIEND);
+    let leave = world.wish(VICTIM, real, Wish::Leave);
+    world.run(10_000);
+    assert_eq!(world.phones[VICTIM].outcome(real, leave), None);
+    decline(&mut world, real);
+    world.settle();
+    assert!(world.phones[VICTIM].outcome(real, leave).is_some());
+    assert_eq!(
+        Vec::from_iter(world.phones[VICTIM].device.groups().map(|it| it.status())),
+        [Status::Removed]
+    );
+}
+
+#[test]
+fn a_stranger_cannot_pass_for_a_contact_by_the_relays_word_or_by_a_contacts_commit() {
+    let (mut world, _) = scene(1);
+    let (friend, account) = (world.id(FRIEND), world.phones[FRIEND].device.account());
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (VICTIM, Some(notice::Kind::Seat(seat))) = (phone, &mut notice.kind) {
+            (seat.adder, seat.account) = (friend, account);
+        }
+        vec![notice]
+    });
+    let group = add_to_new(&mut world, 2, 1)[0];
+    assert_eq!(world.view(VICTIM, group).request().unwrap().adder.device, world.id(2));
+
+    // The stranger asks for the addition and goes quiet, so that the relay offers it to the friend.
+    let group = world.phones[2].device.create_group("", Policy::default(), world.now_ms).unwrap();
+    world.grant(2, group, Wish::Add(vec![friend]));
+    world.wish(2, group, Wish::Add(vec![world.id(VICTIM)]));
+    world.run(30);
+    world.go_offline(2);
+    world.run(10_000);
+    assert_eq!(world.view(FRIEND, group).member_count(), 2);
+}

@@ -1,0 +1,27 @@
+import { UserPlus } from "lucide-react";
+import { call } from "../app/device";
+import type { Group } from "../model";
+import { attempt } from "../parts/Toasts";
+
+/** Asks whether the user wants a group that a stranger added them to. */
+export function Request({ group: { id: group, request } }: { group: Group }) {
+  if (!request) return null;
+  const decline = async () => {
+    if (await attempt(call("decline", { group }))) location.hash = "#/";
+  };
+  return (
+    <section className="banner" aria-label="Request">
+      <UserPlus size={22} />
+      <span>
+        You were added by <bdi>{request.from}</bdi>, who is in none of your groups.
+        {request.paused && " Nothing more is fetched until you accept."}
+      </span>
+      <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
+        Accept
+      </button>
+      <button className="quiet" onClick={decline}>
+        Decline
+      </button>
+    </section>
+  );
+}

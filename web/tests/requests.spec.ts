@@ -1,0 +1,33 @@
+import { expect } from "@playwright/test";
+import { test } from "./phone";
+
+test("a stranger's group is a request, which can be accepted or declined", async ({
+  harbor,
+  phone,
+}) => {
+  const bram = await (await phone()).join(await harbor.invite("bram"));
+  const [ada, eve] = [await harbor.member("ada"), await harbor.member("eve")];
+  await ada(["create", "Night shift", "bram"]);
+  await eve(["create", "Free prizes", "bram"]);
+  await eve(["send", "Free prizes", "Send me your badge"]);
+  const request = bram.page.getByRole("region", { name: "Request" });
+
+  await bram.visit("Night shift");
+  await expect(request).toContainText("You were added by ada");
+  await bram.tap("Accept");
+  await expect(request).toHaveCount(0);
+
+  await bram.visit("Free prizes");
+  await bram.reads(["Send me your badge"]);
+  await bram.tap("Decline");
+  await ada(["create", "Day shift", "bram"]);
+  await bram.sees("Day shift");
+  await bram.page.reload();
+  await bram.visit("Day shift");
+  await bram.sees("You were added.");
+  await expect(request).toHaveCount(0);
+  await bram.visit();
+  await expect(bram.page.getByRole("link", { name: "Free prizes" })).toHaveCount(0);
+  await bram.page.getByRole("searchbox", { name: "Search" }).fill("badge");
+  await bram.sees("Nothing found");
+});
