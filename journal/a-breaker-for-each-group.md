@@ -32,7 +32,10 @@ The failures are saved, because the command line is a new process for each comma
 We first looked for suspects only on a connection that had been accepted. But the Ready can be in the very frame that is too large, and then the device
 never found any. We also counted a device with a group set aside as settled, and an older test of a lying relay rightly objected.
 
+We took it that refused requests already backed off to ten seconds. Counting showed 1,530 in an hour, because the timer for silence always ran out first.
+After a minute of refusals it no longer does.
+
 ## What remains
 
-On the native transport each retry of an oversized record breaks the connection once more: about eight times in the first hour, then hourly.
+On the native transport each retry of an oversized record breaks the connection once more: nine times in the first hour of a test, then hourly.
 In the tests the other groups' messages still arrive within two seconds. A group that stays aside for 30 days has a gap, like any absent device.

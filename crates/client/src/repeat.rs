@@ -13,6 +13,9 @@ const LONGEST_MS: u64 = 10_000;
 /// there have been so many that this one is not about to end.
 const LONGEST_REFUSED_MS: u64 = 500;
 const BRISK_TRIES: u8 = 32;
+/// After this many tries, which take about a minute, a refusal postpones the repeat that the silence
+/// timer would have made.
+const PERSISTENT_TRIES: u8 = 64;
 /// Disks may stay full for hours, so the wait that the relay asks for doubles this many times.
 const FULL_DOUBLINGS: u8 = 4;
 
@@ -58,6 +61,11 @@ impl Repeat {
         self.tries
     }
 
+    /// Whether the request has got nowhere for about a minute.
+    pub(crate) fn is_persistent(&self) -> bool {
+        self.tries >= PERSISTENT_TRIES
+    }
+
     /// How many repeats in a row the relay has ignored.
     pub(crate) fn silences(&self) -> u8 {
         self.silences
@@ -80,7 +88,8 @@ impl Repeat {
         } else {
             let longest_ms = if self.tries < BRISK_TRIES { LONGEST_REFUSED_MS } else { LONGEST_MS };
             let wait_ms = (REFUSED_MS << self.tries.min(8)).min(longest_ms);
-            (Cause::Refusal, due_ms.min(now_ms + chance.around(wait_ms)))
+            let latest_ms = if self.is_persistent() { u64::MAX } else { due_ms };
+            (Cause::Refusal, latest_ms.min(now_ms + chance.around(wait_ms)))
         };
         *self = Self { due_ms: Some(due_ms), cause, tries: self.tries, silences: 0, full };
     }

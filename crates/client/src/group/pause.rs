@@ -10,9 +10,6 @@ use crate::context::Scope;
 use crate::event::{Lie, Trouble};
 use crate::repeat::Repeat;
 
-/// The user is told once a request has been repeated this often, which takes about a minute.
-const REFUSALS: u8 = 36;
-
 impl Group {
     pub(crate) fn is_paused(&self) -> bool {
         self.breaker.is_open() || self.suspected || self.consent.blocks()
@@ -52,7 +49,7 @@ impl Group {
     }
 
     pub(super) fn note_refusal(&mut self, refusal: &Refusal) {
-        if self.repeats().iter().any(|repeat| repeat.tries() >= REFUSALS) {
+        if self.repeats().iter().any(|repeat| repeat.is_persistent()) {
             self.breaker.note_stuck(Trouble::Refused(refusal.detail.clone()));
         }
     }

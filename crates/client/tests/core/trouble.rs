@@ -208,6 +208,7 @@ fn endless_refusals_and_silence_are_reported_and_cost_the_other_groups_nothing()
         let handovers = scene.suffer();
         let expected = reason.map_or(Trouble::Unanswered, |_| Trouble::Refused("no".into()));
         assert_eq!(scene.trouble(), Some(expected));
+        assert!(scene.served.get() < 500, "{subject:?}, {reason:?}: {:?}", scene.served);
         assert!(handovers <= most_handovers, "{subject:?}, {reason:?}: {handovers}");
         scene.recover();
     }
