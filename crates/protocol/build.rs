@@ -36,6 +36,7 @@ const STORED: &[&str] = &[
     "Relay",
     "Removal",
     "Renew",
+    "Retention",
     "Revocation",
     "Sibling",
     "Warrants",

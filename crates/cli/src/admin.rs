@@ -10,6 +10,7 @@ mod halts;
 mod inspect;
 mod nodes;
 mod reconcile;
+mod retention;
 mod rollback;
 mod status;
 mod warnings;
@@ -18,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{DeviceId, GroupId, Shortening};
 use hawser_relay::federation::{Directory, load_authority};
 
 pub(crate) use self::accounts::{Accounts, Invitee, invitation_id};
@@ -110,6 +111,17 @@ enum Command {
         nodes: Vec<String>,
         #[command(flatten)]
         lifetime: Lifetime,
+    },
+    /// Show how long messages are kept, or change that for the whole cluster
+    ///
+    /// A longer period takes effect at once. A shorter one waits until the messages that are already
+    /// acknowledged have had the longer. A change needs the authority's key.
+    Retention {
+        /// From 2 to 365
+        days: Option<u32>,
+        /// Shorten it now: devices that are away lose the messages that are older than this
+        #[arg(long, requires = "days")]
+        accept_loss: bool,
     },
     /// Show a group's epoch, the health of its tree, and why it is halted if it is
     Group { group: GroupId },
@@ -205,6 +217,12 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
         Command::CallOff => nodes::call_off(console(directory)?),
         Command::DeclareDead { nodes, accept_loss, mode } => {
             nodes::change(console(directory)?, all(Goal::Dead { accept_loss }, nodes), mode)
+        }
+        Command::Retention { days: None, .. } => retention::show(&reconciled(directory)?),
+        Command::Retention { days: Some(days), accept_loss } => {
+            let shortening =
+                if accept_loss { Shortening::AcceptLoss } else { Shortening::KeepPromise };
+            retention::change(&reconciled(directory)?, days, shortening)
         }
         Command::Group { group } => inspect::group(&reconciled(directory)?, group),
         Command::Halted => halts::list(&reconciled(directory)?),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request};
+use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request, Retention};
 use hawser_protocol::{Denial, DeviceId, GroupId, Identity, Trust};
 
 use crate::chance::Chance;
@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub(crate) chance: Chance,
     pub(crate) outlet: Outlet,
     pub(crate) revoked: Revocations,
+    /// The latest that the authority is known to have signed.
+    pub(crate) retention: Retention,
     pub(crate) now_ms: u64,
     /// How far the relays' clock is ahead of the device's.
     pub(crate) skew_ms: i64,
@@ -46,6 +48,21 @@ impl Context {
     /// slept between a Ready's arrival and its reading.
     pub(crate) fn note_passed(&mut self, time_ms: u64) {
         self.skew_ms = self.skew_ms.saturating_add_unsigned(time_ms.saturating_sub(self.log_ms()));
+    }
+
+    /// Whether a record of this time may have expired, by the relays' clock.
+    pub(crate) fn may_have_expired(&self, time_ms: u64) -> bool {
+        time_ms < self.retention.horizon_ms(self.log_ms())
+    }
+
+    /// Takes a change of retention, if it is the authority's and later than the one that is known.
+    pub(crate) fn learn_retention(&mut self, retention: Retention) {
+        if retention.serial > self.retention.serial
+            && self.trust.verify_retention(&retention).is_ok()
+        {
+            self.retention = retention;
+            self.outlet.touch(Key::Retention);
+        }
     }
 
     /// Makes a request, and starts the timer for repeating it.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Credit, Federation, Invitation};
+use hawser_protocol::wire::{Credit, Federation, Invitation, Retention};
 use hawser_protocol::{BadCredential, GroupId, Identity, Trust};
 
 use crate::account::OwnAccount;
@@ -145,6 +145,7 @@ impl Device {
                 config,
                 chance,
                 revoked: Revocations::default(),
+                retention: Retention::default(),
                 now_ms: 0,
                 skew_ms: 0,
                 connected: false,
@@ -170,6 +171,11 @@ impl Device {
             online: false,
             wake_ms: None,
         }
+    }
+
+    /// How long the relays keep records, as far as the device has heard.
+    pub fn retention(&self) -> &Retention {
+        &self.cx.retention
     }
 
     /// Mixes in a new seed. Whoever has read the device's memory can foresee its keys until then,

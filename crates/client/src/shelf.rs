@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_mls::{KeyPackageSecrets, Lifetime};
-use hawser_protocol::limits::{RETENTION_MS, STOCK_PACKAGES};
+use hawser_protocol::limits::STOCK_PACKAGES;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{self, Refusal, Stock};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use crate::store::{self, Key, LoadError};
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 /// A package is valid from this long before it is made, for claimers whose clock is behind.
 const BACKDATE_MS: u64 = 30 * DAY_MS;
-/// The relay hands out a one-time package for 30 days, and its claimer may then be offline.
+/// The relay hands out a one-time package for up to 30 days, and its claimer may then be offline.
 const ONE_TIME_MS: u64 = 60 * DAY_MS;
 /// The last resort has to outlast the device's longest absence.
 const LAST_RESORT_MS: u64 = 365 * DAY_MS;
@@ -32,7 +32,8 @@ const KEPT: usize = 10 * STOCK_PACKAGES;
 struct Package {
     secrets: KeyPackageSecrets,
     last_resort: bool,
-    kept_until_ms: u64,
+    /// No Welcome is made with it after this. It is kept until such a Welcome has expired.
+    usable_until_ms: u64,
 }
 
 /// What is saved besides the packages.
@@ -144,23 +145,24 @@ impl Shelf {
 
     /// All but the newest are no longer handed out, so they are kept only as a one-time package is.
     fn retire_last_resorts(&mut self, cx: &mut Context) {
-        let until_ms = cx.log_ms() + ONE_TIME_MS + RETENTION_MS;
+        let until_ms = cx.log_ms() + ONE_TIME_MS;
         let last_resorts =
             self.packages.iter_mut().rev().filter(|(_, package)| package.last_resort);
         for (number, package) in
-            last_resorts.skip(1).filter(|(_, old)| old.kept_until_ms > until_ms)
+            last_resorts.skip(1).filter(|(_, old)| old.usable_until_ms > until_ms)
         {
-            package.kept_until_ms = until_ms;
+            package.usable_until_ms = until_ms;
             cx.outlet.touch(Key::Package(*number));
         }
     }
 
     fn make_stock(&mut self, one_time: u32, renew: bool, cx: &mut Context) -> Stock {
-        let (log_ms, mut excess) = (cx.log_ms(), self.packages.len().saturating_sub(KEPT));
+        let horizon_ms = cx.retention.horizon_ms(cx.log_ms());
+        let mut excess = self.packages.len().saturating_sub(KEPT);
         let mut is_over = |_: &u64, package: &mut Package| {
             let crowded_out = excess > 0 && !package.last_resort;
             excess -= usize::from(crowded_out);
-            crowded_out || package.kept_until_ms < log_ms
+            crowded_out || package.usable_until_ms < horizon_ms
         };
         for (number, _) in self.packages.extract_if(.., &mut is_over) {
             cx.outlet.touch(Key::Package(number));
@@ -186,21 +188,21 @@ impl Shelf {
         let secrets = KeyPackageSecrets::generate(&cx.identity.mls(), lifetime, cx.chance.rng());
         let public = secrets.key_package().to_bytes().into();
         self.ledger.packages_made += 1;
-        let package = Package { secrets, last_resort, kept_until_ms: until_ms + RETENTION_MS };
+        let package = Package { secrets, last_resort, usable_until_ms: until_ms };
         self.packages.insert(self.ledger.packages_made, package);
         cx.outlet.touch(Key::Package(self.ledger.packages_made));
         public
     }
 
     pub(crate) fn save_package(&self, number: u64) -> Option<Vec<u8>> {
-        let Package { secrets, last_resort, kept_until_ms } = self.packages.get(&number)?;
-        Some(store::encode(&(last_resort, kept_until_ms, &secrets.to_bytes()[..])))
+        let Package { secrets, last_resort, usable_until_ms } = self.packages.get(&number)?;
+        Some(store::encode(&(last_resort, usable_until_ms, &secrets.to_bytes()[..])))
     }
 
     pub(crate) fn load_package(&mut self, number: u64, bytes: &[u8]) -> Result<(), LoadError> {
-        let (last_resort, kept_until_ms, secrets): (_, _, &[u8]) = store::decode(bytes)?;
+        let (last_resort, usable_until_ms, secrets): (_, _, &[u8]) = store::decode(bytes)?;
         let secrets = KeyPackageSecrets::from_bytes(secrets)?;
-        self.packages.insert(number, Package { secrets, last_resort, kept_until_ms });
+        self.packages.insert(number, Package { secrets, last_resort, usable_until_ms });
         Ok(())
     }
 }

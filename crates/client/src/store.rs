@@ -59,6 +59,7 @@ pub(crate) enum Key {
     FilePart(GroupId, MessageId, usize),
     /// The account's device list, and the changes to it that are wanted.
     Account,
+    Retention,
 }
 
 /// Names a part of one group's state. New variants go last.

@@ -8,10 +8,11 @@ use crate::certificate::BadCredential;
 use crate::directory_key::DirectoryKey;
 use crate::handle;
 use crate::limits::DAY_MS;
+use crate::retention::Shortening;
 use crate::statement::{Statement, public_key};
 use crate::trust::Trust;
 use crate::wire::amendment::Action;
-use crate::wire::{AccountId, Amendment, Federation, Grant, Invitation};
+use crate::wire::{AccountId, Amendment, Federation, Grant, Invitation, Retention};
 
 /// Whom an invitation is for, and for how long.
 #[derive(Debug, Clone)]
@@ -87,6 +88,18 @@ impl Authority {
     /// A change to an account. It holds whatever the account's list has come to by then.
     pub fn amend(&self, account: AccountId, action: Action) -> Amendment {
         Amendment { account, action: Some(action), ..Amendment::default() }.signed(&self.key)
+    }
+
+    /// The change from the `current` retention to so many days, made at this time by the log's clock.
+    pub fn retain(
+        &self,
+        current: &Retention,
+        days: u32,
+        shortening: Shortening,
+        now_ms: u64,
+    ) -> Retention {
+        let retention = current.successor(days, shortening, now_ms);
+        Retention { signature: Statement::retention(&retention).sign(&self.key), ..retention }
     }
 
     /// Makes this a relay's directory key.

@@ -2,8 +2,9 @@
 
 pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-/// How long a record is kept, from its time in the log.
-pub const RETENTION_MS: u64 = 30 * DAY_MS;
+/// How long a record is kept, from its time in the log, unless the authority has signed another
+/// [`Retention`](crate::wire::Retention).
+pub const DEFAULT_RETENTION_MS: u64 = 30 * DAY_MS;
 
 /// The largest frame, either way. A tree of [`TREE_BYTES`] fits in one.
 pub const FRAME_BYTES: usize = 15 << 20;

@@ -6,7 +6,7 @@ use hawser_mls::{Deferred, SignaturePublicKey, SigningKey, hash};
 use crate::wire::amendment::Action;
 use crate::wire::{
     AccountId, Addition, Amendment, Certificate, Challenge, DeviceId, Grant, GroupId, GroupName,
-    Link, ListHead, Removal,
+    Link, ListHead, Removal, Retention,
 };
 
 /// The bytes under a signature.
@@ -35,6 +35,15 @@ impl Statement {
         Self::new("hawser certificate")
             .sized(&certificate.grant.signature)
             .sized(&certificate.device_key)
+    }
+
+    pub(crate) fn retention(retention: &Retention) -> Self {
+        Self::new("hawser retention")
+            .number(retention.serial)
+            .number(retention.days.into())
+            .number(retention.from_ms)
+            .number(retention.earlier_days.into())
+            .number(retention.floor_ms)
     }
 
     pub(crate) fn hello(challenge: &Challenge) -> Self {

@@ -12,7 +12,7 @@ use crate::statement::Statement;
 use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
 use crate::wire::{
-    Amendment, Certificate, Countersignature, Enrolment, Federation, Grant, Revocation,
+    Amendment, Certificate, Countersignature, Enrolment, Federation, Grant, Retention, Revocation,
 };
 
 /// A committer knows the log's time only roughly, so an expiry is accepted this much too early.
@@ -87,6 +87,12 @@ impl Trust {
             self.verify_countersignature(amendment, revocation.countersignature.as_ref())?;
         }
         Ok(())
+    }
+
+    /// Checks that the authority made this change of retention.
+    pub fn verify_retention(&self, retention: &Retention) -> Result<(), BadCredential> {
+        let statement = Statement::retention(retention);
+        require(statement.is_signed_by(&self.authority_key, &retention.signature))
     }
 
     pub(crate) fn verify_countersignature(

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Seat, Stalled};
+use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
 use hawser_protocol::{DeviceId, GroupId};
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
@@ -102,6 +102,8 @@ pub enum Update {
     Revoked(DeviceId),
     /// The relays that devices should use.
     Relays(Arc<[Relay]>),
+    /// How long records are kept, now that this has changed.
+    Retention(Box<Retention>),
     /// Advise some devices to move.
     Refer {
         /// The gateway whose devices they are.
@@ -135,6 +137,7 @@ impl Update {
             | Self::Push(..)
             | Self::Revoked(_)
             | Self::Relays(_)
+            | Self::Retention(_)
             | Self::Parting
             | Self::Stalled(_)
             | Self::Resumed

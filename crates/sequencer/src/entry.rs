@@ -1,7 +1,7 @@
 //! What a leader puts in its shard's log.
 
 use bytes::Bytes;
-use hawser_protocol::wire::Policy;
+use hawser_protocol::wire::{Policy, Retention};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,8 @@ pub(crate) enum Action {
     Rollback { lost_ms: u64 },
     /// The operator knows of the rollbacks that had ended by this time.
     AcknowledgeRollbacks { until_ms: u64 },
+    /// The authority has changed how long records are kept. Its signature has been checked.
+    Retain(Retention),
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_mls::{LeafIndex, PublicGroup};
-use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::{DeviceId, GroupId};
 
 use crate::history::Start;
@@ -41,10 +40,6 @@ impl Tree {
 
     pub(crate) fn epoch(&self) -> u64 {
         self.public.epoch().0
-    }
-
-    pub(crate) fn has_expired(&self, time_ms: u64) -> bool {
-        time_ms.saturating_sub(self.start.time_ms) > RETENTION_MS
     }
 
     pub(crate) fn path_cost(&self, device: DeviceId) -> usize {

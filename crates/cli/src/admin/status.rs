@@ -174,6 +174,7 @@ fn verdict(view: &Status) -> String {
         (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),
     };
     text += &super::disks::describe(view);
+    text += &format!("Messages are kept for {}.\n", super::retention::describe(view));
     text += &match view.history() {
         None => "History  is being surveyed.".into(),
         Some(health) => format!(

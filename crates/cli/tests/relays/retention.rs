@@ -162,3 +162,48 @@ fn a_group_whose_tree_is_lost_from_every_disk_gets_it_from_a_member_and_removes_
     chidi.expect("Quay", &["ada: before"]);
     assert!((0..3).any(|node| fleet.metric(node, "unreadable_trees_total") > 0));
 }
+
+#[test]
+fn a_longer_period_keeps_messages_and_welcomes_for_devices_that_never_heard_of_it() {
+    let mut fleet = fleet();
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.sees("Quay", "devices", 2);
+    fleet.admin_refuses(&["retention", "1"], "from 2 to 365");
+    assert_eq!(fleet.admin(&["retention", "200"]), "Messages are kept for 200 days.\n");
+    ada.ok(&["add", "Quay", "chidi"]);
+    ada.ok(&["send", "Quay", "spring"]);
+
+    // Under thirty days, chidi would by now have dropped the secret that opens her Welcome.
+    skip_to(&fleet, 150.0);
+    restart(&mut fleet);
+    assert!(fleet.admin(&["status"]).contains("Messages are kept for 200 days."));
+    [&bram, &chidi].into_iter().for_each(|member| member.expect("Quay", &["ada: spring"]));
+}
+
+#[test]
+fn a_shorter_period_drops_nothing_early_unless_told_to_and_then_raises_no_alarm() {
+    let fleet = fleet();
+    let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram", "chidi"]);
+    [&bram, &chidi].into_iter().for_each(|member| member.sees("Quay", "devices", 3));
+    let long = "x".repeat(100_000);
+    (0..10).for_each(|_| drop(ada.ok(&["send", "Quay", &long])));
+    let full = archived(&fleet);
+
+    let waiting = fleet.admin(&["retention", "3"]);
+    assert!(waiting.contains("kept for 30 days, and for 3 days from"), "{waiting}");
+    skip_to(&fleet, 10.0);
+    assert_eq!(fleet.admin(&["retention", "3"]), waiting, "a repeat does not put it off");
+    bram.expect("Quay", &vec![format!("ada: {long}"); 10]);
+
+    fleet.admin(&["retention", "3", "--accept-loss"]);
+    eventually("space", || (archived(&fleet) < full / 4).then_some(()));
+    // Chidi hears only of this change, and must still believe that ten days have expired.
+    fleet.admin(&["retention", "30"]);
+    chidi.ok(&["send", "Quay", "back"]);
+    let timeline = chidi.ok(&["read", "Quay", "--all"]);
+    let has = |kind| timeline.iter().any(|entry| entry["kind"] == kind);
+    assert_eq!([has("gap"), has("alarm")], [true, false]);
+    assert_eq!(said(&timeline), ["chidi: back"]);
+}

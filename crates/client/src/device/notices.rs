@@ -109,6 +109,7 @@ impl Device {
             Kind::Revoked(revoked) => {
                 self.account.handle_revoked(revoked.device, Ok(()), &mut self.cx);
             }
+            Kind::Retention(retention) => self.cx.learn_retention(retention),
             Kind::Receipt(receipt) => self.handle_receipt(&receipt),
             Kind::Slice(slice) => self.handle_slice(&slice),
             Kind::Retry(_) => self.retry(),
@@ -190,6 +191,9 @@ impl Device {
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
             self.cx.outlet.event(Event::Connected { relay });
+        }
+        if let Some(retention) = ready.retention {
+            self.cx.learn_retention(retention);
         }
         self.shelf.handle_shelf(ready.shelf, &mut self.cx);
         self.account.handle_ready(&ready.list, &mut self.cx);

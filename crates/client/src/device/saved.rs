@@ -55,6 +55,7 @@ impl Device {
                 Key::Shelf => device.shelf.ledger = decode(value)?,
                 Key::Package(number) => device.shelf.load_package(number, value)?,
                 Key::Revocation(id) => device.cx.revoked.load(id, value)?,
+                Key::Retention => device.cx.retention = decode(value)?,
                 Key::Account => device.account.load(value)?,
                 Key::Group(id, part) => groups.entry(id).or_default().push((part, value)),
                 Key::FilePart(group, message, _) => {
@@ -114,6 +115,7 @@ impl Device {
             Key::Shelf => Some(encode(&self.shelf.ledger)),
             Key::Package(number) => self.shelf.save_package(*number),
             Key::Revocation(id) => self.cx.revoked.save(*id),
+            Key::Retention => Some(encode(&self.cx.retention)),
             Key::Account => Some(self.account.save()),
             Key::Group(id, part) => self.groups.get(id)?.save(part),
             &Key::FilePart(group, message, index) => {

@@ -8,7 +8,6 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{DatedPost, MessageBody, Post, Reason, Record, Refusal};
 use hawser_protocol::{Denial, Window, tag_in, tagged_data};
 use serde::{Deserialize, Serialize};
@@ -249,9 +248,10 @@ impl Outbox {
     pub(super) fn taken_unseen(&mut self, taken: u64, time_ms: u64, cx: &mut Scope) {
         while self.counters.taken < taken {
             // Only a letter that is old enough can be among records that have expired.
+            let (log_ms, retention) = (cx.device.log_ms(), &cx.device.retention);
             let is_old = |letter: &Letter| {
                 letter.sealed.is_none()
-                    && cx.device.log_ms().saturating_sub(letter.queued_ms) > RETENTION_MS / 2
+                    && log_ms.saturating_sub(letter.queued_ms) > retention.kept_ms(log_ms) / 2
             };
             if self.is_copied() && self.letters.front().is_some_and(is_old) {
                 self.lose_track(cx);

@@ -4,7 +4,6 @@
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
 use hawser_mls::KeyPackage;
-use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Certificate, Claimed, Found, Reason, Refusal, Subject};
 use hawser_protocol::{Denial, DeviceId, Ending};
 
@@ -173,7 +172,7 @@ impl Group {
                 self.feed.handle_rollback(cx)
             }
             // A seat is forgotten along with the records that ended it.
-            (Subject::Follow, _) if denied && self.read_ms + RETENTION_MS < cx.device.log_ms() => {
+            (Subject::Follow, _) if denied && cx.device.may_have_expired(self.read_ms) => {
                 self.lose(self.feed.cursor, cx);
             }
             (Subject::Follow | Subject::Enter, _)

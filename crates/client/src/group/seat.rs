@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use hawser_mls::{Extensions, TreeSource, Welcome};
 use hawser_protocol::DeviceId;
-use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{Entry, Gap, GroupName, Head, Reason, Record, Seat};
 
 use super::consent::marked_request;
@@ -66,7 +65,9 @@ impl Group {
     /// The records before this one have expired unread.
     pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
         if let Some(epoch) = self.roster().map(Roster::epoch) {
-            let is_recent = |now_ms: u64, ms| now_ms.saturating_sub(ms) < RETENTION_MS / 2;
+            let retention = cx.device.retention.clone();
+            let is_recent =
+                |now_ms: u64, ms| now_ms.saturating_sub(ms) < retention.kept_ms(now_ms) / 2;
             if is_recent(cx.device.now_ms, self.current_ms) {
                 // The device's clock may be wrong, but not if the relay's own agrees with it.
                 if is_recent(cx.device.log_ms(), self.read_ms) {
@@ -265,6 +266,5 @@ pub(super) fn open_welcome(
 /// Why a Welcome of this time would not open. The relay may keep one a little past retention, but
 /// its key package's secret need not last that long, and then the committer is not to blame.
 pub(super) fn unopened(time_ms: u64, cx: &Scope) -> GapCause {
-    let expired = cx.device.log_ms().saturating_sub(time_ms) > RETENTION_MS;
-    if expired { GapCause::Expired } else { GapCause::Unreadable }
+    if cx.device.may_have_expired(time_ms) { GapCause::Expired } else { GapCause::Unreadable }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use hawser_checker::{Footprint, RelayUse};
 use hawser_protocol::GroupId;
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_relay::Layout;
 use hawser_relay::federation::{self, NodePlan};
 use hawser_workload::{FaultKind, Plan, Region};
@@ -258,7 +258,8 @@ impl Drop for Stage {
 
 /// How much older than `age` a step of the past may be dated: never enough to expire it.
 fn slack(age: Duration) -> Duration {
-    let (day, retention) = (Duration::from_secs(86_400), Duration::from_millis(RETENTION_MS));
+    let (day, retention) =
+        (Duration::from_secs(86_400), Duration::from_millis(DEFAULT_RETENTION_MS));
     retention.checked_sub(age).map_or(day, |left| day.min(left / 4).min(age))
 }
 

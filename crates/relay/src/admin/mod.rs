@@ -8,7 +8,7 @@ mod operator;
 mod status;
 
 pub use hawser_archive::{DiskSpace, Forecast, Obstacle, SpaceLevel};
-use hawser_protocol::wire::{Amendment, Grant};
+use hawser_protocol::wire::{Amendment, Grant, Retention};
 use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{
     AccountQuery, AccountReport, DepartureReport, DeviceReport, FailedTurns, GroupReport,
@@ -61,4 +61,6 @@ pub enum Order {
     Register(Grant),
     /// Submits the authority's change to an account.
     Amend(Amendment),
+    /// Submits the authority's change to how long records are kept.
+    Retain(Retention),
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hawser_archive::{
     DiskSpace, Forecast, Health, Inventory, Node, NodeId, Obstacle, Role, SpaceLevel,
 };
+use hawser_protocol::wire::Retention;
 use hawser_sequencer::{HaltCounts, Rollback};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,9 @@ pub struct Status {
     /// What is stored, and what a change of the nodes has to work with.
     #[serde(default)]
     pub archive: ArchiveStatus,
+    /// How long records are kept.
+    #[serde(default)]
+    pub retention: Retention,
     /// Devices' connections to this node.
     pub connections: u64,
     /// The halted groups among those that this node leads.
@@ -123,6 +127,9 @@ pub struct ShardStatus {
     pub applied: u64,
     /// Entries known to be committed, and not applied here.
     pub lag: u64,
+    /// The serial of the [`Status::retention`] that it goes by.
+    #[serde(default)]
+    pub retention_serial: u64,
     /// How safe its history is, if its leader has said lately.
     pub history: Option<Health>,
     /// How old that verdict is. It allows for every disk that was lost before then.

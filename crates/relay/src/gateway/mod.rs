@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::limits::FRAME_BYTES;
-use hawser_protocol::wire::{Notice, Reason, Refusal, Relays, Subject};
+use hawser_protocol::wire::{Notice, Reason, Refusal, Relays, Retention, Subject};
 use hawser_protocol::{About, Denial, DeviceId, Trust};
 use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
@@ -84,6 +84,8 @@ pub struct Gateway {
     congested: bool,
     /// What devices should know of the relays, and its digest.
     relays: (Relays, u64),
+    /// `None` while it has never been changed.
+    retention: Option<Retention>,
     sessions: Sessions,
     /// The sessions that each device has proved itself on, oldest first.
     devices: HashMap<DeviceId, Vec<SessionId>>,
@@ -113,6 +115,7 @@ impl Gateway {
             service: Service::Closed,
             congested: false,
             relays: Default::default(),
+            retention: None,
             sessions: Sessions::default(),
             devices: HashMap::default(),
             proven: 0,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::{Follow, Notice, Offers, Reason, Relay, Relays, Subject, notice::Kind};
+use hawser_protocol::wire::{
+    Follow, Notice, Offers, Reason, Relay, Relays, Retention, Subject, notice::Kind,
+};
 use hawser_protocol::{About, DeviceId, GroupId, digest_number, relays_digest};
 use hawser_sequencer::Now;
 use rand::seq::IteratorRandom;
@@ -47,6 +49,12 @@ impl Gateway {
                 }
             }
             Update::Relays(relays) => self.announce(now, &relays),
+            Update::Retention(retention) => {
+                for (id, _) in self.everyone().into_iter().filter(|(_, open)| *open) {
+                    self.tell(now, id, Retention::clone(&retention).into());
+                }
+                self.retention = Some(*retention);
+            }
             Update::Refer { relay, count, .. } => self.refer(now, relay, count),
             Update::Parting => self.service = Service::Closed,
             Update::Stalled(notice) => self.stall(now, notice),
@@ -164,13 +172,17 @@ impl Gateway {
     }
 
     /// Opens a session whose Hello the node has accepted.
-    fn welcome(&mut self, now: Now, caller: Caller, ready: Notice) {
+    fn welcome(&mut self, now: Now, caller: Caller, mut ready: Notice) {
         let Some(session) = self.sessions.get(caller.session) else { return };
         let Phase::Greeting(hello) = std::mem::replace(&mut session.phase, Phase::Open) else {
             return;
         };
         session.touch(now.instant);
         self.stats.greetings += 1;
+        // It is added here, or a change could fall between the node's answer and the session's opening.
+        if let Some(Kind::Ready(ready)) = &mut ready.kind {
+            ready.retention.clone_from(&self.retention);
+        }
         self.tell(now, caller.session, ready);
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {
             self.tell(now, caller.session, self.relays.0.clone().into());

@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hawser_archive::DiskSpace;
 use hawser_cluster::Lane;
 use hawser_protocol::limits::MESSAGE_BYTES;
-use hawser_protocol::wire::{Message, Notice, Request, request::Kind};
+use hawser_protocol::wire::{Message, Notice, Request, Retention, request::Kind};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::balance::Report;
@@ -29,6 +29,8 @@ pub(crate) enum Datagram {
     Report(Report),
     /// To every node: the sender's disk.
     Space(DiskSpace),
+    /// To shard 0's leader: the operator's change.
+    Retain(Retention),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +71,10 @@ impl Datagram {
                 out.put_u64(space.reserve_bytes);
                 out.put_u64(space.unarchived_bytes);
             }
+            Self::Retain(retention) => {
+                out.put_u8(9);
+                retention.encode_raw(&mut out);
+            }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
         let is_upload = matches!(self, Self::Request(_, Request { kind: Some(Kind::Upload(_)) }));
@@ -105,6 +111,7 @@ impl Datagram {
                 reserve_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
                 unarchived_bytes: bytes.try_get_u64().map_err(|_| Unreadable)?,
             }),
+            9 => Self::Retain(get_message(&bytes)?),
             _ => return Err(Unreadable),
         })
     }
@@ -157,6 +164,7 @@ mod tests {
                 reserve_bytes: 2,
                 unarchived_bytes: 1,
             }),
+            Datagram::Retain(Retention { serial: 1, days: 7, ..Retention::default() }),
             Datagram::Mark { shard: 2, mark: 1 << 60 },
             Datagram::Present(group, vec![caller; 3]),
             Datagram::Archive(Bytes::from_static(b"piece")),

@@ -102,6 +102,8 @@ impl Node {
                     nodes.into_iter().for_each(|to| _ = self.send(to, Datagram::Canvass(group)));
                 }
                 Output::Expire { shard, before_ms } => {
+                    // Devices must know of a shorter period before they are told of its gaps.
+                    self.announce_retention();
                     self.archive.expire(hawser_archive::ShardId(shard), before_ms);
                     self.expire_files(shard, before_ms);
                     self.shards[usize::from(shard)].snapshots.expired = true;

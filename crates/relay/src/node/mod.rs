@@ -15,6 +15,7 @@ mod pulse;
 mod reads;
 mod referrals;
 mod restores;
+mod retention;
 mod routing;
 mod service;
 mod settings;
@@ -88,6 +89,8 @@ pub struct Node {
     neighbours: Vec<NodeId>,
     /// The relays that the gateways were last told of.
     relays: Vec<Relay>,
+    /// The serial of the retention that the gateways were last told of.
+    retention_serial: u64,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
     files: Files,
     lookups: Lookups,
@@ -124,6 +127,7 @@ impl Node {
             shards: (0..shards).map(|_| Shard::default()).collect(),
             neighbours: Vec::new(),
             relays: Vec::new(),
+            retention_serial: 0,
             readers: BTreeMap::new(),
             files: Files::default(),
             lookups: Lookups::new(seed),
@@ -273,6 +277,7 @@ impl Node {
         }
         self.drain_events()?;
         self.encode_next_snapshot();
+        self.announce_retention();
         self.review_service();
         Ok(())
     }
@@ -395,6 +400,7 @@ impl Node {
             }
             Ok(Datagram::Mark { shard, mark }) => self.log_mark(shard, mark),
             Ok(Datagram::Report(report)) => self.balance.hear(self.now.instant, from, report),
+            Ok(Datagram::Retain(retention)) => self.log_retention(retention),
             Ok(Datagram::Space(space)) => self.archive.set_disk_space(archive_id(from), space),
             Ok(Datagram::Archive(bytes)) => {
                 if let Err(error) = self.archive.handle_datagram(archive_id(from), bytes) {

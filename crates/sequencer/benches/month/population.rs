@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::wire::{Certificate, CommitBody, Grant, Message, MessageBody};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use hawser_sequencer::Span;
@@ -180,8 +180,8 @@ impl Population {
             let mut expected = Vec::new();
             for (span, ended_ms) in spans {
                 let age_ms = ended_ms.map_or(0, |ended_ms| time_ms - ended_ms);
-                let may_remain = age_ms <= RETENTION_MS + LATE_MS && answer.contains(span);
-                expected.extend((age_ms <= RETENTION_MS || may_remain).then_some(*span));
+                let may_remain = age_ms <= DEFAULT_RETENTION_MS + LATE_MS && answer.contains(span);
+                expected.extend((age_ms <= DEFAULT_RETENTION_MS || may_remain).then_some(*span));
             }
             expected.sort_by_key(|span| span.group);
             assert_eq!(*answer, expected);

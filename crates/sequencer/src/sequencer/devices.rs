@@ -41,7 +41,12 @@ impl Sequencer {
             let entries = directory.entries(device.account);
             let from = hello.list_length.min(entries.len() as u64).saturating_sub(1);
             let list = list_from(device.account, entries, from);
-            Ok(Ready { time_ms: now.wall_ms, shelf: device.shelf(now.wall_ms), list })
+            Ok(Ready {
+                time_ms: now.wall_ms,
+                shelf: device.shelf(now.wall_ms),
+                list,
+                retention: None,
+            })
         }))
     }
 

@@ -52,7 +52,7 @@ impl Sequencer {
     ) {
         match welcomes {
             Some(_) => self.start(Work::Entry { to, about, tree, welcomes }),
-            None if tree.has_expired(self.now.wall_ms) => {
+            None if tree.start.time_ms < self.retention().horizon_ms(self.now.wall_ms) => {
                 self.refuse(to, about, Reason::Expired.because("the Welcome has expired; rejoin"));
             }
             None => self.refuse(to, about, Reason::Unavailable.because("history is out of reach")),

@@ -15,6 +15,7 @@ mod proposals;
 mod quota;
 mod rations;
 mod reign;
+mod retention;
 mod review;
 mod rollbacks;
 mod schedule;
@@ -227,7 +228,7 @@ impl Sequencer {
                 self.charge(shard, author, entry.len());
                 self.epoch_began(group, &added);
             }
-            Applied::Checkpoint => self.note_refreshed(shard),
+            Applied::Checkpoint | Applied::Retention => self.note_refreshed(shard),
             Applied::Listed(Ok(Some(appended))) => self.listed(appended),
             Applied::Listed(_) => {}
             Applied::Swept(swept) => self.note_swept(shard, swept),

@@ -37,7 +37,7 @@ pub(super) struct Reign {
     pub(super) swept_ms: u64,
     /// Groups whose trees must be checkpointed again.
     pub(super) stale: Vec<GroupId>,
-    /// Whether any has been since the last sweep, so that another would free more.
+    /// Whether any has been since the last sweep, or retention has changed, so that another would free more.
     pub(super) refreshed: bool,
 }
 
@@ -75,7 +75,7 @@ impl Sequencer {
     }
 
     /// Says whether the time may be about to leap. What is acknowledged meanwhile is then kept for
-    /// thirty days from the leap.
+    /// the whole period from the leap.
     pub fn doubt_time(&mut self, now: Now, in_doubt: bool) {
         if std::mem::replace(&mut self.time_in_doubt, in_doubt) {
             for reign in self.reigns.iter_mut().flatten().filter(|reign| reign.doubted) {

@@ -23,6 +23,8 @@ impl Sequencer {
         self.quota.forget_rested(self.now.wall_ms);
         let shards = self.state.layout.shards();
         for shard in 0..shards {
+            // This comes first, so that no sweep goes by a period that has since been lengthened.
+            self.copy_retention(shard);
             let Some(reign) = &mut self.reigns[usize::from(shard)] else { continue };
             let stale = reign.stale.split_off(reign.stale.len().saturating_sub(REFRESHES));
             let overdue = self.now.wall_ms >= next_sweep_ms(reign.swept_ms, shard, shards);
@@ -49,7 +51,7 @@ impl Sequencer {
         let state = self.state.shard(shard);
         for id in swept.groups {
             let Some(group) = self.state.group(id) else { continue };
-            if group.checkpoints.is_stale(state.time_ms) {
+            if group.checkpoints.is_stale(state.time_ms, &state.retention.setting) {
                 reign.stale.push(id);
             }
             if let Some(desk) = reign.desks.get_mut(&id) {

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_protocol::limits::RETENTION_MS;
 use hawser_protocol::wire::{ListEntry, Message, Reason, Record, record::Body};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
@@ -28,6 +27,8 @@ pub(crate) enum Applied {
     /// A device list has taken an entry, or had it already, or has refused it.
     Listed(Result<Option<Appended>, Denial>),
     Swept(Swept),
+    /// Retention may have changed.
+    Retention,
 }
 
 /// Where an entry's effects go.
@@ -87,7 +88,7 @@ impl State {
                 return Ok(Applied::Listed(appended));
             }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
-                let until_ms = expires_ms.min(time_ms.saturating_add(RETENTION_MS));
+                let until_ms = expires_ms.min(state.retention.stocked_until_ms(time_ms));
                 let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };
                 let numbers = device.stock(batch, one_time.len(), last_resort, until_ms);
                 for (number, package) in numbers.zip(one_time) {
@@ -109,6 +110,10 @@ impl State {
                 let expire = |before_ms| Output::Expire { shard, before_ms };
                 effects.out.extend(swept.expire_before_ms.map(expire));
                 return Ok(Applied::Swept(swept));
+            }
+            Action::Retain(setting) => {
+                state.retention.change(setting);
+                return Ok(Applied::Retention);
             }
             Action::Barrier => {}
             Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),

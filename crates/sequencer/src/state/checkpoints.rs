@@ -2,7 +2,7 @@
 //!
 //! The tree of an epoch is the checkpoint before it, plus the commits since.
 
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::wire::Retention;
 use serde::{Deserialize, Serialize};
 
 /// The most commits to replay.
@@ -80,8 +80,8 @@ impl Checkpoints {
     }
 
     /// Whether the newest is about to hold history back.
-    pub(crate) fn is_stale(&self, time_ms: u64) -> bool {
-        self.age_ms(time_ms) > RETENTION_MS - AGE_MS
+    pub(crate) fn is_stale(&self, time_ms: u64, retention: &Retention) -> bool {
+        self.marks.last().is_some_and(|last| last.time_ms < retention.cutoff_ms(time_ms + AGE_MS))
     }
 
     /// The checkpoint to replay from, unless the epoch has expired.

@@ -70,7 +70,7 @@ pub(crate) struct Shard {
     /// The time of the latest entry.
     pub(crate) time_ms: u64,
     pub(crate) sweep: Sweep,
-    retention: Retention,
+    pub(crate) retention: Retention,
     pub(crate) continuity: Continuity,
     groups: PagedMap<GroupId, Arc<Group>>,
     memberships: Memberships,

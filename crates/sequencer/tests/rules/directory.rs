@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_protocol::Account;
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::wire::{
     Certificate, Claim, Hello, Lookup, Message, Reason, Stock, notice::Kind,
 };
@@ -93,7 +93,7 @@ fn a_key_package_is_claimed_once_and_a_repeat_gets_the_same() {
     assert_eq!(claim(&mut dock, 3), Ok(last.clone()));
 
     // Unless the repeat comes when its package is too old to hand out.
-    dock.node.host.now.wall_ms += RETENTION_MS;
+    dock.node.host.now.wall_ms += DEFAULT_RETENTION_MS;
     assert_eq!(claim(&mut dock, 1), Ok(last));
 }
 

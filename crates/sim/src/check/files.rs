@@ -2,7 +2,7 @@
 
 use hawser_client::{Event, FetchError};
 use hawser_mls::rand_core::{Rng, SeedableRng};
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use rand_chacha::ChaCha8Rng;
 
 use super::diary::{Diary, Fetch};
@@ -31,7 +31,7 @@ pub(super) fn check(phone: usize, diary: &Diary, drained: bool) -> Verdict {
                 ensure!(same, Kept, "phone {phone} got other bytes for {name}");
             }
             Some((now_ms, Err(FetchError::Refused(denial)))) => {
-                let just = logged_ms + RETENTION_MS <= now_ms || diary.revoked;
+                let just = logged_ms + DEFAULT_RETENTION_MS <= now_ms || diary.revoked;
                 ensure!(just, Retained, "phone {phone} was refused {name}: {denial}");
             }
             Some((_, Err(error))) => broken!(Kept, "phone {phone} could not have {name}: {error}"),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use hawser_adversary::is_hostile_group;
 use hawser_mls::wire::{Content, Proposal, ProposalOrRef, PublicMessage};
-use hawser_protocol::limits::{FRAME_BYTES, RETENTION_MS};
+use hawser_protocol::limits::{DEFAULT_RETENTION_MS, FRAME_BYTES};
 use hawser_protocol::wire::{Message, Policy, Record, record::Body};
 use hawser_protocol::{DeviceId, GroupId};
 use hawser_relay::link::Publication;
@@ -175,7 +175,8 @@ impl Ledger {
 
     pub(crate) fn may_have_expired(&self, group: GroupId, number: u64, now_ms: u64) -> bool {
         let known = self.logs.get(&group).and_then(|log| log.range(..=number).next_back());
-        known.map_or(crate::dice::DAWN_MS, |(_, (_, it))| it.time_ms) + RETENTION_MS <= now_ms
+        known.map_or(crate::dice::DAWN_MS, |(_, (_, it))| it.time_ms) + DEFAULT_RETENTION_MS
+            <= now_ms
     }
 }
 

@@ -2,7 +2,7 @@
 
 use hawser_client::{GapCause, GroupEvent, Lie, Outcome, Status, Wish};
 use hawser_mls::{CommitRequest, Group, KeyPackage, Proposal};
-use hawser_protocol::limits::RETENTION_MS;
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Entry, Gap, Reason, Refusal, Seat, Subject, notice::Kind, request};
 
@@ -55,7 +55,7 @@ fn expire(quay: &mut Quay, mut lie: impl FnMut(Kind) -> Vec<Kind> + 'static) {
     let mut expired = false;
     quay.handsets[1].tamper = Box::new(move |notice| match notice {
         Kind::Ready(mut ready) => {
-            ready.time_ms += RETENTION_MS + 1000;
+            ready.time_ms += DEFAULT_RETENTION_MS + 1000;
             vec![Kind::Ready(ready)]
         }
         Kind::Record(it) if !std::mem::replace(&mut expired, true) => {

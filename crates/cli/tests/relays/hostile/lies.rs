@@ -1,10 +1,10 @@
 //! A captured relay, played by rewriting what real relays send to handset 1.
 
-use hawser_client::{Event, GroupEvent, Lie, Outcome, Status, Wish};
+use hawser_client::{Device, Event, GroupEvent, Lie, Outcome, Status, Wish};
 use hawser_mls::{CommitRequest, KeyPackage, Proposal};
 use hawser_protocol::wire::{
-    CommitBody, Gap, MessageBody, Record, Removal, Revoked, Stock, Warrants, notice::Kind,
-    record::Body, request,
+    CommitBody, Gap, MessageBody, Record, Removal, Retention, Revoked, Stock, Warrants,
+    notice::Kind, record::Body, request,
 };
 
 use super::quay::{Quay, now_ms};
@@ -238,6 +238,34 @@ fn a_false_claim_that_records_have_expired_raises_an_alarm_and_costs_nothing() {
     quay.say(0, "after all", 1..3);
     assert_eq!(quay.heard(1), ["not for long", "after all"]);
     assert!(quay.gaps(1).is_empty());
+}
+
+#[test]
+fn a_relay_cannot_excuse_a_gap_by_a_retention_that_the_authority_did_not_sign() {
+    let mut quay = Quay::open(3);
+    quay.fleet.admin(&["retention", "60"]);
+    let genuine: Retention =
+        serde_json::from_value(quay.fleet.status(0)["retention"].take()).unwrap();
+    let forged = Retention { serial: 2, floor_ms: u64::MAX, ..genuine };
+    quay.handsets[1].tamper = Box::new(move |notice| match notice {
+        Kind::Record(it) => vec![
+            Kind::Retention(forged.clone()),
+            Kind::Gap(Gap { group: it.group, first_kept: it.number + 1 }),
+        ],
+        notice => vec![notice],
+    });
+    quay.send(0, "not for long");
+    assert_eq!(first_lie(&mut quay), Lie::EarlyGap);
+}
+
+#[test]
+fn a_connected_device_saves_a_change_of_retention_at_once() {
+    let mut quay = Quay::open(2);
+    quay.fleet.admin(&["retention", "60"]);
+    quay.run_until("the news", |quay| quay.handsets[1].device.retention().serial == 1);
+    quay.set_online(1, false);
+    let saved = Device::resume(quay.handsets[1].disk.clone(), Default::default(), [1; 32]);
+    assert_eq!(saved.unwrap().retention().target_days(), 60);
 }
 
 #[test]

@@ -27,6 +27,8 @@ const NODE: &[Metric<Report>] = &[
     ("disk_free_bytes", "What is free of it.", |it| disk(it, |disk| disk.free_bytes)),
     ("disk_room_bytes", "What is free of it beyond the reserve. At zero the node counts as full.",
         |it| disk(it, DiskSpace::room_bytes)),
+    ("retention_seconds", "How long records are kept at present.",
+        |it| 86_400 * u64::from(it.status.retention.days_at(it.status.time_ms))),
     ("full_nodes", "Members whose disks have no room for messages.",
         |it| members(it, |node| node.disk.is_some_and(|disk| disk.level() >= SpaceLevel::NoMessages))),
     ("refusing_files", "Whether the cluster refuses files for want of room.",

@@ -60,6 +60,13 @@ pub(super) fn obey(
         Order::Accounts(query) => {
             Some(Response::json(&shared.visit(move |node| node.inspect_accounts(&query))?))
         }
+        Order::Retain(retention) => match config.federation.trust().verify_retention(&retention) {
+            Ok(()) => {
+                tracing::info!(days = retention.days, "an operator asked to change retention");
+                Some(Response::json(&shared.visit(|node| node.change_retention(retention))?))
+            }
+            Err(error) => Some(Response::text(409, error)),
+        },
         Order::Register(grant) => submit(Event::Invited(grant.clone()), grant.into()),
         Order::Amend(amendment) => {
             let (account, action) = (amendment.account, &amendment.action);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel};
 use hawser_cluster::{ColdStart, Driver, NodeId};
+use hawser_protocol::wire::Retention;
 use rustls::pki_types::UnixTime;
 
 use crate::admin::{ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status};
@@ -38,6 +39,9 @@ struct Inside {
     ready: bool,
     share: Share,
     space: SpaceLevel,
+    retention: Retention,
+    /// For each shard.
+    retention_serials: Vec<u64>,
     inventory: Inventory,
     own_disk: Option<DiskSpace>,
     log_blocked: bool,
@@ -80,6 +84,7 @@ impl Report {
             awaited: inside.awaited(config),
             spare_nodes: inside.cluster.spare_nodes,
             space: inside.space,
+            retention: inside.retention.clone(),
             archive: ArchiveStatus {
                 inventory: inside.inventory.clone(),
                 short_of_space: inside.archive.short_of_space,
@@ -121,6 +126,10 @@ impl Inside {
             ready: node.is_serving(),
             share: archive.share(),
             space: node.space_level(),
+            retention: node.retention().clone(),
+            retention_serials: Vec::from_iter(
+                cluster.shards.iter().map(|it| node.shard_retention(it.shard.0).serial),
+            ),
             inventory: archive.inventory(),
             own_disk: node.disk_space(node.cluster().id()),
             log_blocked: node.cluster().is_disk_full(),
@@ -205,6 +214,7 @@ impl Inside {
                 first_index: it.first_index,
                 applied: it.applied,
                 lag: it.lag,
+                retention_serial: self.retention_serials[usize::from(it.shard.0)],
                 history: history.map(|(health, _)| health),
                 history_age_ms: history.map(|(_, age)| age.as_millis() as u64 + 1),
             });

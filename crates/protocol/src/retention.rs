@@ -1,0 +1,133 @@
+//! How long records are kept.
+//!
+//! The federation's authority signs each change, because a device relies on the period to catch a
+//! relay that claims too early that records have expired. The default value, which nobody signs,
+//! stands for [`DEFAULT_RETENTION_MS`].
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+
+use crate::limits::DEFAULT_RETENTION_MS;
+use crate::wire::Retention;
+
+const HOUR_MS: u64 = 60 * 60 * 1000;
+const DAY_MS: u64 = 24 * HOUR_MS;
+/// Allowed for a change to reach every shard, which takes a second or two unless one has stopped.
+const SPREAD_MS: u64 = HOUR_MS;
+
+/// What a shorter period means for the records that were acknowledged under the longer one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Shortening {
+    /// They are kept for as long as was promised, so the change takes effect only then.
+    KeepPromise,
+    /// They are dropped at once, if they are older than the new period.
+    AcceptLoss,
+}
+
+impl Retention {
+    /// The periods that may be set. A silent group's tree is stored again twice in the shortest,
+    /// and a last-resort key package lasts as long as the longest.
+    pub const DAYS: RangeInclusive<u32> = 2..=365;
+
+    /// The period that is set, whether or not it has taken effect.
+    pub fn target_days(&self) -> u32 {
+        if self.serial == 0 { (DEFAULT_RETENTION_MS / DAY_MS) as u32 } else { self.days }
+    }
+
+    /// The period in force at this time.
+    pub fn days_at(&self, time_ms: u64) -> u32 {
+        if time_ms < self.from_ms { self.earlier_days } else { self.target_days() }
+    }
+
+    /// At this time, the relays drop the records from before the time that this returns.
+    pub fn cutoff_ms(&self, time_ms: u64) -> u64 {
+        time_ms.saturating_sub(u64::from(self.days_at(time_ms)) * DAY_MS)
+    }
+
+    /// At this time, records from before the time that this returns may be gone. It is later than
+    /// the [cutoff](Self::cutoff_ms) for a while after the period has been lengthened.
+    pub fn horizon_ms(&self, time_ms: u64) -> u64 {
+        self.cutoff_ms(time_ms).max(self.floor_ms)
+    }
+
+    /// At this time, every record that is younger than this is kept.
+    pub fn kept_ms(&self, time_ms: u64) -> u64 {
+        time_ms.saturating_sub(self.horizon_ms(time_ms))
+    }
+
+    /// The unsigned change that follows this one.
+    pub(crate) fn successor(&self, days: u32, shortening: Shortening, now_ms: u64) -> Self {
+        let (in_force, spread_ms) = (self.days_at(now_ms), now_ms + SPREAD_MS);
+        let waits = days < in_force && shortening == Shortening::KeepPromise;
+        Self {
+            serial: self.serial + 1,
+            days,
+            from_ms: if waits { spread_ms + u64::from(in_force) * DAY_MS } else { 0 },
+            earlier_days: if waits { in_force } else { 0 },
+            floor_ms: self.horizon_ms(spread_ms),
+            signature: Bytes::new(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_mls::SigningKey;
+
+    use super::Shortening::{AcceptLoss, KeepPromise};
+    use super::*;
+    use crate::Authority;
+
+    const fn day(count: u64) -> u64 {
+        (1000 + count) * DAY_MS
+    }
+
+    #[test]
+    fn a_shorter_period_waits_until_every_earlier_record_has_had_the_longer() {
+        let week = Retention::default().successor(7, KeepPromise, day(0));
+        assert_eq!(week.cutoff_ms(day(30)), day(0));
+        assert_eq!(week.cutoff_ms(day(31)), day(24));
+
+        // A second change in the meantime does not bring that forward.
+        let days = week.successor(2, KeepPromise, day(10));
+        assert_eq!(days.cutoff_ms(day(30)), day(0));
+        let fortnight = week.successor(14, KeepPromise, day(10));
+        assert_eq!(fortnight.cutoff_ms(day(30)), day(0));
+    }
+
+    #[test]
+    fn a_shorter_period_takes_effect_at_once_if_the_loss_is_accepted() {
+        let week = Retention::default().successor(7, AcceptLoss, day(10));
+        assert_eq!(week.cutoff_ms(day(10)), day(3));
+    }
+
+    #[test]
+    fn a_longer_period_promises_nothing_of_what_has_been_dropped() {
+        let week = Retention::default().successor(7, AcceptLoss, day(10));
+        let quarter = week.successor(90, KeepPromise, day(11));
+        assert_eq!(quarter.horizon_ms(day(12)), day(4) + SPREAD_MS);
+        assert_eq!(quarter.horizon_ms(day(100)), day(10));
+        // The allowance is for devices. It never makes a relay drop anything early.
+        assert_eq!(quarter.cutoff_ms(day(90)), day(0));
+    }
+
+    #[test]
+    fn the_signature_covers_every_field() {
+        let authority = Authority::new(SigningKey::from_seed(&[1; 32]));
+        let signed = authority.retain(&Retention::default(), 7, KeepPromise, day(0));
+        assert!(authority.trust().verify_retention(&signed).is_ok());
+        let forgeries: [fn(&mut Retention); 5] = [
+            |it| it.serial += 1,
+            |it| it.days += 1,
+            |it| it.from_ms += 1,
+            |it| it.earlier_days += 1,
+            |it| it.floor_ms += 1,
+        ];
+        for forge in forgeries {
+            let mut forged = signed.clone();
+            forge(&mut forged);
+            assert!(authority.trust().verify_retention(&forged).is_err());
+        }
+    }
+}
