@@ -34,7 +34,7 @@ pub(super) fn describe(view: &Status) -> String {
     }
     if view.space > SpaceLevel::Ample {
         text += INDENT;
-        text += "Enlarge the disks, or shorten retention. It ends by itself when there is room.";
+        text += "Enlarge the disks, or see `hawser admin retention`. It ends when there is room.";
     }
     text + "\n"
 }

@@ -84,7 +84,7 @@ impl Node {
     }
 
     /// The refusal of a request that must wait for room. Only a shard's leader knows whether a
-    /// commit is due to remove anyone, so elsewhere a commit passes.
+    /// commit is due to remove anyone, or whether a group is new, so elsewhere those pass.
     ///
     /// At [`SpaceLevel::NoFiles`] a file is refused for good instead, when its upload begins:
     /// while it waited, it would hold up the messages behind it.
@@ -94,7 +94,9 @@ impl Node {
         }
         let must_wait = match request.kind.as_ref()? {
             Kind::Post(_) | Kind::DatedPost(_) | Kind::Upload(_) => true,
-            Kind::Create(_) | Kind::Stock(_) | Kind::Claim(_) => true,
+            Kind::Stock(_) | Kind::Claim(_) => true,
+            // For a group that exists, it brings back a lost tree, which a removal needs.
+            Kind::Create(create) => leading && self.sequencer.head(create.group).is_none(),
             Kind::Propose(propose) => !propose.proposals.is_empty(),
             Kind::Ask(ask) => {
                 ask.removals.is_empty()
