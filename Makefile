@@ -108,6 +108,7 @@ SOAK := --profile soak --locked
 soak:
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $(SEEDS)
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 20)) --crowd
+	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --small-disks
 	from=$$(date +%s)000000; \
 	HAWSER_SEEDS=$$from..$$((from + $(SEEDS))) \
 		cargo test $(SOAK) -p hawser-cluster --test cluster soak -- --ignored --nocapture && \

@@ -62,6 +62,9 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [A device proves a rollback with the authenticated time of its last record](devices-prove-rollbacks.md)
 - [A time is believed only if a majority of clocks showed it at one moment](clocks-must-agree-at-one-moment.md)
 - [The agreed time is a value that clocks reported, and is not extrapolated](agreed-time-is-not-extrapolated.md)
+- [A full disk is waited out, and the cluster takes what a majority has room for](full-disks-are-waited-out.md)
+- [Retention is signed by the authority, and a shorter one waits](retention-is-signed.md)
+- [A node with 2.5 million fragments restarts in time, so it still checks every one](a-full-node-restarts-in-time.md)
 - [A file is sealed parts, and each part is a segment that never enters a log](files-are-segments.md)
 
 ## Speed
