@@ -1,8 +1,8 @@
 # A node with 2.5 million fragments restarts in time, so it still checks every one
 
 **Problem.** A restarted node neither votes nor serves until it has listed every bucket, and compared each file's name and length
-with the catalogue. A full node has 2.5 million files, and that had been timed only with about a thousand times fewer, or for one
-shard. The target is a minute, with a cold page cache.
+with the catalogue. A full node has 2.5 million files, and that had been timed only for one shard's 68,000, with a
+warm cache. The target is a minute, with a cold page cache.
 
 **Method.** `scripts/time-restart` has a real relay with 42 shards make 2,507,792 fragments of 1 KiB, one for each message, on a sparse
 4 TB ext4 image. It kills the relay, remounts the image with direct I/O, and times from starting the process to `/readyz`. These runs
@@ -15,9 +15,9 @@ were at `8722348`, on a virtual machine of 8 cores that ran nothing else (load u
 
 Of the 38 s, 7.6 went to opening the log, which held 650 MB of very small entries.
 
-**Choice: no change.** We expected a `stat` for each file, and a sync for each of 10,000 directories, to take minutes from a cold disk.
-But ext4 packs sixteen inodes in a block and reads ahead in the table, so there is one read for about thirty files. Syncing a
-directory that has not changed cost next to nothing: under 500 flushes in all but the first run.
+**Choice: no change.** Each file costs a `stat`, but ext4 packs sixteen inodes in a block and reads ahead in the table, so there is one
+read for about thirty files. We guessed that syncing each of 10,000 directories and its parent would mean 20,000 flushes, and cost as much
+as the reads. There were 5,462 in the first run, and under 500 in the others.
 
 Two faster designs were left unbuilt, as each gives up something:
 

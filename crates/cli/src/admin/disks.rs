@@ -23,6 +23,9 @@ pub(super) fn describe(view: &Status) -> String {
             "Disks    are FULL: messages wait on devices. Removals and revocations still work."
                 .into()
         }
+        SpaceLevel::NoCommits if view.spare_nodes < 0 => {
+            "Disks    are FULL: nothing can be saved. Devices keep what they have not sent.".into()
+        }
         SpaceLevel::NoCommits => {
             "Disks    are FULL: messages and key changes wait on devices. Revocations still work."
                 .into()

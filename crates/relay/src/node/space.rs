@@ -51,7 +51,8 @@ impl Node {
     /// Gives a new measurement of this node's disk. Call it several times a second.
     pub fn handle_disk_space(&mut self, mut space: DiskSpace) {
         let shards = (0..self.settings.layout.shards()).map(ShardId);
-        space.unarchived_bytes = shards.map(|it| self.archive.unstored_bytes(it) as u64).sum();
+        space.unarchived_bytes =
+            shards.clone().map(|it| self.archive.unstored_bytes(it) as u64).sum();
         // A quota can be used up on a file system that has room.
         if self.cluster.is_disk_full() {
             space.free_bytes = 0;
@@ -65,7 +66,12 @@ impl Node {
         let voters = self.cluster.members().filter(|node| votes(&node.id)).count();
         let level = |node| self.disk_space(node).map(|it| it.level()).unwrap_or_default();
         let levels = live.iter().copied().filter(votes).map(level).collect();
+        let before = self.space.level;
         self.space.judge(levels, voters);
+        // Unarchived records count in full, and their fragments are smaller, so sealing makes room.
+        if self.space.level > before {
+            shards.for_each(|shard| self.archive.seal_soon(shard));
+        }
 
         if self.space.is_report_due(self.now.instant, space.level()) {
             let others = live.into_iter().filter(|node| *node != me);
