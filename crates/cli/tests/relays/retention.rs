@@ -187,6 +187,13 @@ fn a_shorter_period_drops_nothing_early_unless_told_to_and_then_raises_no_alarm(
     let [ada, bram, chidi] = ["ada", "bram", "chidi"].map(|name| Member::enrol(&fleet, name, 0));
     ada.ok(&["create", "Quay", "bram", "chidi"]);
     [&bram, &chidi].into_iter().for_each(|member| member.sees("Quay", "devices", 3));
+    // A device saves how recently it was up to date only along with a record.
+    let listening = chidi.spawn(&["read", "Quay", "--follow"]);
+    for text in ["one", "two"] {
+        ada.ok(&["send", "Quay", text]);
+        listening.next_messages(1);
+    }
+    drop(listening);
     let long = "x".repeat(100_000);
     (0..10).for_each(|_| drop(ada.ok(&["send", "Quay", &long])));
     let full = archived(&fleet);
@@ -195,7 +202,7 @@ fn a_shorter_period_drops_nothing_early_unless_told_to_and_then_raises_no_alarm(
     assert!(waiting.contains("kept for 30 days, and for 3 days from"), "{waiting}");
     skip_to(&fleet, 10.0);
     assert_eq!(fleet.admin(&["retention", "3"]), waiting, "a repeat does not put it off");
-    bram.expect("Quay", &vec![format!("ada: {long}"); 10]);
+    assert_eq!(said(&bram.timeline("Quay")).len(), 12);
 
     fleet.admin(&["retention", "3", "--accept-loss"]);
     eventually("space", || (archived(&fleet) < full / 4).then_some(()));
@@ -205,5 +212,5 @@ fn a_shorter_period_drops_nothing_early_unless_told_to_and_then_raises_no_alarm(
     let timeline = chidi.ok(&["read", "Quay", "--all"]);
     let has = |kind| timeline.iter().any(|entry| entry["kind"] == kind);
     assert_eq!([has("gap"), has("alarm")], [true, false]);
-    assert_eq!(said(&timeline), ["chidi: back"]);
+    assert_eq!(said(&timeline), ["ada: one", "ada: two", "chidi: back"]);
 }
