@@ -11,7 +11,8 @@ use crate::world::World;
 
 /// `name` must be new, and fixes the content.
 pub(crate) fn attach(world: &mut World, phone: usize, group: GroupId, name: String) {
-    let most = match world.dice.one_in(20) {
+    // A siege times each message, and that must not include a long upload.
+    let most = match world.dice.one_in(20) && !world.shape.hostile {
         true => 5 * PART_BYTES / 2,
         false => world.dice.of([20, 3 * SLICE_BYTES, 10 * SLICE_BYTES]),
     };

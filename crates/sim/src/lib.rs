@@ -22,6 +22,7 @@ mod dice;
 mod faults;
 mod files;
 mod operator;
+mod requests;
 mod run;
 mod shape;
 mod siege;

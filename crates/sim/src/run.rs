@@ -12,6 +12,7 @@ use crate::dice::{DAY_MS, Dice, ms};
 use crate::faults::Faults;
 use crate::files;
 use crate::operator::Operator;
+use crate::requests;
 use crate::shape::{Shape, Variant};
 use crate::siege::Siege;
 use crate::users::{Users, accept_requests, confirm_groups};
@@ -131,6 +132,9 @@ fn drain(world: &mut World, operator: &mut Operator) -> Verdict {
         (0..world.phones.len()).for_each(|phone| accept_requests(world, phone));
         if world.now() + DRAIN > end + PONDERING {
             confirm_groups(world);
+        }
+        if world.shape.hostile {
+            requests::answer_all(world);
         }
         let verdict = is_quiet(world, operator).and_then(|()| judge(world));
         if verdict.is_ok() {

@@ -112,8 +112,9 @@ impl Shape {
         let (one, kilobytes) = (Limit { each: 1, total: 1 }, Limit { each: 6000, total: 9000 });
         match self.subscriptions {
             Some(total) => Quota {
+                requests: Limit { each: total / 12, total: total / 6 },
+                bytes: Limit { each: 256 << 10, total: 512 << 10 },
                 from_contacts: Limit { each: total / 8, total: total / 4 },
-                ..Quota::default()
             },
             None if phone % 3 == 2 => Quota { requests: one, bytes: kilobytes, from_contacts: one },
             None => Quota::default(),

@@ -5,6 +5,7 @@
 //! own. Users do all that they do in other runs, and also keep talking in both groups. Last, an
 //! admin removes the hostile member, which goes on attacking until that is done.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use hawser_adversary::{Rate, Tactic, is_hostile_group};
@@ -12,12 +13,13 @@ use hawser_client::{Status, Wish};
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
 
-use crate::check::Progress;
+use crate::check::{Progress, is_going};
 use crate::dice::ms;
 use crate::operator::Operator;
+use crate::requests;
 use crate::users::{Users, accept_requests, confirm_groups, is_stocked, open_policy, wish};
 use crate::violation::{Verdict, ensure};
-use crate::world::World;
+use crate::world::{Phone, World};
 
 /// The longest that a message, delivery, wish or rejoin may take in a group that is under attack,
 const BOUND: Duration = ms(10_000);
@@ -147,7 +149,8 @@ impl Siege {
         let device = world.phones[phone].device.id();
         match world.dice.between(1, 20) {
             1..=11 => users.talk(world, phone, self.target),
-            12..=15 => users.talk(world, phone, self.bystander),
+            12..=14 => users.talk(world, phone, self.bystander),
+            15 => requests::accept_one(world, phone),
             16 => world.set_online(phone, false),
             17 => wish(world, phone, self.target, Wish::Rotate),
             _ if phone == ADMIN => {}
@@ -185,9 +188,10 @@ impl Siege {
                     .group(self.target)
                     .is_some_and(|it| it.wishes().count() > 0)
             };
-            let known = self.known_to(world, remover, &hostile);
-            if !known.is_empty() && (asked != Some(remover) || !is_waiting(world)) {
-                wish(world, remover, self.target, Wish::Remove(known));
+            if (asked != Some(remover) || !is_waiting(world))
+                && let Some(eviction) = self.eviction(world, remover, &hostile)
+            {
+                wish(world, remover, self.target, eviction);
                 asked = Some(remover);
             }
             self.timed_round(world, operator, users)?;
@@ -195,19 +199,23 @@ impl Siege {
     }
 
     fn may_remove(&self, world: &World, phone: usize) -> bool {
-        let device = &world.phones[phone].device;
+        let Phone { device, diary, .. } = &world.phones[phone];
         let view = device.group(self.target).filter(|it| it.status() != Status::Removed);
         let policy = view.and_then(|it| it.policy());
         policy.is_some_and(|it| it.remove() == Who::Anyone || it.is_admin(device.account()))
+            && !is_going(diary, device, self.target)
     }
 
-    fn known_to(&self, world: &World, phone: usize, devices: &[DeviceId]) -> Vec<DeviceId> {
-        let view = world.phones[phone].device.group(self.target);
-        devices
-            .iter()
-            .copied()
-            .filter(|id| view.is_some_and(|it| it.member(*id).is_some()))
-            .collect()
+    /// A wish to remove these devices or their owners, as far as a phone knows them as members.
+    fn eviction(&self, world: &mut World, phone: usize, devices: &[DeviceId]) -> Option<Wish> {
+        let view = world.phones[phone].device.group(self.target)?;
+        let known = Vec::from_iter(devices.iter().filter_map(|id| view.member(*id)));
+        known.first()?;
+        let people = BTreeSet::from_iter(known.iter().map(|peer| peer.person.clone()));
+        Some(match world.dice.one_in(2) {
+            true => Wish::Remove(known.iter().map(|peer| peer.device).collect()),
+            false => Wish::RemovePeople(people.into_iter().collect()),
+        })
     }
 
     fn timed_round(
@@ -238,7 +246,7 @@ impl Siege {
             operator.attend(world);
         }
         self.watch(world, users);
-        Ok(())
+        requests::check_share(world)
     }
 
     fn watch(&mut self, world: &World, users: &Users) {

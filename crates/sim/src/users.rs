@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_adversary::is_hostile_group;
-use hawser_client::{Event, PAYLOAD_BYTES, Status, Wish};
+use hawser_client::{Event, GroupView, PAYLOAD_BYTES, Status, Wish};
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
 
@@ -204,7 +204,9 @@ pub(crate) fn open_policy(world: &World, admin: usize) -> Policy {
 }
 
 fn seats(world: &World, phone: usize) -> Vec<GroupId> {
-    let groups = world.phones[phone].device.groups();
+    // Writing in an attacker's request would accept it.
+    let is_ignored = |it: &GroupView| is_hostile_group(it.id()) && it.request().is_some();
+    let groups = world.phones[phone].device.groups().filter(|it| !is_ignored(it));
     groups.filter(|group| group.status() != Status::Removed).map(|group| group.id()).collect()
 }
 

@@ -1,6 +1,6 @@
 //! One device's side of the story.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hawser_client::{Event, Failure, FetchId, GroupEvent, Outcome, Via, Wish};
@@ -21,6 +21,12 @@ pub(crate) struct Diary {
     pub(crate) offers: BTreeSet<(GroupId, u64)>,
     /// Its owner has tried to revoke it, so it is owed nothing more.
     pub(crate) revoked: bool,
+    /// The attackers' requests that its user has accepted.
+    pub(crate) accepted: BTreeSet<GroupId>,
+    /// The groups that its user has walked out of, in which it is owed nothing more.
+    pub(crate) declined: BTreeSet<GroupId>,
+    /// The bytes of Records and Entries that it has been sent, for each group of an attacker's.
+    pub(crate) downloaded: BTreeMap<GroupId, usize>,
 }
 
 pub(crate) struct Command {
@@ -53,7 +59,15 @@ impl Diary {
             events: Vec::new(),
             offers: BTreeSet::new(),
             revoked: false,
+            accepted: BTreeSet::new(),
+            declined: BTreeSet::new(),
+            downloaded: BTreeMap::new(),
         }
+    }
+
+    /// Whether it is owed nothing more in this group.
+    pub(super) fn has_quit(&self, group: GroupId) -> bool {
+        self.revoked || self.declined.contains(&group)
     }
 
     /// A fetch is not saved, so a crash ends it without a word.

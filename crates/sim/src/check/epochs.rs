@@ -75,6 +75,7 @@ impl<'a> Epochs<'a> {
                         path.at = Some(epoch);
                         epochs.enter(diary.device, entered)?;
                     }
+                    GroupEvent::Declined => path.at = None,
                     GroupEvent::Removed { epoch, .. } => {
                         let follows = in_gap || at.map(|at| at + 1) == Some(*epoch);
                         ensure!(
@@ -136,7 +137,7 @@ impl<'a> Epochs<'a> {
     pub(super) fn check_complete(&self, diaries: &[&Diary], now_ms: u64) -> Verdict {
         let Self { group, ledger, .. } = *self;
         for (phone, (diary, path)) in diaries.iter().zip(&self.paths).enumerate() {
-            if diary.revoked {
+            if diary.has_quit(group) {
                 continue;
             }
             let created =

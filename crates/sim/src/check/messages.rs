@@ -36,7 +36,7 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
         let letters = letters(epochs, diary)?;
         let mut fates: Vec<_> = letters.iter().map(|letter| letter.fate).collect();
         let pending = letters.iter().find(|letter| letter.fate == Fate::Pending);
-        if let Some(Letter { id, .. }) = pending.filter(|_| drained && !diary.revoked) {
+        if let Some(Letter { id, .. }) = pending.filter(|_| drained && !diary.has_quit(group)) {
             broken!(Drains, "message {id} of phone {sender} to {group} never ended");
         }
 
@@ -96,7 +96,7 @@ pub(super) fn check(epochs: &Epochs, diaries: &[&Diary], drained: bool) -> Verdi
             for (reader, listener) in diaries.iter().enumerate().filter(|_| drained) {
                 let mut gaps = epochs.paths[reader].gaps.iter();
                 let owed = reader != sender
-                    && !listener.revoked
+                    && !listener.has_quit(group)
                     && epochs.has(epoch, listener.device)
                     && !gaps.any(|gap| gap.contains(&record));
                 let delivered = !owed || heard[reader].contains_key(&index);

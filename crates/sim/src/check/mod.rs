@@ -19,7 +19,7 @@ pub(crate) use self::diary::{Command, Diary, Fetch, Order};
 use self::epochs::Epochs;
 pub(crate) use self::files::file_content;
 pub(crate) use self::ledger::Ledger;
-pub(crate) use self::progress::Progress;
+pub(crate) use self::progress::{Progress, is_going, is_stranded};
 use crate::violation::{Verdict, ensure};
 
 /// Checks what must hold at every instant.

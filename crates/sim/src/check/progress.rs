@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_client::{Device, Event, GroupEvent, Status, Wish};
+use hawser_adversary::is_hostile_group;
+use hawser_client::{Device, Event, GroupEvent, GroupView, Status, Wish};
 use hawser_protocol::GroupId;
 
 use super::diary::{Command, Diary, Order};
@@ -68,6 +69,7 @@ impl Progress {
         }
         let is_over = |&(phone, group, wait): &(usize, _, _)| match (phones[phone], wait) {
             (None, _) => true,
+            (Some((_, device)), _) if is_ignored(device, group) => true,
             (_, Wait::Message(_) | Wait::Wish(_)) => is_stranded(phones, phone, group),
             (Some((_, device)), Wait::Delivery(record)) => {
                 device.group(group).is_none_or(|it| it.cursor() > record || !is_seated(it.status()))
@@ -142,18 +144,27 @@ impl Progress {
 /// Whether a phone is on its way out of a group in which no honest member is online to commit that.
 /// Nobody can commit their own removal, so it waits for one, and so does all that it asked for since.
 pub(crate) fn is_stranded(phones: &[Watched], phone: usize, group: GroupId) -> bool {
-    let is_going = |(diary, device): (&Diary, &Device)| {
-        let Some(view) = device.group(group) else { return false };
-        let is_leave = |it: &&Command| matches!(it.order, Order::Wish(Wish::Leave, _));
-        view.is_departing(device.id())
-            || diary.told_in(group).filter(is_leave).any(|it| view.wishes().any(|id| id == it.id))
+    let stays = |(diary, device): (&Diary, &Device)| {
+        let is_active = |view: GroupView| is_seated(view.status()) && view.request().is_none();
+        device.group(group).is_some_and(is_active) && !is_going(diary, device, group)
     };
-    let stays = |it: (&Diary, &Device)| {
-        it.1.group(group).is_some_and(|view| is_seated(view.status())) && !is_going(it)
-    };
-    phones[phone].is_some_and(is_going) && !phones.iter().flatten().copied().any(stays)
+    phones[phone].is_some_and(|(diary, device)| is_going(diary, device, group))
+        && !phones.iter().flatten().copied().any(stays)
+}
+
+/// Whether a device has asked to leave a group, or the log says that it is to be removed.
+pub(crate) fn is_going(diary: &Diary, device: &Device, group: GroupId) -> bool {
+    let Some(view) = device.group(group) else { return false };
+    let is_leave = |it: &&Command| matches!(it.order, Order::Wish(Wish::Leave, _));
+    view.is_departing(device.id())
+        || diary.told_in(group).filter(is_leave).any(|it| view.wishes().any(|id| id == it.id))
 }
 
 fn is_seated(status: Status) -> bool {
     matches!(status, Status::Member | Status::Rejoining | Status::Unconfirmed)
+}
+
+/// Whether this is an attacker's group that the user has not accepted, which may pause at any time.
+fn is_ignored(device: &Device, group: GroupId) -> bool {
+    is_hostile_group(group) && device.group(group).is_none_or(|it| it.request().is_some())
 }

@@ -108,7 +108,7 @@ fn is_just(
             }
         }
         Outcome::Moot => {
-            let unseated = !removals.is_empty() || !gaps.is_empty() || diary.revoked;
+            let unseated = !removals.is_empty() || !gaps.is_empty() || diary.has_quit(epochs.group);
             unseated
                 || match wish {
                     Wish::Add(devices) => devices
@@ -118,6 +118,8 @@ fn is_just(
                         devices.iter().all(|device| changes().any(|it| it.removed.contains(device)))
                     }
                     Wish::SetPolicy(_) => true,
+                    // Only attackers are removed so, and they may have left by themselves.
+                    Wish::RemovePeople(_) => !epochs.ledger.hostile.is_empty(),
                     _ => false,
                 }
         }

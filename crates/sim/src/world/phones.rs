@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hawser_adversary::is_hostile_group;
 use hawser_client::{Batch, Config, Device, Event};
 use hawser_mls::rand_core::SeedableRng;
-use hawser_protocol::wire::{Invitation, Message, RelayFrame, notice::Kind};
+use hawser_protocol::wire::{Entry, Invitation, Message, Record, RelayFrame, notice::Kind};
 use hawser_protocol::{AccountId, Terms};
 use rand_chacha::ChaCha20Rng;
 
@@ -155,6 +156,12 @@ impl World {
                 let Some(link) = self.links.get(&link) else { return Ok(()) };
                 let notices = RelayFrame::decode(frame.clone()).expect("a gateway made it").notices;
                 for notice in notices.into_iter().filter_map(|notice| notice.kind) {
+                    if let Kind::Record(Record { group, .. }) | Kind::Entry(Entry { group, .. }) =
+                        notice
+                        && is_hostile_group(group)
+                    {
+                        *phone.diary.downloaded.entry(group).or_default() += notice.encoded_len();
+                    }
                     match notice {
                         Kind::Seat(seat) => {
                             _ = phone.diary.offers.insert((seat.group, seat.record))
