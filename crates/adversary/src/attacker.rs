@@ -478,6 +478,8 @@ fn query(
     let digest = Bytes::from(vec![rng.u8(..); 32]);
     let request: Request = match kind {
         Query::Follow => wire::Follow { group, next: 0, ..Default::default() }.into(),
+        Query::Unfollow => wire::Unfollow { group }.into(),
+        Query::Offers => wire::Offers::default().into(),
         Query::Enter(rejoin) => wire::Enter { group, epoch: rng.u64(..=epoch), rejoin }.into(),
         Query::Lookup => wire::Lookup { id: 1, prefix: rng.bool(), ..<_>::default() }.into(),
         Query::Register => me.certificate().grant.clone().into(),

@@ -82,8 +82,13 @@ impl Action {
             }
             92..96 => {
                 let enter = Enter(rng.bool());
-                let query =
-                    one_of(rng, [Follow, enter, Lookup, Register, Upload, Fetch, Ping, Unknown]);
+                let query = one_of(
+                    rng,
+                    [
+                        Follow, Unfollow, Offers, enter, Lookup, Register, Upload, Fetch, Ping,
+                        Unknown,
+                    ],
+                );
                 Self::Query(query, count(rng, 64))
             }
             96..98 => Self::Replay,
@@ -113,6 +118,7 @@ impl Removal {
         Self {
             targets: (targets, one_of(rng, [1, 1, 1, 64])),
             padding: (filler, bytes / TARGET_BYTES / copies),
+            whole_accounts: chance(rng, 20),
             epoch_offset: offset(rng),
             copies,
         }

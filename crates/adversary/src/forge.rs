@@ -101,7 +101,9 @@ impl Forge<'_> {
         let mut targets = self.choose(removal.targets.0, removal.targets.1, Some(public));
         targets.extend(self.choose(filler, length, Some(public)).into_iter().cycle().take(length));
         let epoch = public.epoch().0.saturating_add_signed(removal.epoch_offset);
-        self.me.removal(group, epoch, targets)
+        let sign =
+            if removal.whole_accounts { Identity::removal_of_owners } else { Identity::removal };
+        sign(self.me, group, epoch, targets)
     }
 
     pub(crate) fn amend(&mut self, amend: Amend, group: Option<&PublicGroup>) -> Option<Request> {
@@ -355,8 +357,13 @@ pub(crate) fn sign_again(encoded: Vec<u8>, me: &Identity) -> Vec<u8> {
         Some(Kind::Commit(commit)) => commit.signed(me.key()).into(),
         Some(Kind::Ask(mut ask)) => {
             for removal in ask.removals.iter_mut().take(ASK_REMOVALS) {
-                *removal =
-                    me.removal(ask.group, removal.epoch, std::mem::take(&mut removal.targets));
+                let sign = if removal.whole_accounts {
+                    Identity::removal_of_owners
+                } else {
+                    Identity::removal
+                };
+                let signed = sign(me, ask.group, removal.epoch, removal.targets.clone());
+                (removal.asker, removal.signature) = (signed.asker, signed.signature);
             }
             ask.into()
         }

@@ -44,7 +44,7 @@ impl Foundry {
         while self.begun < found.total && self.pending.len() < found.count {
             let rng = &mut forge.shared.rng;
             let home = u64::from(rng.u8(..self.regions)) << 56;
-            let high = if found.low_ids { 0 } else { home | rng.u64(..1 << 56) };
+            let high = if found.low_ids { rng.u64(..1 << 46) } else { home | rng.u64(..1 << 56) };
             let group = GroupId { high, low: FOUNDED_MARK << 32 | u64::from(rng.u32(..)) };
             let Some(founding) = forge.found(found, group) else { break };
             requests.push(founding.create.clone().into());

@@ -109,6 +109,8 @@ pub struct Removal {
     pub targets: (Whom, usize),
     /// The further targets that fill it up, and how many of them. They repeat if they run out.
     pub padding: (Whom, usize),
+    /// Whether it means all the devices of the targets' owners.
+    pub whole_accounts: bool,
     /// Added to the current epoch.
     pub epoch_offset: i64,
     /// How many Removals there are. Each has its own targets.
@@ -260,6 +262,10 @@ pub enum Amend {
 pub enum Query {
     /// A Follow from the first record.
     Follow,
+    /// An Unfollow.
+    Unfollow,
+    /// An Offers with no cursors.
+    Offers,
     /// An Enter, and whether it is for a rejoin.
     Enter(bool),
     /// A Lookup of everyone.

@@ -23,9 +23,11 @@ pub(crate) enum Assault {
     UnenrolledAdds,
     /// It sends a valid external commit every 30 ms
     Rejoins,
+    /// It changes its keys by a valid commit as often as it is let
+    Rotations,
     /// All its devices ask for turns, and let them lapse
     WastedLeases,
-    /// Its devices leave one by one, and it adds them again
+    /// It has its own devices removed one by one, and adds them again
     Churn,
     /// It sends valid commits of nearly the largest size
     LargeCommits,
@@ -36,9 +38,10 @@ pub(crate) enum Assault {
 impl Assault {
     pub(crate) fn tactics(self) -> Vec<Tactic> {
         use {Actors::*, Trigger::*};
-        let leave = |padding| {
-            let (targets, padding) = ((Whom::Itself, 1), (Whom::Invented, padding));
-            let removal = Removal { targets, padding, epoch_offset: 0, copies: 1 };
+        let remove = |whom, padding| {
+            let (targets, padding) = ((whom, 1), (Whom::Invented, padding));
+            let removal =
+                Removal { targets, padding, whole_accounts: false, epoch_offset: 0, copies: 1 };
             Action::Ask(Ask { removal: Some(removal), ..Ask::default() })
         };
         let ask_for_turn = || Action::Ask(Ask { need: Need::Turn, ..Ask::default() });
@@ -52,7 +55,7 @@ impl Assault {
             // The lease that it holds meanwhile makes them all wait for one commit.
             Self::PaddedRemovals => vec![
                 Tactic::new(Every(300), First, ask_for_turn()),
-                Tactic::new(Every(1000), AllButFirst, leave(26_000)),
+                Tactic::new(Every(1000), AllButFirst, remove(Whom::Itself, 26_000)),
             ],
             Self::UnenrolledAdds => {
                 let changes = vec![Change::Add(Whom::Unenrolled, 1, Package::Sound)];
@@ -62,17 +65,11 @@ impl Assault {
                 let rejoin = Commit { external: true, pipelined: true, ..Commit::default() };
                 vec![Tactic::new(Every(30), First, Action::Commit(rejoin))]
             }
+            Self::Rotations => commits(100, Commit::default()).into(),
             Self::WastedLeases => vec![Tactic::new(Every(100), All, ask_for_turn())],
             Self::Churn => {
                 let changes = vec![Change::Add(Whom::OwnOutsiders, DEVICES, Package::Sound)];
-                let removal = Removal {
-                    targets: (Whom::OwnMembers, 1),
-                    padding: (Whom::Invented, 0),
-                    epoch_offset: 0,
-                    copies: 1,
-                };
-                let remove = Action::Ask(Ask { removal: Some(removal), ..Ask::default() });
-                let mut tactics = vec![Tactic::new(Every(100), First, remove)];
+                let mut tactics = vec![Tactic::new(Every(100), First, remove(Whom::OwnMembers, 0))];
                 tactics.extend(commits(1000, Commit { changes, ..Commit::default() }));
                 tactics
             }
