@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use hawser_adversary::{Rate, Tactic, is_hostile_group};
-use hawser_client::{Status, Wish};
+use hawser_client::{Event, GroupEvent, Status, Wish};
 use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{DeviceId, GroupId};
 
@@ -25,6 +25,9 @@ use crate::world::{Phone, World};
 const BOUND: Duration = ms(10_000);
 /// and in a group of honest members alone.
 const BYSTANDER_BOUND: Duration = ms(5000);
+/// An attacker's own group may start with no honest member holding keys. They then rejoin one by one,
+/// and the relay leaves this long between rejoins, for senders.
+const REJOIN_SPACING: Duration = ms(1000);
 /// How long users work before the attacker is removed. It is longer than [`BOUND`], or removing the
 /// attacker could hide that it had stopped the group.
 const SIEGE: Duration = ms(15_000);
@@ -139,6 +142,12 @@ impl Siege {
         world.stop_attacks();
         self.progress.count(self.target, "the target's", &mut world.coverage);
         self.progress.count(self.bystander, "the bystanders'", &mut world.coverage);
+        let is_gap = |it: &&(u64, Event)| matches!(it.1, Event::Group(group, GroupEvent::Gap { .. }) if group == self.target);
+        let gaps =
+            world.phones.iter().map(|it| it.diary.events.iter().filter(is_gap).count()).max();
+        if let Some(least) = [5, 2, 1].into_iter().find(|least| gaps >= Some(*least)) {
+            world.coverage.hit(&format!("siege: a phone has {least} or more gaps in the target"));
+        }
         world.ledger.count_hostile(&mut world.coverage);
         Ok(())
     }
@@ -225,8 +234,11 @@ impl Siege {
         users: &Users,
     ) -> Verdict {
         self.pass_round(world, operator, users)?;
-        let is_attacked = |group| group == self.target || is_hostile_group(group);
-        let bound = |group| if is_attacked(group) { BOUND } else { BYSTANDER_BOUND };
+        let bound = |group| match group {
+            _ if group == self.target => BOUND,
+            _ if is_hostile_group(group) => BOUND + REJOIN_SPACING * world.phones.len() as u32,
+            _ => BYSTANDER_BOUND,
+        };
         self.progress.check(bound, world.true_ms())
     }
 
