@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Addition, Certificate, Message, Reason, Removal, Turn};
-use hawser_protocol::{Denial, DeviceId, GroupId, planted};
+use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use self::additions::Additions;
 use self::attempts::Tried;
@@ -246,9 +246,7 @@ impl Desk {
                 if !batch.devices.is_empty() {
                     let is_retry = self.turns.attempts().count() > 0;
                     grant.restricted = self.check_may_commit(member.owner, state, now).is_err();
-                    turn.removals_only = grant.restricted
-                        || batch.is_partial
-                        || (is_retry && !planted("unchecked_proposal"));
+                    turn.removals_only = grant.restricted || batch.is_partial || is_retry;
                 }
                 (turn.remove, turn.warrants) = (batch.devices, batch.warrants);
                 if !turn.removals_only {

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::PERSON_DEVICES;
 use hawser_protocol::rules::Change;
-use hawser_protocol::{DeviceId, Window, planted};
+use hawser_protocol::{DeviceId, Window};
 
 use super::bucket::{Bucket, Buckets};
 use crate::grant::Grant;
@@ -55,12 +55,12 @@ impl Pacing {
 
     /// Until when only removals may be committed, if that is so now.
     pub(super) fn paused_until(&self, now: Instant) -> Option<Instant> {
-        self.group.empty_until(GROUP_BURST, now).filter(|_| !planted("unpaced_commits"))
+        self.group.empty_until(GROUP_BURST, now)
     }
 
     /// For how long a person is over the rate limit, if at all.
     pub(super) fn wait(&self, owner: Owner, now: Instant) -> Option<Duration> {
-        self.people.wait(owner, PERSON_BURST, now).filter(|_| !planted("unpaced_commits"))
+        self.people.wait(owner, PERSON_BURST, now)
     }
 
     fn charge_group(&mut self, closes_window: bool, now: Instant) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use hawser_protocol::limits::{SPARE_TARGETS, WARRANT_BYTES};
 use hawser_protocol::wire::{Message, Reason, Removal, Sibling, Warrants};
-use hawser_protocol::{Denial, DeviceId, planted};
+use hawser_protocol::{Denial, DeviceId};
 
 use super::moves::Move;
 use super::search::Search;
@@ -75,9 +75,7 @@ impl Removals {
             .filter(|at| group.targets(&self.waiting[*at].0).all(|device| named.contains(&device)));
         let inherited = replaced.map_or(0, |at| self.waiting[at].0.targets.len());
         let new = named.iter().filter(|device| !self.is_going(**device, group)).count();
-        if removal.targets.len() > (2 * new + SPARE_TARGETS).max(inherited + new)
-            && !planted("padded_removal")
-        {
+        if removal.targets.len() > (2 * new + SPARE_TARGETS).max(inherited + new) {
             // An honest asker asks again in the next epoch, for those who are still members then.
             return Err(Reason::Queued.because("most of these devices are gone or going already"));
         }
@@ -146,7 +144,7 @@ pub(crate) fn split(warrants: Warrants) -> Vec<Warrants> {
         warrant: &impl Message,
     ) -> &'a mut Warrants {
         let bytes = PREFIX_BYTES + warrant.encoded_len();
-        let is_full = |used: usize| used + bytes > WARRANT_BYTES && !planted("padded_removal");
+        let is_full = |used: usize| used + bytes > WARRANT_BYTES;
         if batches.last().is_none_or(|(_, used)| is_full(*used)) {
             batches.push(Default::default());
         }
@@ -181,7 +179,7 @@ pub(crate) fn find_siblings(removal: &mut Removal, group: &Group, state: &State)
 /// Refuses a removal that names devices which its asker cannot have seen as members.
 pub(crate) fn check_targets(removal: &Removal, group: &Group) -> Result<(), Denial> {
     let has_strangers = || removal.targets.iter().any(|device| group.seat(*device).is_err());
-    if removal.epoch == group.epoch() && has_strangers() && !planted("padded_removal") {
+    if removal.epoch == group.epoch() && has_strangers() {
         return Err(Reason::Invalid.because("the removal names a device that is not a member"));
     }
     Ok(())

@@ -6,7 +6,7 @@ use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
 use hawser_protocol::wire::{
     DatedPost, Message, MessageBody, Post, Reason, Record, Subject, Who, record::Body,
 };
-use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, planted};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use crate::desk::FanOut;
@@ -100,7 +100,7 @@ impl Sequencer {
         let record = Record { group, number: tip.next_record, time_ms, time_tag, body: Some(body) };
         let encoded = record.encode_to_vec();
         // The limits on each kind of record imply this one. It is here so that none can be missed.
-        if encoded.len() > RECORD_BYTES && !planted("padded_removal") {
+        if encoded.len() > RECORD_BYTES {
             return Err(Reason::TooLarge.because(format!("a record may have {RECORD_BYTES} bytes")));
         }
         tip.apply(&record, transition.as_deref())?;

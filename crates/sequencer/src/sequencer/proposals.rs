@@ -5,7 +5,7 @@
 
 use hawser_protocol::limits::{DEVICE_PROPOSALS, PROPOSAL_BYTES};
 use hawser_protocol::wire::{Certificate, Need, Propose, Reason};
-use hawser_protocol::{About, Denial, planted};
+use hawser_protocol::{About, Denial};
 
 use super::Sequencer;
 use super::loading::Errand;
@@ -80,9 +80,6 @@ impl Sequencer {
 
     /// Checks that a commit could make this addition at any time up to `until_ms`.
     pub(super) fn check_foreign_add(&self, add: &ForeignAdd, until_ms: u64) -> Result<(), Denial> {
-        if planted("unchecked_proposal") {
-            return Ok(());
-        }
         if add.valid_until_ms < until_ms {
             let detail = format!("the key package of {} is about to expire", add.device);
             return Err(Reason::Expired.because(detail));
