@@ -13,6 +13,7 @@ use anyhow::{Context, ensure};
 use hawser_checker::{Observations, Report, Struck, Summary};
 use hawser_workload::{Fault, Part, Plan, Time};
 
+use crate::assault::Assault;
 use crate::conductor::Conductor;
 use crate::cores::Cores;
 use crate::cue::{Casting, Cue, Moment};
@@ -61,6 +62,9 @@ pub(crate) struct Options {
     /// that is slow or lost
     #[arg(long)]
     stand_in: bool,
+    /// Put a hostile member in the largest group. Give every part the same
+    #[arg(long, value_name = "KIND")]
+    attack: Option<Assault>,
 }
 
 /// Plays one part, and saves its summary. Only the merged summaries have a verdict.
@@ -80,7 +84,7 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let zero = Zero(start + Time::ZERO.since(plan.start()));
     let casting = Casting {
         poison: None,
-        assault: None,
+        assault: options.attack,
         script: options.script.clone(),
         part: (options.part.index, options.part.count),
         federation: options.federation.clone(),
@@ -142,7 +146,7 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
 fn stand_in(plan: &Plan, own: &Casting) -> anyhow::Result<()> {
     let _phase = Phase::begin("Standing in");
     let (part, out) = (((own.part.0 + 1) % own.part.1, own.part.1), own.out.join("stand-in"));
-    let casting = Casting { part, out, stand_in: true, ..own.clone() };
+    let casting = Casting { part, out, stand_in: true, assault: None, ..own.clone() };
     Conductor::start_as("crowd", plan, &casting, &Cores::default())?.cue(&Cue::Enrol).map(drop)
 }
 
