@@ -1,4 +1,4 @@
-.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak bench month fuzz deny audit
+.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit
 
 # Where scripts/setup puts Node.js, promtool and Rust, if it has to.
 export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -109,11 +109,16 @@ soak:
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $(SEEDS)
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 20)) --crowd
 	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 10)) --small-disks
+	cargo run $(SOAK) -p hawser-sim -- soak --seeds $$(($(SEEDS) / 5)) --hostile
 	from=$$(date +%s)000000; \
 	HAWSER_SEEDS=$$from..$$((from + $(SEEDS))) \
 		cargo test $(SOAK) -p hawser-cluster --test cluster soak -- --ignored --nocapture && \
 	ARCHIVE_SEEDS=$$from..$$((from + $(SEEDS) / 10)) \
 		cargo test $(SOAK) -p hawser-archive --test archive chaos -- --nocapture
+
+## mutants: takes out each defence against hostile members in turn, and sees the simulator notice
+mutants:
+	scripts/mutants
 
 ## lint: rustfmt and clippy, with warnings as errors
 lint: setup

@@ -122,6 +122,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 ## Proof and measurement
 
 - [Simulate the whole system, and judge it only by what devices saw](simulate-the-whole-system.md)
+- [Draw attacks from a grammar, and judge by honest members' progress](attacks-are-drawn-from-a-grammar.md)
 - [Simulate the cluster with few kinds of fault a run, and demand that it recovers](what-the-cluster-simulator-found.md)
 - [The archive's simulation really loses a minority, at random instants](archive-is-tested-by-losing-a-minority.md)
 - [Power loss is an undo journal in a preloaded library](power-loss-by-undo-journal.md)

@@ -85,6 +85,32 @@ fn every_promise_holds_while_disks_fill_and_empty() {
 }
 
 #[test]
+fn honest_members_keep_going_whatever_attackers_send() {
+    let Totals { failures, coverage, .. } =
+        run_all(0..48, Variant { hostile: true, ..Variant::default() });
+    assert!(
+        failures.is_empty(),
+        "`hawser-sim replay SEED --hostile` tells the story: {failures:#?}"
+    );
+    for path in [
+        "attack: a request is accepted",
+        "attack: groups logged",
+        "attack: messages logged",
+        "attack: other commits logged",
+        "attack: rejoins logged",
+        "siege: the attacker is removed at the end",
+    ] {
+        assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
+    }
+}
+
+#[test]
+fn a_hostile_seed_replays_exactly() {
+    let run = || hawser_sim::run(1, Variant { hostile: true, ..Variant::default() });
+    assert_eq!(run(), run());
+}
+
+#[test]
 fn a_seed_replays_exactly_in_another_process() {
     for seed in 0..6 {
         let mut replay = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
