@@ -14,7 +14,7 @@ shown only that those four were fixed.
 | Attacker | Why not |
 |---|---|
 | The product's client, behind a filter that rewrites its frames | It takes any commit that it did not make for proof that it is a stale copy, and drops its keys. It cannot pipeline commits, and backs off when refused. |
-| Random bytes, or mutated requests alone | Three of the four attacks are well-formed and properly signed, and the other is a signed list. |
+| Random bytes, or mutated requests alone | All four attacks are well-formed and properly signed. |
 | **A small client of its own, driven by a grammar** | It has to be kept in step with the protocol. |
 
 The grammar has a type for each request, whose fields offer the honest value and others. A mutator that knows only the wire format covers
@@ -26,7 +26,7 @@ missed two of the four, which end when the attacker stops. For the same reason t
 
 ## What it finds
 
-**Before the fixes,** on `ee4bc36` with the weights of `WEIGHTS`, seeds 0 to 999. We told the causes apart by replaying each failure.
+**Before the fixes,** on `ee4bc36` with the weights of `41b3b68`, seeds 0 to 999. We told the causes apart by replaying each failure.
 
 | Fault | First seed | Seeds of 1,000 |
 |---|---|---|
@@ -34,8 +34,6 @@ missed two of the four, which end when the attacker stops. For the same reason t
 | An Add of a device that never enrolled | 89 | 4 |
 | Junk groups crowd out honest ones | 10 | 29 |
 | A stream of rejoins | 59 | at least 2 |
-
-MUTANTS
 
 ## New faults
 
@@ -46,16 +44,13 @@ MUTANTS
 | Load generator | Valid commits padded to 10 MB took delivery p99 to 5.3 s, and other groups' excess to 3.5 s, in a group of 150. | A commit may be only as large as what it does. |
 | Load generator | One person's 33 devices posting 127 KB messages took it to 12.8 s, and that person's removal took 5.1 s. | A rate limit on bytes times members. |
 | Simulator, with no attack involved | A node's time ran 2 s ahead when both of its clocks leapt together. | Fixed in `9ca67e1`. |
-NEWFAULTS
 
 The two runs of the load generator were debug builds on a machine at a load of 54, where the control gave 0.27 s.
-
-SOAK
 
 ## Wrong guesses
 
 - **More abuse in a run is not a harder test.** At first a run had up to four tactics, each with several odd fields. The unenrolled Add was then drawn in 10% of
-  seeds and stopped no group in 1,000: some other field got the proposal refused, or another tactic's Ask replaced it. With fewer tactics and mostly honest fields, 4 did.
+  seeds and caused none of the failures that we traced in 1,000: some other field got the proposal refused, or another tactic's Ask replaced it. With fewer tactics and mostly honest fields, 4 did.
 - **We blamed attacks for three waits that were right.** A leave waits if no honest member is online to commit it. A message waits for a file of 2.5 MB before it, so files are
   small in these runs. And where an attacker founds a group with no Welcome, a dozen members rejoin at one a second, so such groups have a longer limit.
 - **The load generator's control was no control.** The idle attacker made seven commits, because its devices were offered their seats before they were given their keys, and rejoined.

@@ -449,9 +449,14 @@ impl Desk {
         }
         if let Some(change) = &change {
             self.additions.prune(change);
-            self.recovery.committed(change, &self.tip, tree.public.member_count(), wall_ms);
+            let owner = Owner::of(state, change.committer);
+            self.recovery.committed(change, owner, &self.tip, tree.public.member_count(), wall_ms);
             self.turns.note_commit(change.rejoin);
-            self.pacing.charge_commit(change, &grant, state, now);
+            if change.rejoin && self.recovery.take_excuse(change.committer) {
+                self.pacing.charge_group(change.closes_window, now);
+            } else {
+                self.pacing.charge_commit(change, &grant, state, now);
+            }
             self.overtaken = change.removed.is_empty() && self.is_removing();
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);

@@ -63,7 +63,7 @@ impl Pacing {
         self.people.wait(owner, PERSON_BURST, now)
     }
 
-    fn charge_group(&mut self, closes_window: bool, now: Instant) {
+    pub(super) fn charge_group(&mut self, closes_window: bool, now: Instant) {
         let cost = if closes_window { SENDER_TIME } else { SENDER_TIME / Window::EPOCHS as u32 };
         self.group.charge(cost, GROUP_BURST + SENDER_TIME, now);
     }

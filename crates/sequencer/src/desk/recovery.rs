@@ -9,12 +9,13 @@
 //! cause is rationed by the person. The rations go into the log with each reseat, so an invitation
 //! that a change of leader cuts short uses up none.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hawser_protocol::rules::Change;
 use hawser_protocol::{AccountId, DeviceId};
 
 use crate::origin::Origin;
+use crate::owner::{Candidate, Owner};
 use crate::reseats::Reseats;
 use crate::state::Group;
 
@@ -28,6 +29,8 @@ const BENEFIT_OF_DOUBT_MS: u64 = HOUR_MS;
 const LEADING_MS: u64 = 24 * HOUR_MS;
 /// How long the author of a commit that a quorum could not read may not commit, from any device.
 const SUSPENSION_MS: u64 = HOUR_MS;
+/// How many of one person's devices may rejoin free of charge because of one commit.
+const EXCUSED_DEVICES: usize = 4;
 /// How many epochs' authors are remembered.
 const AUTHORS: usize = 64;
 
@@ -39,7 +42,10 @@ struct Report {
 struct Author {
     epoch: u64,
     device: DeviceId,
+    owner: Owner,
     rejoin: bool,
+    /// The devices that have been excused a rejoin by reporting it, by person.
+    victims: BTreeMap<AccountId, Vec<DeviceId>>,
 }
 
 pub(crate) struct Recovery {
@@ -51,18 +57,36 @@ pub(crate) struct Recovery {
     reseats: Reseats,
     /// The latest first.
     authors: VecDeque<Author>,
+    /// The devices whose next rejoin is not charged to their owners.
+    excused: BTreeSet<DeviceId>,
 }
 
 impl Recovery {
     pub(crate) fn new(reseats: Reseats) -> Self {
-        Self { reports: BTreeMap::new(), due: None, reseats, authors: VecDeque::new() }
+        let (reports, due, authors, excused) = Default::default();
+        Self { reports, due, reseats, authors, excused }
     }
 
     /// A member says that it could not enter this epoch.
-    pub(crate) fn report(&mut self, origin: Origin, person: AccountId, epoch: u64) {
+    pub(crate) fn report(&mut self, member: Candidate, person: AccountId, epoch: u64) {
         if epoch >= self.reseats.epoch {
-            self.reports.insert(person, Report { origin, epoch });
+            self.reports.insert(person, Report { origin: member.origin, epoch });
         }
+        let by_another = |it: &&mut Author| it.epoch == epoch && it.owner != member.owner;
+        if let Some(author) = self.authors.iter_mut().find(by_another) {
+            let victims = author.victims.entry(person).or_default();
+            if victims.len() < EXCUSED_DEVICES && !victims.contains(&member.device()) {
+                victims.push(member.device());
+                self.excused.insert(member.device());
+            }
+        }
+    }
+
+    /// Whether a device's rejoin is another person's doing, by its own report. Otherwise whoever
+    /// poisons commits could use up its victims' rate limits, and so keep them without keys. A false
+    /// report gains only rejoins that the group's own rate limit still spaces out.
+    pub(super) fn take_excuse(&mut self, device: DeviceId) -> bool {
+        self.excused.remove(&device)
     }
 
     /// The device to invite to reseat the others, if it is time.
@@ -104,19 +128,22 @@ impl Recovery {
     pub(crate) fn committed(
         &mut self,
         change: &Change,
+        owner: Owner,
         group: &Group,
         members: usize,
         time_ms: u64,
     ) {
         if !change.reseated.is_empty() {
             self.reports.clear();
+            self.excused.clear();
             self.reseats = group.reseats();
         } else if change.rejoin {
             self.consider_reseat(change.committer, quorum(members), time_ms);
         }
+        change.removed.iter().for_each(|device| _ = self.excused.remove(device));
         self.authors.truncate(AUTHORS - 1);
         let (epoch, device, rejoin) = (group.epoch(), change.committer, change.rejoin);
-        self.authors.push_front(Author { epoch, device, rejoin });
+        self.authors.push_front(Author { epoch, device, owner, rejoin, victims: BTreeMap::new() });
     }
 
     fn consider_reseat(&mut self, rejoiner: DeviceId, quorum: usize, time_ms: u64) {

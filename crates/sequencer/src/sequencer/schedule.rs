@@ -54,7 +54,7 @@ impl Sequencer {
         let member = Candidate::new(state, origin);
         desk.tip.seat(origin.device)?;
         if let Some(person) = reporter {
-            desk.recovery.report(origin, person, ask.unreadable);
+            desk.recovery.report(member, person, ask.unreadable);
         }
         if desk.tip.is_over() {
             return self.restate_end(group);

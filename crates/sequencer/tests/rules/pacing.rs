@@ -206,3 +206,27 @@ fn a_long_queue_of_rejoins_does_not_keep_other_changes_waiting() {
     dock.node.request(dock.id(1), commit);
     assert_eq!(dock.only_turn().0, 0);
 }
+
+#[test]
+fn a_member_that_keeps_poisoning_cannot_use_up_its_victims_rate_limit() {
+    // Phone 1's owner has four devices, and is too few to have phone 2 suspended.
+    let mut dock = Dock::open(8);
+    let victims = Vec::from_iter(dock.add_siblings(1..2, 3).chain([1]));
+    dock.node.wait(Duration::from_secs(60));
+    victims.iter().for_each(|phone| dock.phones[*phone].group = None);
+    for _ in 0..3 {
+        dock.commit(2, vec![]);
+        let unreadable = dock.phones[2].mls().epoch().0;
+        for &phone in &victims {
+            let ask = Ask { group: GROUP, need: Need::Rejoin.into(), unreadable, ..Ask::default() };
+            let entry = dock.public_entry(phone);
+            dock.node.request(dock.id(phone), ask);
+            let commit = external_commit(&mut dock, phone, &entry);
+            dock.node.request(dock.id(phone), commit);
+            dock.follow();
+            assert_eq!(dock.phones[2].mls().epoch().0, entry.epoch + 1, "it could not rejoin");
+            // Long enough for the group's own limit, and for a turn to reseat to lapse.
+            dock.node.wait(Duration::from_secs(1));
+        }
+    }
+}
