@@ -32,5 +32,17 @@ decayed tree of 8,000 an honest rotation has 650 KB, and would silence its autho
 
 ## What it cost
 
+Honest storms stay inside the buckets' bursts. These are single runs at `700baea`, on a 32-core machine that ran nothing else (load 9). The figures in brackets
+are from before any of this, at `e7424be` on another machine of that size.
+
+| | Removal wait p99 | Rotation wait p99 | Other groups' excess p99 | Median encryptions from 100 s on |
+|---|---|---|---|---|
+| `storm.toml` | 0.75 s (0.85) | 2.9 s (3.0) | 16 ms (19) | |
+| `storm.toml`, seed 21 | 0.72 s | 2.7 s | 13 ms | |
+| `decay.toml` | 0.75 s (0.71) | 0.8 s | 15 ms (17) | 27 (26) |
+
 Two tests made commits faster than a person now may, and wait between them. A client that commits without asking is told
 `QUEUED` or `OVERLOADED` after a burst of 32.
+
+A queue of rejoins now moves at one a second, where it moved at one a round trip. At first that kept every other change waiting behind it, so up
+to eight others go between two rejoins.

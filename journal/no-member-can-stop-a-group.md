@@ -52,6 +52,19 @@ by the reason for the refusal, means that a hostile committer cannot get anybody
 Validation can have holes, as it had. So it is not what removals rest on: once a turn with removals has failed, every later one in that
 epoch carries nothing else. It goes to a removal's asker first, then to people who have not tried, and leases overlap more and more.
 
+**Should even the first turn carry nothing else?** That is simpler, and no proposal could then delay a removal at all. It is
+`HAWSER_RIVAL=removals_alone` in `b730063`, removed by `76e6c6b`. Here is `storm.toml` with its own seed and with seed 21, one run each, on
+a 32-core machine that ran nothing else (load 9 to 12). The chosen schedule is at `700baea`.
+
+| | Removal wait p99 | Rotation wait p99 | Uploads per rotation |
+|---|---|---|---|
+| Goal | 1 s | 10 s | 3 |
+| **A removal's first turn folds proposals** | 0.75 and 0.72 s | **2.9 and 2.7 s** | **1.01 and 1.01** |
+| A removal is always alone | **0.60 and 0.55 s** | 3.6 and 3.9 s | 1.64 and 1.81 |
+
+Both meet the goals. The rival ends epochs whose proposals have already been collected, so they are made again, and rotations take a
+third longer. We kept folding: every storm would pay for the rival, and what it saves is one lease when a proposal does harm.
+
 The leader also used to hold an epoch while it validated a commit, and a commit of thousands of Adds takes seconds, valid or not. A removal now
 waits half a second for that, and then its commit races the other. An honest bulk addition can lose that race, and is made again.
 
