@@ -196,18 +196,24 @@ pub(crate) fn outlasts(
 
 /// Whether the next list may take over from the present one, as far as this layout goes.
 ///
-/// It may once the layout outlasts any minority of the next list that includes the lost nodes. It
-/// may also if every other node of the next list holds a row of its own, and they are no fewer than
-/// now. Then the change takes nothing away, and to wait for recoding would only leave lost nodes
-/// their votes for longer.
+/// It may once the layout outlasts any minority of the next list. With nodes lost that may never be,
+/// so it also may once the joining nodes hold their rows, and either:
+///
+/// - the layout outlasts any minority that includes the lost nodes; or
+/// - all other nodes hold rows of their own, and are no fewer than now. Then the change takes nothing
+///   away, and to wait for recoding would only leave lost nodes their votes for longer.
 pub(crate) fn allows_change(
     layout: &Layout,
     roster: &Roster,
     holds: impl Fn(NodeId) -> bool,
     is_lost: impl Fn(NodeId) -> bool,
 ) -> bool {
-    let next = roster.next();
-    let [before, after] = [roster.present(), next].map(|list| list.count(|id| !is_lost(id)));
-    outlasts(layout, next, &holds, next.count(&is_lost))
-        || after >= before && layout.rows_of(|id| holds(id) && next.contains(id)) == after
+    let (present, next) = (roster.present(), roster.next());
+    let mut joining = next.ids().filter(|id| !present.contains(*id));
+    let [before, after] = [present, next].map(|list| list.count(|id| !is_lost(id)));
+    let takes_nothing =
+        || after >= before && layout.rows_of(|id| holds(id) && next.contains(id)) == after;
+    outlasts(layout, next, &holds, 0)
+        || joining.all(|id| holds(id) && layout.includes(id))
+            && (outlasts(layout, next, &holds, next.count(&is_lost)) || takes_nothing())
 }

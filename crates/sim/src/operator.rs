@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use hawser_archive::{Health, ShardId};
 use hawser_cluster::{Change, ColdStart, NodeId, NodeStatus, Standing};
 use hawser_relay::node::Node;
 
@@ -112,8 +113,7 @@ impl Operator {
             world.narrate(format_args!("a cold start waits for {missing:?}"));
             world.coverage.hit("recovery: the dead are declared, to release a cold start");
         }
-        // A change of the list waits for the lost nodes' share of history.
-        if self.change.is_some() && world.elapsed() > world.shape.storm {
+        if self.change.is_some() && world.elapsed() > world.shape.storm && self.must_bury(world) {
             self.bury();
         }
         let deaths = self.burying.iter().map(|server| Change::DeclareDead(NodeId(*server as u16)));
@@ -126,7 +126,7 @@ impl Operator {
             world.with_node(asked, |node| _ = node.cluster_mut().change_nodes(change));
         }
 
-        if !self.staying().all(|server| is_settled(world, server)) {
+        if !self.staying().all(|server| self.is_safe(world, server)) {
             return;
         }
         for server in self.burying.clone() {
@@ -154,10 +154,36 @@ impl Operator {
         if self.lost != self.burying && self.change.is_none() {
             return None;
         }
-        let unsettled = self.staying().find(|server| !is_settled(world, *server));
+        let unsettled = self.staying().find(|server| !self.is_safe(world, *server));
         (unsettled.map(|server| format!("node {server} does not call history safe")))
             .or(self.change.as_ref().map(|change| format!("{change:?} has not finished")))
             .or(self.burying.first().map(|server| format!("node {server} is not shown as dead")))
+    }
+
+    /// Whether the change cannot finish while the lost nodes are listed: they would not be presumed
+    /// lost before the run ends, or it concerns one of them, or they would be half of the next list.
+    fn must_bury(&self, world: &World) -> bool {
+        let leaving = !matches!(self.change, Some(Change::Add(_)));
+        world.shape.archive.presume_lost_after > world.shape.storm
+            || self.change.as_ref().is_some_and(|it| self.lost.contains(&subject(it)))
+            || !self.burying.is_empty()
+            || 2 * self.lost.len() >= self.members.len() - usize::from(leaving)
+    }
+
+    /// Whether a node says that all history would outlast any minority that includes the lost nodes.
+    /// While any is being buried, only a whole minority will do.
+    fn is_safe(&self, world: &World, server: usize) -> bool {
+        let Some(node) = world.servers[server].node() else { return false };
+        let minority = node.cluster().members().count().saturating_sub(1) / 2;
+        let allows_for_lost = !self.lost.is_empty() && self.burying.is_empty();
+        let is_safe = |health: Health| {
+            health.settled
+                || allows_for_lost
+                    && health.allows_change
+                    && health.spare_nodes as usize + self.lost.len() >= minority
+        };
+        let health = |shard| node.archive().health(ShardId(shard));
+        (0..world.shape.layout.shards()).all(|shard| health(shard).is_some_and(is_safe))
     }
 
     /// The survivors, less one that is being removed, which may never hear the end of that.
@@ -176,6 +202,9 @@ impl Operator {
         if self.all_show(world, id.into(), standing) {
             world.narrate(format_args!("node {id} is {standing:?}"));
             world.coverage.hit(&format!("recovery: a node becomes {standing:?}"));
+            if self.lost != self.burying {
+                world.coverage.hit("recovery: the list changes with lost nodes still in it");
+            }
             self.change = (standing == Standing::Draining).then_some(Change::Remove(NodeId(id)));
             if standing == Standing::Removed {
                 self.strike_off(world, id.into());
@@ -226,12 +255,4 @@ fn subject(change: &Change) -> usize {
 
 fn is_serving(world: &World, server: usize) -> bool {
     world.servers[server].node().is_some_and(|node| node.is_serving())
-}
-
-/// Whether a node says that all history would outlast any minority.
-fn is_settled(world: &World, server: usize) -> bool {
-    world.servers[server].node().is_some_and(|node| {
-        let health = |shard| node.archive().health(hawser_archive::ShardId(shard));
-        (0..world.shape.layout.shards()).all(|it| health(it).is_some_and(|it| it.settled))
-    })
 }

@@ -133,7 +133,7 @@ impl Shape {
             _ => dice.of([3, 3, 5]),
         };
         let regions = dice.between(1, 3).min(nodes) as u8;
-        let archive = hawser_archive::Config {
+        let mut archive = hawser_archive::Config {
             seal_bytes: dice.of([1 << 10, 4 << 10, 4 << 10, 32 << 10, 16 << 20]),
             seal_age: ms(dice.of([500, 3000, 300_000])),
             recent_bytes: dice.of([0, 0, 16 << 10, 1 << 20]),
@@ -144,6 +144,10 @@ impl Shape {
             scrub_rest: ms(dice.of([3000, 3_600_000])),
             ..Default::default()
         };
+        // In half of the runs, nodes are presumed lost well within the storm.
+        if archive.scrub_rest < ms(10_000) {
+            archive.presume_lost_after = ms(2000);
+        }
         Self {
             plant,
             crowd,
