@@ -163,7 +163,8 @@ impl<'a> Redundancy<'a> {
     }
 
     fn needed_for_new(&self, bytes: u64) -> usize {
-        if self.budget.allows(bytes / self.ideal as u64) { self.ideal } else { self.affordable }
+        // A fragment is on the disk twice while it is written again, as after a lost answer.
+        if self.budget.allows(2 * bytes / self.ideal as u64) { self.ideal } else { self.affordable }
     }
 
     fn survivors(&self) -> usize {

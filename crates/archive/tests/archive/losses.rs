@@ -66,7 +66,7 @@ struct Outcome {
     refused: bool,
     peak_tb: f64,
     final_tb: f64,
-    /// Segments, of the 30 retained.
+    /// By the nodes that are left, since each last started.
     recodes: u64,
     spare_nodes: u32,
     short_of_space: bool,
@@ -80,6 +80,8 @@ struct Trial {
     capacity_bytes: u64,
     peak_bytes: u64,
     next_day: Duration,
+    /// Whether leaders change and running nodes restart, now and then.
+    unsteady: bool,
     /// How many more nodes history could lose once the dead had died. No change may take from that,
     /// unless what is left is still a whole minority.
     spare_after_loss: usize,
@@ -100,6 +102,7 @@ impl Trial {
             capacity_bytes,
             peak_bytes,
             next_day,
+            unsteady: false,
             spare_after_loss,
         };
         for _ in 0..RETAINED_DAYS {
@@ -142,6 +145,17 @@ impl Trial {
     /// Lets a second pass, in which every node reports its disk.
     fn step(&mut self) {
         let nodes = self.world.cluster.nodes();
+        match self.world.cluster.rng.u8(..60) {
+            0..=2 if self.unsteady => {
+                self.world.cluster.leaders.fill(None);
+                self.world.cluster.elect();
+            }
+            3 if self.unsteady => {
+                let node = *self.world.cluster.rng.choice(&nodes).unwrap();
+                self.world.swap_disk(node, self.world.cluster.disks[&node].clone());
+            }
+            _ => {}
+        }
         for &node in &nodes {
             let space = self.disk_space(&self.world.cluster.disks[&node]);
             for process in self.world.cluster.running.values_mut() {
@@ -288,7 +302,7 @@ impl Trial {
                 && it.reported_spare_nodes() as usize
                     >= forecast.spare_nodes.min(forecast.minority_nodes)
         });
-        self.world.cluster.loss = 0.0;
+        (self.world.cluster.loss, self.unsteady) = (0.0, false);
         (0..40).for_each(|_| self.step());
         // The figure is cautious, and dips while a node checks its disk. Its best must be true too.
         let mut spare_nodes = 0;
@@ -308,6 +322,7 @@ impl Trial {
 
 fn run(case: Case, seed: u64) -> Outcome {
     let mut trial = Trial::new(case.nodes, case.dead, DISK_TB, seed);
+    trial.unsteady = true;
     let wait = if case.remedy == Remedy::LeaveForAMonth { DAY * 35 } else { DAY };
     (0..wait.as_secs()).for_each(|_| trial.step());
     trial.check_nothing_was_given_up();
