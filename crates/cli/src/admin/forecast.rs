@@ -79,7 +79,7 @@ impl Estimate {
             ),
         });
         lines.push(format!(
-            "Then writes go on if {minority_nodes} more nodes are lost, and history stays readable if {spare_nodes} are."
+            "Then writes go on if {minority_nodes} more are lost, and history stays readable if {spare_nodes} are."
         ));
         if spare_nodes < minority_nodes {
             lines.push(

@@ -146,9 +146,9 @@ fn with_two_of_seven_dead_and_one_file_stored_every_change_finishes() {
     (0..2).for_each(|node| _ = fleet.end(node, "KILL"));
     (0..2).for_each(|_| fleet.spare());
 
-    fleet.admin(&["replace", "n2", "n7"]);
+    fleet.admin(&["add", "n7"]);
+    fleet.admin(&["replace", "n2", "n8"]);
     fleet.end(2, "KILL");
-    fleet.admin(&["add", "n8"]);
     fleet.admin(&["remove", "n3"]);
     fleet.end(3, "KILL");
     fleet.admin(&["remove", "n0"]);
