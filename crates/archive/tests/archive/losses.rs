@@ -442,6 +442,31 @@ fn roomy_disks_are_not_spent_on_allowing_for_the_return_of_dead_nodes_that_are_l
 }
 
 #[test]
+fn a_cluster_that_loses_a_region_on_its_first_day_gives_back_redundancy_as_history_grows() {
+    let mut trial = Trial::new(40, 14, DISK_TB, 8);
+    trial.world.expire(trial.world.time_ms + 1);
+    (0..5 * DAY.as_secs()).for_each(|_| trial.step());
+    trial.check_outlasts(19);
+    (0..35 * DAY.as_secs()).for_each(|_| trial.step());
+    let outcome = trial.finish(false);
+    assert!(outcome.short_of_space && outcome.spare_nodes >= 10, "{outcome:?}");
+}
+
+#[test]
+fn with_nodes_lost_a_new_one_is_given_its_vote_only_once_it_holds_its_share() {
+    let mut trial = Trial::new(9, 4, DISK_TB, 9);
+    (0..70).for_each(|_| trial.step());
+    trial.next_day = Duration::MAX;
+    let (dead, new) = (trial.dead[0], NodeId(9));
+    trial.begin_change(&[dead], 1);
+    trial.world.cluster.disks[&new].set_full(true);
+    trial.world.cluster.run_for(seconds(30));
+    assert!(!trial.world.is_settled());
+    trial.world.cluster.disks[&new].set_full(false);
+    trial.world.run_until("the change is allowed", |world| world.is_settled());
+}
+
+#[test]
 fn a_cluster_that_is_merely_full_gives_up_no_redundancy() {
     let mut trial = Trial::new(9, 0, 2.7, 3);
     (0..100).for_each(|_| trial.step());
