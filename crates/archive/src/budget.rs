@@ -88,16 +88,17 @@ impl Budget {
 
     /// History fits the budget if all of it needs this many fragments or more.
     pub(crate) fn least_needed(&self) -> usize {
-        self.needed_within(self.limit_bytes)
+        self.least_needed_with(0)
+    }
+
+    /// The same once history has grown by this much.
+    pub(crate) fn least_needed_with(&self, bytes: u64) -> usize {
+        needed_within(self.inventory.bytes() + bytes, self.limit_bytes)
     }
 
     /// The same with a sixteenth of the budget to spare, which is more than free space fluctuates.
     pub(crate) fn least_needed_with_margin(&self) -> usize {
-        self.needed_within(self.limit_bytes / 16 * SIXTEENTHS)
-    }
-
-    fn needed_within(&self, limit_bytes: u64) -> usize {
-        usize::try_from(self.inventory.bytes().div_ceil(limit_bytes.max(1))).unwrap_or(usize::MAX)
+        needed_within(self.inventory.bytes(), self.limit_bytes / 16 * SIXTEENTHS)
     }
 
     pub(crate) fn limit_bytes(&self) -> u64 {
@@ -108,4 +109,8 @@ impl Budget {
     pub(crate) fn room_bytes(&self) -> u64 {
         self.room_bytes
     }
+}
+
+fn needed_within(bytes: u64, limit_bytes: u64) -> usize {
+    usize::try_from(bytes.div_ceil(limit_bytes.max(1))).unwrap_or(usize::MAX)
 }

@@ -79,7 +79,9 @@ pub(crate) struct Redundancy<'a> {
     pub budget: Budget,
     /// The k with which the usable nodes could lose a minority, with slack.
     ideal: usize,
-    /// The k that is nearest to that, among those with which all history would fit.
+    /// The largest k that the budget may call for.
+    most: usize,
+    /// The k that is nearest to the ideal, among those with which all history would fit.
     affordable: usize,
     /// The same with a margin. Only this is worth recoding for, or history that sits at the edge of
     /// the budget would be recoded back and forth.
@@ -106,7 +108,7 @@ impl<'a> Redundancy<'a> {
             .min(needed_for(roster.least(|list| list.count(is_usable))));
         let affordable = ideal.max(budget.least_needed().min(most));
         let attainable = ideal.max(budget.least_needed_with_margin());
-        Some(Self { roster, usable, gone, budget, ideal, affordable, attainable })
+        Some(Self { roster, usable, gone, budget, ideal, most, affordable, attainable })
     }
 
     /// For a new segment. A short outage adds little to history, so it has the ideal redundancy for
@@ -164,7 +166,11 @@ impl<'a> Redundancy<'a> {
 
     fn needed_for_new(&self, bytes: u64) -> usize {
         // A fragment is on the disk twice while it is written again, as after a lost answer.
-        if self.budget.allows(2 * bytes / self.ideal as u64) { self.ideal } else { self.affordable }
+        if self.budget.allows(2 * bytes / self.ideal as u64) {
+            self.ideal
+        } else {
+            self.ideal.max(self.budget.least_needed_with(bytes).min(self.most))
+        }
     }
 
     fn survivors(&self) -> usize {

@@ -364,16 +364,19 @@ impl Steward {
         let fits = |layout: &Layout| {
             !redundancy.budget.is_exceeded() || layout.needed <= plan.layout.needed
         };
-        let (mut urgent, mut wasteful) = (Vec::new(), Vec::new());
+        let (mut over_budget, mut urgent, mut wasteful) = (Vec::new(), Vec::new(), Vec::new());
         let led = context.shard_ids().filter(|shard| context.leads(*shard));
         for layout in led.flat_map(|shard| context.catalog(shard).layouts()) {
             match redundancy.judge(layout) {
-                Some(Recoding::OverBudget) => urgent.push(layout.clone()),
+                Some(Recoding::OverBudget) => over_budget.push(layout.clone()),
                 Some(Recoding::Unsafe) if !waits && fits(layout) => urgent.push(layout.clone()),
                 Some(Recoding::Wasteful) if calm => wasteful.push(layout.clone()),
                 _ => {}
             }
         }
+        // Those that give back the most space go first, and may well be enough.
+        let least = over_budget.iter().map(|layout| layout.needed).min();
+        urgent.extend(over_budget.into_iter().filter(|layout| Some(layout.needed) == least));
         let leaders = BTreeSet::from_iter(&context.leaders).len() as u64;
         let room_bytes = redundancy.budget.room_bytes() / RECODING_ROOM_DIVISOR / leaders;
         Some(Recodings { plan, urgent, wasteful, room_bytes })
