@@ -55,6 +55,9 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 ## History
 
 - [Every node computes its own fragment, and the log holds only seals and manifests](fragments-are-computed-not-sent.md)
+- [Redundancy is bought only with space that is there, and the dead count as part of the minority](redundancy-within-a-budget.md)
+- [A node that joins gets one more row of the code, and nothing is recoded](codes-are-extended.md)
+- [A node that lacks fragments shares them out among all the others](every-node-rebuilds.md)
 - [A stream's runs are indexed by a tree stored in the archive itself](streams-are-trees-in-the-archive.md)
 - [A keeper holds whole segments as plain files, not runs in fjall](keepers-are-plain-files.md)
 - [Small codes evaluate the erasure locator directly](small-decodes-skip-the-whole-field.md)

@@ -45,6 +45,8 @@ report the history settled.
 - Moving a segment to other nodes recodes all of it. Handing over single positions would write a sixteenth
   as much, and is not built. Half the slack is used up first, so replacing three nodes of 40 recodes nothing.
 
+Both costs were worse than this, and three of 40 did recode everything. See [the budget](redundancy-within-a-budget.md) and [extending codes](codes-are-extended.md).
+
 ## A quiet shard is sealed hourly
 The 4.51 above had two causes. Sealing every five minutes made 6 KB fragments, and 2 MB was too small a sample to
 outweigh 40 nodes' directories. With 10 MB it is **3.79**, and sealing hourly makes it **2.77**, with 10,080 fetches to

@@ -28,3 +28,7 @@ check of the archive taken out, both lose history for good. With it, both read e
 The audit emptied two disks of five, waited for `/readyz`, and destroyed two other nodes. History was unreadable: the first two had rebuilt
 a third of their fragments. That is more than a minority damaged, but our guide invited it. We added `hawser admin wait` and had the
 test wait for that. It was the wrong fix, and [has been replaced](ready-means-repaired.md).
+
+## Later: with nodes dead
+
+Waiting for both lists never ended with some counts of dead nodes, and filled every disk with others. [The rule has changed](redundancy-within-a-budget.md).
