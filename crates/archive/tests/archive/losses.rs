@@ -188,6 +188,12 @@ impl Trial {
         health.map(|it| it.spare_nodes).max().unwrap_or(0)
     }
 
+    /// One node's word is enough, as any may be the one that changes the votes.
+    fn is_change_allowed(&self) -> bool {
+        let mut health = self.world.cluster.running.values().map(|it| it.archive.health(SHARD));
+        health.any(|it| it.is_some_and(|it| it.allows_change))
+    }
+
     /// The running voters, less a majority of all voters.
     fn minority_left(&self) -> usize {
         let voters = self.world.voters();
@@ -264,7 +270,7 @@ impl Trial {
             self.check_nothing_was_given_up();
         }
         self.begin_change(leaving, joining);
-        self.run_until("the change is allowed", |it| it.world.is_settled());
+        self.run_until("the change is allowed", Trial::is_change_allowed);
         self.world.finish_change();
         self.check_nothing_was_given_up();
         true
@@ -461,9 +467,44 @@ fn with_nodes_lost_a_new_one_is_given_its_vote_only_once_it_holds_its_share() {
     trial.begin_change(&[dead], 1);
     trial.world.cluster.disks[&new].set_full(true);
     trial.world.cluster.run_for(seconds(30));
-    assert!(!trial.world.is_settled());
+    assert!(!trial.is_change_allowed());
     trial.world.cluster.disks[&new].set_full(false);
-    trial.world.run_until("the change is allowed", |world| world.is_settled());
+    trial.world.cluster.faults.clear();
+    trial.run_until("the change is allowed", Trial::is_change_allowed);
+}
+
+#[test]
+fn new_nodes_are_not_counted_on_for_having_lacked_nothing_before_they_had_slots() {
+    let mut trial = Trial::new(3, 0, DISK_TB, 10);
+    trial.next_day = Duration::MAX;
+    // This log would otherwise be trimmed past most arrivals at once.
+    trial.world.cluster.trims = false;
+    trial.begin_change(&[], 6);
+    (3..9).for_each(|id| trial.world.cluster.disks[&NodeId(id)].set_full(true));
+    for _ in 0..200 {
+        trial.world.cluster.run_for(seconds(1) / 10);
+        assert!(!trial.is_change_allowed());
+    }
+    assert_eq!(trial.world.total(|it| it.lacking_fragments), 6 * RETAINED_DAYS);
+}
+
+#[test]
+fn without_room_a_segment_is_still_stored_only_once_it_outlasts_the_rest_of_the_minority() {
+    let mut trial = Trial::new(9, 3, 2.9, 11);
+    trial.next_day = Duration::MAX;
+    (0..5).for_each(|_| trial.step());
+    // Three fragments would give it back, but one more node may yet be lost.
+    let failing = trial.world.cluster.nodes()[..3].to_vec();
+    failing.iter().for_each(|node| trial.world.cluster.disks[node].set_full(true));
+    trial.begin_day();
+    trial.world.cluster.run_for(seconds(30));
+    assert!(trial.world.total(|it| it.unstored_bytes) > 0);
+
+    trial.world.cluster.disks[&failing[0]].set_full(false);
+    trial.world.store_all();
+    let inventory = trial.world.cluster.archive(failing[0]).inventory();
+    assert_eq!(inventory.share_bytes(), inventory.bytes() / 3);
+    (0..10).for_each(|_| trial.check_outlasts(1));
 }
 
 #[test]
@@ -482,7 +523,7 @@ fn a_change_that_cannot_fit_is_refused_and_if_it_is_forced_it_waits_to_be_called
     trial.begin_change(&leaving, 0);
     for _ in 0..120 {
         trial.step();
-        assert!(!trial.world.is_settled());
+        assert!(!trial.is_change_allowed());
     }
     trial.call_off();
     trial.check_outlasts(19);
@@ -495,7 +536,7 @@ fn a_change_waits_for_a_node_that_may_only_be_restarting() {
     let dead = trial.dead[0];
     trial.begin_change(&[dead], 0);
     let crashed = trial.world.cluster.now;
-    trial.run_until("the change is allowed", |it| it.world.is_settled());
+    trial.run_until("the change is allowed", Trial::is_change_allowed);
     assert!(trial.world.cluster.now > crashed + seconds(55));
 }
 
@@ -505,10 +546,10 @@ fn old_and_new_nodes_that_both_stay_are_not_counted_twice_for_the_row_that_they_
     trial.next_day = Duration::MAX;
     let old = trial.world.cluster.nodes()[..8].to_vec();
     trial.begin_change(&old, 8);
-    trial.run_until("the rows are handed over", |it| it.world.is_settled());
+    trial.run_until("the rows are handed over", Trial::is_change_allowed);
     trial.world.cluster.roles.extend(old.iter().map(|node| (*node, Role::Member)));
     trial.begin_change(&[], 0);
-    trial.run_until("the list of 17 is safe", |it| it.world.is_settled());
+    trial.run_until("the list of 17 is safe", Trial::is_change_allowed);
     trial.world.finish_change();
     (0..20).for_each(|_| trial.check_outlasts(8));
     assert!(trial.world.total(|it| it.recodes) >= RETAINED_DAYS);
