@@ -89,10 +89,15 @@ impl Removals {
     pub(super) fn prune(&mut self, group: &Group, state: &State) {
         self.search = Search::default();
         self.waiting.iter_mut().for_each(|(removal, _)| find_siblings(removal, group, state));
+        self.targets.clear();
         self.waiting.retain(|(removal, _)| {
-            group.targets(removal).next().is_some() && check_removal(removal, group, state).is_ok()
+            // Its asker may since have become the sibling of an earlier removal's target.
+            let stands = !self.targets.contains(&removal.asker)
+                && group.targets(removal).next().is_some()
+                && check_removal(removal, group, state).is_ok();
+            self.targets.extend(group.targets(removal).filter(|_| stands));
+            stands
         });
-        self.targets = self.waiting.iter().flat_map(|(it, _)| group.targets(it)).collect();
     }
 
     /// Whether they have waited too long for a committer, and must be logged.

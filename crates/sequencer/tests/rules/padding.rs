@@ -10,6 +10,7 @@ use hawser_protocol::wire::{Ask, Commit, Message, Need, Reason, Who, record::Bod
 
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone, upload};
+use crate::stalling::offer_slowly;
 
 /// A request that names these phones, and this many devices that do not exist.
 fn padded(dock: &Dock, asker: usize, epoch: u64, phones: &[usize], invented: u64) -> Ask {
@@ -89,6 +90,27 @@ fn more_warrants_than_fit_in_one_turn_are_logged_and_committed_in_batches() {
         dock.take((holder, turn));
     }
     assert_eq!((dock.post(0, 1), dock.members()), (None, vec![0, 1]));
+}
+
+/// Otherwise the two could fall in different batches, and the first would void the second.
+#[test]
+fn a_device_that_turns_out_to_be_going_as_a_sibling_removes_nobody() {
+    let mut dock = Dock::open(4);
+    let sibling = dock.sponsor(1);
+    dock.ask(1, Need::Turn);
+    let (_, turn) = dock.only_turn();
+    let add = dock.add(sibling);
+    let commit = dock.phones[1].commit(vec![add], &turn, dock.node.host.now.wall_ms);
+    let slow = offer_slowly(&mut dock, 1, commit);
+    let removals = vec![dock.phones[0].identity.removal_of_owners(GROUP, 1, vec![dock.id(1)])];
+    dock.node.request(dock.id(0), Ask { group: GROUP, removals, ..Ask::default() });
+    dock.node.host.stalled = true;
+    dock.node.host.sequencer.handle_done(dock.node.host.now, slow.run());
+    assert_eq!(dock.refusal(sibling, padded(&dock, sibling, 2, &[2], 0)), None);
+    dock.node.resume();
+    let mut expected = [dock.id(1), dock.id(sibling)];
+    expected.sort_unstable();
+    assert_eq!(dock.only_turn().1.remove, expected);
 }
 
 fn build(dock: &mut Dock, request: CommitRequest) -> Commit {

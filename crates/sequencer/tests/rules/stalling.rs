@@ -87,7 +87,7 @@ fn a_reseat_that_one_member_asks_for_and_never_makes_holds_a_removal_for_a_secon
 }
 
 /// Offers a commit, and returns the job that validates it, which the test runs when it likes.
-fn offer_slowly(dock: &mut Dock, phone: usize, commit: Commit) -> Job {
+pub(crate) fn offer_slowly(dock: &mut Dock, phone: usize, commit: Commit) -> Job {
     let origin = Origin { node: 0, session: 1, device: dock.id(phone), near: true };
     let host = &mut dock.node.host;
     host.sequencer.handle_request(host.now, origin, commit.into());
