@@ -68,6 +68,12 @@ third longer. We kept folding: every storm would pay for the rival, and what it 
 The leader also used to hold an epoch while it validated a commit, and a commit of thousands of Adds takes seconds, valid or not. A removal now
 waits half a second for that, and then its commit races the other. An honest bulk addition can lose that race, and is made again.
 
+## Suspensions
+
+A suspension now covers all of a person's devices, or 64 of them could poison a group in turn. The quorum that suspends someone was half
+the devices while reports counted people, so a member with 24 spare devices in a group of eight could never be suspended. Both now count people.
+That also makes a false accusation cheaper where honest people have several devices, so an operator can lift a suspension.
+
 ## Operators
 
 A halt with nobody online is normal and can last for days, so an alert on halted groups would be ignored. The alert is on

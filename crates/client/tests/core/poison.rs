@@ -396,6 +396,20 @@ fn a_culprit_cannot_have_the_reseat_refused_by_revoking_a_device() {
 }
 
 #[test]
+fn a_culprit_cannot_put_the_quorum_out_of_reach_with_devices_of_its_own() {
+    let (mut world, group) = World::with_group(8);
+    let spares: Vec<usize> = (0..24).map(|_| world.enrol_sibling(7)).collect();
+    world.grant(7, group, Wish::Add(spares.iter().map(|phone| world.id(*phone)).collect()));
+    spares.into_iter().for_each(|phone| world.go_offline(phone));
+    world.run(30_000);
+    poison(&mut world, 7, group);
+    world.run(30_000);
+    let wish = world.wish(7, group, Wish::Rotate);
+    world.run(30_000);
+    assert_eq!((reseats(&world, group), world.phones[7].outcome(group, wish)), (1, None));
+}
+
+#[test]
 fn lone_reports_cause_one_reseat_and_cost_the_others_nothing() {
     let (mut world, group) = World::with_group(8);
     for (round, victim) in [1, 1, 2, 1].into_iter().enumerate() {

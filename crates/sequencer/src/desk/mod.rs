@@ -121,7 +121,7 @@ impl Desk {
     /// The wait for what is under way, if anything is.
     pub(crate) fn under_way(&self, now: Instant) -> Option<Move> {
         let wait = self.turns.under_way(self.is_removing(), now)?;
-        let doubtful = self.is_removing() && !self.recovery.has_quorum(self.tip.member_count());
+        let doubtful = self.is_removing() && !self.recovery.has_quorum();
         match self.turns.reseating_since().filter(|_| doubtful).map(|at| at + DOUBTFUL_RESEAT) {
             Some(until) if now >= until => None,
             until => Some(wait.waking_by(until)),
@@ -450,7 +450,7 @@ impl Desk {
         if let Some(change) = &change {
             self.additions.prune(change);
             let owner = Owner::of(state, change.committer);
-            self.recovery.committed(change, owner, &self.tip, tree.public.member_count(), wall_ms);
+            self.recovery.committed(change, owner, &self.tip, wall_ms);
             self.turns.note_commit(change.rejoin);
             if change.rejoin && self.recovery.take_excuse(change.committer) {
                 self.pacing.charge_group(change.closes_window, now);

@@ -11,17 +11,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use foldhash::HashSet;
 use hawser_protocol::rules::Change;
 use hawser_protocol::{AccountId, DeviceId};
 
 use crate::origin::Origin;
 use crate::owner::{Candidate, Owner};
 use crate::reseats::Reseats;
-use crate::state::Group;
+use crate::state::{Group, State};
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
 
-/// Reports from this many people, or half the members if that is fewer, are believed.
+/// Reports from this many people, or half the people in the group if that is fewer, are believed.
 const QUORUM: usize = 16;
 /// Fewer than that get a reseat only this often, and otherwise rejoin one by one.
 const BENEFIT_OF_DOUBT_MS: u64 = HOUR_MS;
@@ -51,6 +52,9 @@ struct Author {
 pub(crate) struct Recovery {
     /// Each person's latest since the last reseat.
     reports: BTreeMap<AccountId, Report>,
+    /// How many reports are believed, and the epoch in which that was worked out.
+    quorum: usize,
+    counted_in: Option<u64>,
     /// The device that has just rejoined, and is to reseat the others.
     due: Option<Origin>,
     /// As the log has them, but with any invitations since.
@@ -64,7 +68,18 @@ pub(crate) struct Recovery {
 impl Recovery {
     pub(crate) fn new(reseats: Reseats) -> Self {
         let (reports, due, authors, excused) = Default::default();
-        Self { reports, due, reseats, authors, excused }
+        Self { reports, quorum: QUORUM, counted_in: None, due, reseats, authors, excused }
+    }
+
+    /// Works out the quorum, before a report is taken. It counts people, as reports do. Otherwise one
+    /// person could put it out of reach by adding devices.
+    pub(crate) fn count_people(&mut self, group: &Group, state: &State) {
+        if self.counted_in.replace(group.epoch()) != Some(group.epoch()) {
+            let mut people = HashSet::default();
+            let owners = group.members().map(|device| Owner::of(state, device));
+            let counted = owners.filter(|owner| people.insert(*owner)).take(2 * QUORUM).count();
+            self.quorum = (counted / 2).max(2);
+        }
     }
 
     /// A member says that it could not enter this epoch.
@@ -105,17 +120,17 @@ impl Recovery {
     }
 
     /// Whether enough people have reported an unreadable commit to be believed.
-    pub(crate) fn has_quorum(&self, members: usize) -> bool {
-        self.reports.len() >= quorum(members)
+    pub(crate) fn has_quorum(&self) -> bool {
+        self.reports.len() >= self.quorum
     }
 
     /// What to log with the reseat that begins this epoch.
-    pub(crate) fn after_reseat(&self, epoch: u64, members: usize, time_ms: u64) -> Reseats {
+    pub(crate) fn after_reseat(&self, epoch: u64, time_ms: u64) -> Reseats {
         let mut reseats = Reseats { epoch, ..self.reseats.clone() };
         reseats.suspended.retain(|_, until_ms| time_ms < *until_ms);
         for (place, author) in self.authors.iter().enumerate() {
             let accusers = self.reports.values().filter(|report| report.epoch == author.epoch);
-            if accusers.count() >= quorum(members) {
+            if accusers.count() >= self.quorum {
                 // A bad GroupInfo shows only in the rejoin that uses it, so accuse its author too.
                 let accused = self.authors.range(place..).take(1 + usize::from(author.rejoin));
                 reseats.suspended.extend(accused.map(|it| (it.device, time_ms + SUSPENSION_MS)));
@@ -125,20 +140,13 @@ impl Recovery {
     }
 
     /// Takes note of the commit that began the group's epoch.
-    pub(crate) fn committed(
-        &mut self,
-        change: &Change,
-        owner: Owner,
-        group: &Group,
-        members: usize,
-        time_ms: u64,
-    ) {
+    pub(crate) fn committed(&mut self, change: &Change, owner: Owner, group: &Group, time_ms: u64) {
         if !change.reseated.is_empty() {
             self.reports.clear();
             self.excused.clear();
             self.reseats = group.reseats();
         } else if change.rejoin {
-            self.consider_reseat(change.committer, quorum(members), time_ms);
+            self.consider_reseat(change.committer, time_ms);
         }
         change.removed.iter().for_each(|device| _ = self.excused.remove(device));
         self.authors.truncate(AUTHORS - 1);
@@ -146,21 +154,17 @@ impl Recovery {
         self.authors.push_front(Author { epoch, device, owner, rejoin, victims: BTreeMap::new() });
     }
 
-    fn consider_reseat(&mut self, rejoiner: DeviceId, quorum: usize, time_ms: u64) {
+    fn consider_reseat(&mut self, rejoiner: DeviceId, time_ms: u64) {
         let Reseats { led, invited_ms, .. } = &mut self.reseats;
         led.retain(|_, until_ms| time_ms < *until_ms);
         let rested = invited_ms.is_none_or(|at_ms| time_ms >= at_ms + BENEFIT_OF_DOUBT_MS);
         let own = self.reports.iter().find(|(_, report)| report.origin.device == rejoiner);
         if let Some((person, report)) = own
-            && (rested || self.reports.len() >= quorum)
+            && (rested || self.reports.len() >= self.quorum)
             && !led.contains_key(person)
         {
             led.insert(*person, time_ms + LEADING_MS);
             (self.due, *invited_ms) = (Some(report.origin), Some(time_ms));
         }
     }
-}
-
-fn quorum(members: usize) -> usize {
-    (members / 2).clamp(2, QUORUM)
 }

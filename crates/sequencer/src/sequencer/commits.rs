@@ -114,7 +114,7 @@ impl Sequencer {
             closes_window: change.closes_window,
             state_hash: public.state_hash(),
             reseats: (!change.reseated.is_empty())
-                .then(|| desk.recovery.after_reseat(epoch + 1, public.member_count(), time_ms)),
+                .then(|| desk.recovery.after_reseat(epoch + 1, time_ms)),
             founders: Vec::new(),
         };
         let repair = grant.repair && change.added.is_empty() && !change.closes_window;

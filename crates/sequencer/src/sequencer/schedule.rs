@@ -54,6 +54,7 @@ impl Sequencer {
         let member = Candidate::new(state, origin);
         desk.tip.seat(origin.device)?;
         if let Some(person) = reporter {
+            desk.recovery.count_people(&desk.tip, state);
             desk.recovery.report(member, person, ask.unreadable);
         }
         if desk.tip.is_over() {
