@@ -60,25 +60,32 @@ pub(crate) struct Budget {
     pub inventory: Inventory,
     limit_bytes: u64,
     room_bytes: u64,
+    reserve_bytes: u64,
 }
 
 impl Budget {
     /// There is no limit if no disk is known.
     pub(crate) fn new(inventory: Inventory, disks: impl Iterator<Item = DiskSpace>) -> Self {
         let share_bytes = inventory.share_bytes();
-        let (mut limit_bytes, mut room_bytes) = (u64::MAX, u64::MAX);
+        let [mut limit_bytes, mut room_bytes, mut reserve_bytes] = [u64::MAX; 3];
         for disk in disks {
             // The second bound is for a node that does not hold its share yet.
             let space = (share_bytes.saturating_add(disk.room_bytes()))
                 .min(disk.capacity_bytes.saturating_sub(disk.reserve_bytes));
             limit_bytes = limit_bytes.min(space / 5 * FIFTHS);
             room_bytes = room_bytes.min(disk.room_bytes());
+            reserve_bytes = reserve_bytes.min(disk.reserve_bytes);
         }
-        Self { inventory, limit_bytes, room_bytes }
+        Self { inventory, limit_bytes, room_bytes, reserve_bytes }
     }
 
     pub(crate) fn is_exceeded(&self) -> bool {
         !self.allows(0)
+    }
+
+    /// Whether this much is no more than the part of every disk's reserve that fragments may use.
+    pub(crate) fn fits_reserve(&self, bytes: u64) -> bool {
+        bytes <= self.reserve_bytes / 4 * 3
     }
 
     /// Whether every node may hold this much more.

@@ -8,6 +8,10 @@
 //! the [budget](crate::budget). In that case it is the smallest k that fits, and the nodes that are
 //! not usable count as part of the minority.**
 //!
+//! A node that is only full, slow or briefly down is not counted so, as it may come back with its
+//! vote and nobody would call it lost. Redundancy for its absence may use the disks' reserves. The
+//! exception is a segment so large that the reserves could not take it.
+//!
 //! With all 40 nodes up, k is 16. With 14 down it is 5 while there is room, which keeps a segment
 //! even if those 14 return and 19 others are lost before they have caught up. Without room it is at
 //! most 16, which keeps it for as long as a majority of the 40 is left.
@@ -74,13 +78,17 @@ pub(crate) enum Recoding {
 pub(crate) struct Redundancy<'a> {
     roster: &'a Roster,
     usable: &'a BTreeSet<NodeId>,
-    /// The nodes that are presumed lost and are leaving. Nothing allows for their return.
+    /// The nodes that are presumed lost.
+    lost: BTreeSet<NodeId>,
+    /// Those of them that are leaving. Nothing allows for their return.
     gone: BTreeSet<NodeId>,
     pub budget: Budget,
     /// The k with which the usable nodes could lose a minority, with slack.
     ideal: usize,
     /// The largest k that the budget may call for.
     most: usize,
+    /// The largest that counts no node as part of the minority unless it is presumed lost.
+    most_for_absence: usize,
     /// The k that is nearest to the ideal, among those with which all history would fit.
     affordable: usize,
     /// The same with a margin. Only this is worth recoding for, or history that sits at the edge of
@@ -106,9 +114,27 @@ impl<'a> Redundancy<'a> {
         let most = needed_for(roster.least(|list| list.majority()))
             .max(budget.inventory.most_needed())
             .min(needed_for(roster.least(|list| list.count(is_usable))));
-        let affordable = ideal.max(budget.least_needed().min(most));
+        let ids = || roster.nodes().iter().map(|node| node.id);
+        let lost: BTreeSet<_> = ids().filter(|id| is_lost(*id)).collect();
+        let is_usable_or_lost = |id| is_usable(id) || lost.contains(&id);
+        let most_for_absence = match ids().all(is_usable_or_lost) {
+            true => most,
+            false => most.min(needed_for(roster.survivors(is_usable_or_lost))),
+        };
+        let affordable = ideal.max(budget.least_needed().min(most_for_absence));
         let attainable = ideal.max(budget.least_needed_with_margin());
-        Some(Self { roster, usable, gone, budget, ideal, most, affordable, attainable })
+        Some(Self {
+            roster,
+            usable,
+            lost,
+            gone,
+            budget,
+            ideal,
+            most,
+            most_for_absence,
+            affordable,
+            attainable,
+        })
     }
 
     /// For a new segment. A short outage adds little to history, so it has the ideal redundancy for
@@ -166,11 +192,13 @@ impl<'a> Redundancy<'a> {
 
     fn needed_for_new(&self, bytes: u64) -> usize {
         // A fragment is on the disk twice while it is written again, as after a lost answer.
-        if self.budget.allows(2 * bytes / self.ideal as u64) {
-            self.ideal
-        } else {
-            self.ideal.max(self.budget.least_needed_with(bytes).min(self.most))
+        let cost_bytes = 2 * bytes / self.ideal as u64;
+        if self.budget.allows(cost_bytes) {
+            return self.ideal;
         }
+        let most =
+            if self.budget.fits_reserve(cost_bytes) { self.most_for_absence } else { self.most };
+        self.ideal.max(self.budget.least_needed_with(bytes).min(most))
     }
 
     fn survivors(&self) -> usize {
@@ -182,9 +210,14 @@ impl<'a> Redundancy<'a> {
         let (mut nodes, down): (Vec<_>, Vec<_>) = ids.partition(|id| self.usable.contains(id));
         let (up, reduced) = (nodes.len() as u16, needed > self.survivors());
         nodes.extend(&down);
+        let written_off = match reduced {
+            false => self.gone.clone(),
+            true if needed <= self.most_for_absence => self.lost.clone(),
+            true => down.into_iter().collect(),
+        };
         Plan {
             layout: Arc::new(Layout { needed: needed as u16, nodes, up, added: Vec::new() }),
-            written_off: if reduced { down.into_iter().collect() } else { self.gone.clone() },
+            written_off,
             reduced,
         }
     }

@@ -1,6 +1,6 @@
 //! Sealing, trimming, repair and changes of the node list.
 
-use hawser_archive::{Config, Fault, NodeId, Role, SimDisk, Unavailable};
+use hawser_archive::{Config, DiskSpace, Fault, NodeId, Role, SimDisk, Unavailable};
 
 use crate::{
     cluster::region,
@@ -51,6 +51,20 @@ fn the_log_is_not_trimmed_until_enough_nodes_have_synced() {
     world.cluster.disks[&NodeId(0)].set_full(false);
     world.store_all();
     world.check_minority_loss(&nodes(3..5));
+}
+
+#[test]
+fn nodes_that_are_only_full_are_not_counted_as_lost_because_another_is_short_of_room() {
+    let mut world = World::new(5, 1, uncached(), 3);
+    let (capacity_bytes, reserve_bytes) = (1 << 30, 1 << 28);
+    for (node, free_bytes) in nodes(0..5).into_iter().zip([1 << 27, 1 << 29, 1 << 29, 0, 0]) {
+        world.cluster.disks[&node].set_full(free_bytes == 0);
+        let space = DiskSpace { capacity_bytes, free_bytes, reserve_bytes, unarchived_bytes: 0 };
+        world.cluster.running.values_mut().for_each(|it| it.archive.set_disk_space(node, space));
+    }
+    world.chatter(SHARD, 300);
+    world.store_all();
+    world.check_minority_loss(&nodes(0..2));
 }
 
 #[test]
