@@ -68,6 +68,20 @@ fn what_is_done_offline_happens_later_once_and_in_order() {
     assert!(heard.starts_with(&["ada: one".into()]) && !heard.contains(&"ada: three".into()));
 }
 
+#[test]
+fn a_message_to_a_group_that_was_made_offline_waits_for_its_members() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    fleet.end(0, "KILL");
+    ada.fails(&["create", "Quay", "bram", "--timeout=200ms"], 4, "Do not repeat");
+    ada.fails(&["send", "Quay", "hello", "--timeout=200ms"], 4, "it waits until");
+    assert_eq!(ada.ok(&["groups", "--timeout=200ms"])[0]["waiting_for"], "addition");
+
+    fleet.launch(0);
+    assert_eq!(ada.ok(&["status"])[0]["queued"], 0);
+    bram.expect("Quay", &["ada: hello"]);
+}
+
 /// Each round a sender repeats all its earlier lines and adds ten, while the device also rotates.
 /// The sender, the rotation and the reader are all killed once the first new line has arrived.
 #[test]
