@@ -41,8 +41,21 @@ These are debug builds on a shared machine with a load of 17 to 45, so they show
 |---|---|
 | The five relays above, default settings, then 120 MB of texts | Seven files taken and three refused. Texts stopped with 29 MB free, of a reserve of 30. A removal went through. No relay exited or logged an error, and all 1,208 messages were saved once the disks were enlarged. |
 | `scripts/fill-disks workloads/full-disks.toml`: 600 devices fill five disks; then one, and then all, have no free byte for 10 s | Every promise held over 35,942 sends. No relay exited. |
+| The same again, with the seals described below | Every promise held over 35,941 sends. One removal took 38 s, where the first run's longest took 8; we did not trace it. |
 | `workloads/ailments.toml --scale 10`: every write fails on a leader, and then on four of nine | Sends stalled for 1.04 and 1.86 s, against a goal of 3 |
 | `hawser-sim soak --small-disks --seeds 6000 --from 100000` | None failed. In 4,318 a log waited for room. |
+
+## Full disks and the budget for redundancy
+
+Once [redundancy had a budget](redundancy-within-a-budget.md), 4 of the 6,000 seeds from 200000 lost acknowledged history. The budget
+is that of the fullest disk, so one disk in its reserve made it zero. Nodes that were merely full, or down for a moment, were then counted
+as part of the minority. They came back with their votes, a true minority was emptied before the repair, and the segment was gone. Since
+`e607bb0` only nodes that are presumed lost are counted so, and the reserve pays for the others' absence.
+
+**That leaves one case, which is open.** At `e607bb0`, 1 of the 12,000 seeds from 200000 fails (207551). Three of nine nodes are cut off for
+longer than `presume_lost_s`, which is 2 there, while every disk is short of room. Redundancy is given up for them, as the budget intends.
+They return, and a second later four others are emptied. Only a minority of disks was lost, so the checker is right that this breaks the
+promise as written. Closing it means refusing messages, rather than giving up redundancy, until the operator declares the nodes dead.
 
 ## Wrong guesses
 
