@@ -225,6 +225,10 @@ impl Group {
             self.ask_user(cx);
             return self.stand_aside(cx);
         }
+        if let Standing::Watching { roster, .. } = &self.standing {
+            let keyed_epoch = roster.epoch() + u64::from(!self.offers.is_empty());
+            self.wishes.begin_rotations(roster, keyed_epoch, cx);
+        }
         if let Standing::Member(member) = &mut self.standing {
             let keyed_epoch = member.roster.epoch() + u64::from(!self.offers.is_empty());
             self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);

@@ -129,6 +129,19 @@ impl Wishes {
         }
     }
 
+    /// Begins the rotations of a device that is about to rejoin, as that replaces its key too.
+    /// Otherwise each would need a second commit, which repeated poison could put off again and again.
+    pub(super) fn begin_rotations(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
+        for index in 0..self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let wish = &mut rest[0];
+            let is_new = matches!(wish.aim, Aim::Rotate) && wish.begun.is_none();
+            if is_new && !wish.must_wait(earlier, None) {
+                wish.begin(roster, keyed_epoch, cx);
+            }
+        }
+    }
+
     /// Strikes out what the commit that began `epoch` did.
     pub(super) fn note(&mut self, change: &Change, epoch: u64, cx: &mut Scope) {
         let me = cx.device.id;

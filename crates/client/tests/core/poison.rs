@@ -470,3 +470,31 @@ fn a_change_of_leader_does_not_end_a_suspension() {
     world.run(3_600_000);
     assert!(commits(&world, group).len() > recovered);
 }
+
+#[test]
+fn a_rejoin_is_the_rotation_that_was_asked_for_during_the_gap() {
+    let (mut world, group) = World::with_group(4);
+    // The relay hears no report, and no request to rejoin until the rotation has been asked for.
+    let muted = Rc::new(Cell::new(true));
+    let is_muted = muted.clone();
+    world.intercept = Box::new(move |request| {
+        if let Some(request::Kind::Ask(ask)) = &mut request.kind
+            && ask.need() == Need::Rejoin
+        {
+            ask.unreadable = 0;
+            ask.set_need(if is_muted.get() { Need::Nothing } else { Need::Rejoin });
+        }
+        None
+    });
+    spoil_next_for(&mut world, 1, group);
+    world.wish(0, group, Wish::Rotate);
+    world.run(1000);
+    assert_eq!(world.view(1, group).status(), Status::Rejoining);
+
+    let before = commits(&world, group).len();
+    world.wish(1, group, Wish::Rotate);
+    muted.set(false);
+    world.settle();
+    assert_eq!(world.view(1, group).wishes().count(), 0);
+    assert_eq!(commits(&world, group).len(), before + 1);
+}
