@@ -4,6 +4,7 @@
 //! [`Position`] is true at its place among the [`Publication`]s, so every record from its `head`
 //! on is still to come.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -168,6 +169,8 @@ pub struct Seating {
     pub offer: Seat,
     /// Devices that may read what follows it.
     pub added: Vec<DeviceId>,
+    /// Those of them that were members before, each with its [`Seat::previous`].
+    pub returning: BTreeMap<DeviceId, u64>,
     /// Devices for which it is the last record.
     pub removed: Vec<DeviceId>,
 }

@@ -70,6 +70,12 @@ impl Device {
         if seat.more {
             self.inbox.backlog.note_exists();
         }
+        let is_known = |record| self.groups.get(&id).is_some_and(|it| it.knows_seat(record));
+        if seat.previous.is_some_and(|record| !is_known(record)) {
+            // Entering this one would pass over the earlier one for good. Offers come in order.
+            self.inbox.backlog.note_exists();
+            return self.inbox.backlog.note_room();
+        }
         let group = self.groups.entry(id).or_default();
         if group.handle_declined_seat(&seat, &mut self.cx.scope(id)) {
             if seat.ended {

@@ -71,6 +71,13 @@ impl Group {
             && !matches!(self.consent, Consent::Pending(_))
     }
 
+    /// Whether the membership that began at this record has been entered, or waits to be.
+    pub(crate) fn knows_seat(&self, record: u64) -> bool {
+        record < self.feed.cursor
+            || self.seats.contains_key(&record)
+            || (record == 0 && self.roster().is_some())
+    }
+
     /// Whether a request has so many memberships to work through that the next can be left for later.
     pub(crate) fn has_seats_enough(&self) -> bool {
         matches!(self.consent, Consent::Pending(_)) && self.seats.len() >= QUEUED_SEATS

@@ -297,3 +297,28 @@ fn a_stranger_cannot_pass_for_a_contact_by_the_relays_word_or_by_a_contacts_comm
     world.run(10_000);
     assert_eq!(world.view(FRIEND, group).member_count(), 2);
 }
+
+#[test]
+fn being_added_again_does_not_pass_over_a_membership_that_was_held_back() {
+    let (mut world, _) = scene(1);
+    world.go_offline(VICTIM);
+    let groups = add_to_new(&mut world, 2, OFFERS_PER_STRANGER + 4);
+    for &group in &groups {
+        world.send(2, group, "first");
+        world.settle();
+        world.grant(2, group, Wish::Remove(vec![world.id(VICTIM)]));
+    }
+    world.go_online(VICTIM);
+    world.settle();
+    let is_held_back = |group: &GroupId| world.phones[VICTIM].device.group(*group).is_none();
+    let group = groups.into_iter().find(is_held_back).expect("the relay offers only so many");
+
+    world.grant(2, group, Wish::Add(vec![world.id(FRIEND)]));
+    world.settle();
+    accept(&mut world, FRIEND, group);
+    world.grant(FRIEND, group, Wish::Add(vec![world.id(VICTIM)]));
+    world.send(2, group, "second");
+    world.run(5000);
+    world.settle();
+    assert_eq!(world.phones[VICTIM].heard(group), ["first", "second"]);
+}

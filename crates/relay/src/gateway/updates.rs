@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_protocol::wire::{
-    Follow, Notice, Offers, Reason, Relay, Relays, Retention, Subject, notice::Kind,
+    Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject, notice::Kind,
 };
 use hawser_protocol::{About, DeviceId, GroupId, digest_number, relays_digest};
 use hawser_sequencer::Now;
@@ -122,7 +122,8 @@ impl Gateway {
                 };
                 let cursor = session.subscription(seat.group).map(|subscription| subscription.next);
                 if !cursor.is_some_and(|next| has_entered(next, seat.record)) {
-                    self.tell(now, id, seat.clone().into());
+                    let previous = seating.returning.get(device).copied();
+                    self.tell(now, id, Seat { previous, ..seat.clone() }.into());
                 }
             }
         }

@@ -10,6 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use hawser_archive::Fault;
 use hawser_cluster::{NodeId, ProposeError, ShardId};
+use hawser_protocol::DeviceId;
 use hawser_sequencer::{ApplyError, Output, Published};
 
 use super::datagram::Datagram;
@@ -80,7 +81,12 @@ impl Node {
                     let seated = !added.is_empty() || !removed.is_empty();
                     let seating = seated.then(|| {
                         let offer = self.sequencer.offer_by(author, group, number, epoch);
-                        Arc::new(Seating { offer, added, removed })
+                        let previous = |device: &DeviceId| {
+                            Some((*device, self.sequencer.previous_seat(*device, group, number)?))
+                        };
+                        let later = added.iter().filter(|_| number > 0);
+                        let returning = later.filter_map(previous).collect();
+                        Arc::new(Seating { offer, added, returning, removed })
                     });
                     let publication = Publication { group, number, record, sender, seating };
                     if self.service != Service::Closed {

@@ -126,6 +126,7 @@ impl Rig {
         removed.iter().for_each(|device| log.seats.get_mut(device).unwrap().1 = Some(number));
         let seating = Some(Arc::new(Seating {
             offer: Seat { group, record: number, ..Seat::default() },
+            returning: <_>::default(),
             added: added.into(),
             removed: removed.into(),
         }));

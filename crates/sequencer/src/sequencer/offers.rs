@@ -86,7 +86,12 @@ impl Sequencer {
         let certificate = self.state.device(adder).map(|it| self.state.certificate(it));
         let certificate = certificate.unwrap_or_default();
         let (account, handle) = (certificate.account(), certificate.handle().into());
-        Seat { group, record, epoch, adder, account, handle, ended: false, more: false }
+        Seat { group, record, epoch, adder, account, handle, ..Seat::default() }
+    }
+
+    /// The record that began a device's last membership of a group before this record, if it is kept.
+    pub fn previous_seat(&self, device: DeviceId, group: GroupId, record: u64) -> Option<u64> {
+        self.state.spans_in(device, group).map(|span| span.record).filter(|it| *it < record).max()
     }
 
     /// Who committed a device's addition. That is not kept once it has been removed again, so the

@@ -174,9 +174,10 @@ impl Relay {
             Errand::Publish(published) => {
                 let (group, record, epoch) = (published.group, published.number, published.epoch);
                 for id in self.ready_sessions() {
-                    if published.added.contains(&self.sessions[&id].device) {
-                        let seat =
-                            self.host.sequencer.offer_by(published.author, group, record, epoch);
+                    let (device, sequencer) = (self.sessions[&id].device, &self.host.sequencer);
+                    if published.added.contains(&device) {
+                        let mut seat = sequencer.offer_by(published.author, group, record, epoch);
+                        seat.previous = sequencer.previous_seat(device, group, record);
                         self.tell(id, seat);
                     }
                 }
