@@ -409,7 +409,8 @@ impl Desk {
         }
         let removes = |device: &DeviceId| change.removed.binary_search(device).is_ok();
         if !grant.remove.iter().all(removes) {
-            return Err(Reason::Invalid.because("the commit leaves out a removal of its turn"));
+            // Not final: it may answer an earlier turn, and a copy of it may yet be taken.
+            return Err(Reason::Halted.because("the commit leaves out a removal of its turn"));
         }
         let reseats = !change.reseated.is_empty();
         if reseats && !grant.reseat {

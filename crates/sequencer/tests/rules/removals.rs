@@ -30,8 +30,20 @@ fn a_holder_cannot_drop_the_removals_of_its_turn() {
     let mut dock = Dock::open(3);
     dock.ask_to_remove(0, 2);
     dock.only_turn();
+    let (commit, records) = (dock.build(0, vec![]), dock.node.records.len());
+    assert_eq!(dock.refusal(0, commit), Some(Reason::Halted));
+    assert_eq!(dock.node.records.len(), records);
+}
+
+/// A device resends a commit for each copy of its Turn, and reports one that is refused for good.
+#[test]
+fn a_commit_that_another_leader_could_take_is_not_refused_for_good() {
+    let mut dock = Dock::open(3);
+    dock.ask_to_remove(0, 2);
     let commit = dock.build(0, vec![]);
-    assert_eq!(dock.refusal(0, commit), Some(Reason::Invalid));
+    assert_eq!(dock.refusal(0, commit.clone()).map(Reason::is_final), Some(false));
+    dock.node.fail_over();
+    assert_eq!(dock.refusal(0, commit), None);
 }
 
 #[test]
