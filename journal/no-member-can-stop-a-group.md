@@ -81,6 +81,17 @@ groups in which a sender is being refused. We considered a command that resumes 
 removed device could read what follows. The operator can suspend a person, or revoke the departing device, which replaces a
 doubted warrant with the authority's.
 
+## What the simulator found afterwards
+
+Three of about 800 hostile seeds failed at `60d5f9a`.
+
+- Seed 800310: a commit was refused for good, since a second Turn had added removals, and a copy of it was then taken. That refusal
+  rests on the leader's soft state, so it is now "not now".
+- Seed 800299: on slow links each holder's late commit cut short the next holder's turn, and one phone lost three turns so, going to the back each time.
+  It now has the first turn of the next epoch.
+- Seed 800666 **still fails**: an honest person in a small group is suspended, so their rotation waits for an hour. Two attackers' false
+  reports are enough for that there. The relay cannot verify a report, so this is the price of suspending poisoners.
+
 ## What is left
 
 SECURITY.md lists it. Left-out proposals still count against a committer if they come from six people, since the leader cannot

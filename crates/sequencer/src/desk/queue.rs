@@ -58,6 +58,8 @@ struct Validated {
 pub(super) struct Queue {
     /// The longest-waiting first.
     waiters: Vec<Waiter>,
+    /// The waiter that was last given a turn.
+    holder: Option<Waiter>,
     /// The largest that the present crowd has been.
     peak: usize,
 }
@@ -101,6 +103,20 @@ impl Queue {
         }
         let denial = || Reason::Queued.because("these are too large to fold in; wait for a turn");
         fits.then_some(()).ok_or_else(denial)
+    }
+
+    /// Takes a device out for its turn, and remembers what it needed.
+    pub(super) fn start_turn(&mut self, device: DeviceId) {
+        let place = self.waiters.iter().position(|waiter| waiter.member.device() == device);
+        self.holder = place.map(|place| self.waiters.remove(place));
+    }
+
+    /// Puts the latest holder first again, as another's late commit has cut its turn short.
+    pub(super) fn restore_holder(&mut self) {
+        if let Some(holder) = self.holder.take() {
+            self.retain(|other| other.device() != holder.member.device());
+            self.waiters.insert(0, Waiter { part: Part::None, ..holder });
+        }
     }
 
     /// Moves a person's devices to the back, so that people take turns and not devices.

@@ -301,6 +301,7 @@ impl Turns {
         if let Some(earlier) = self.grant(holder.device()) {
             grant.allow_for(earlier);
         }
+        self.queue.start_turn(holder.device());
         self.forget(holder);
         self.queue.send_back(holder.owner, now);
         self.grants.push((holder, grant));
@@ -336,6 +337,10 @@ impl Turns {
                 return None;
             }
         };
+        if matches!(self.phase, Phase::Leased { holder, .. } if holder.device() != member.device())
+        {
+            self.queue.restore_holder();
+        }
         let due = (!grant.reseat).then(|| now + VALIDATION);
         self.phase = Phase::Validating { committer: member, due };
         Some(grant)

@@ -43,6 +43,17 @@ fn a_holder_that_stalls_costs_one_lease_and_may_still_win() {
 }
 
 #[test]
+fn a_holder_that_loses_its_epoch_to_a_late_commit_has_the_first_turn_of_the_next() {
+    let mut dock = Dock::open(4);
+    (1..4).for_each(|phone| dock.ask(phone, Need::Turn));
+    let slow = dock.only_turn();
+    lapse(&mut dock, &slow.1);
+    assert_eq!(dock.only_turn().0, 2);
+    dock.take(slow);
+    assert_eq!(dock.only_turn().0, 2);
+}
+
+#[test]
 fn a_turn_can_be_given_back() {
     let mut dock = Dock::open(3);
     dock.ask(1, Need::Turn);
