@@ -32,6 +32,19 @@ A newcomer is sent only its own part of a Welcome, and so cannot check a signatu
 fetching the whole on failure. Neither helps against a hostile adder, which can cut off the same newcomers by adding them with spent packages, or
 simply not add them. So a bad first Welcome no longer causes a reseat: each newcomer rejoins by itself, and 8,000 members keep their keys.
 
+## Measured
+
+Seconds until every online member of 8,000 had keys again, against a goal of 30. Every promise held in every run. The 32 cores were saturated throughout.
+
+| Spoilt | Before | Optimised, load 35 to 42 | With debug assertions, load 49 to 64 | The same on 12 cores, load 49 to 89 |
+|---|---|---|---|---|
+| Membership tag | 13.2 | 13.0 | 18.8 | 29.5 |
+| Welcome | 10.4 | | | 9.8 |
+| GroupInfo and Welcome | 13.7, 15.6 | 24.9 | 25.4 | **32.0** |
+
+The last row is slower. The likely cause is that the newcomer whose rejoin cuts everyone off has no evidence, so the reseat now waits for another member's
+rejoin. We did not isolate that from the other changes made since the first figures.
+
 ## Can the other members check a reseat?
 
 Only those that the same commit cut off. To convince the rest, a victim would have to reveal or prove things about a private tree key, which
