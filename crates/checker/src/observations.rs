@@ -106,8 +106,8 @@ pub struct Footprint {
     pub log_bytes: u64,
     /// The files on all their disks.
     pub files: u64,
-    /// The open descriptors of all nodes, devices' connections included.
-    pub descriptors: u64,
+    /// The descriptors of all nodes, but for sockets, whose number follows the devices that are online.
+    pub open_files: u64,
 }
 
 impl Footprint {
@@ -118,7 +118,7 @@ impl Footprint {
             history_bytes: self.history_bytes.max(other.history_bytes),
             log_bytes: self.log_bytes.max(other.log_bytes),
             files: self.files.max(other.files),
-            descriptors: self.descriptors.max(other.descriptors),
+            open_files: self.open_files.max(other.open_files),
         }
     }
 }

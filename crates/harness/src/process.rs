@@ -72,8 +72,12 @@ impl Process {
         memory_bytes(self.child.id(), "VmRSS:")
     }
 
-    pub(crate) fn descriptors(&self) -> u64 {
-        fs::read_dir(format!("/proc/{}/fd", self.child.id())).map_or(0, |all| all.count() as u64)
+    /// How many of its descriptors are not sockets.
+    pub(crate) fn open_files(&self) -> u64 {
+        let descriptors =
+            fs::read_dir(format!("/proc/{}/fd", self.child.id())).into_iter().flatten();
+        let targets = descriptors.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+        targets.filter(|target| !target.to_string_lossy().starts_with("socket:")).count() as u64
     }
 
     pub(crate) fn usage(&self) -> Usage {

@@ -16,7 +16,7 @@ const STEADY_DAYS_MIN: usize = 5;
 const RATE_SHARE_MAX: f64 = 0.25;
 /// or by no more than this share of itself.
 const NOISE_SHARE: f64 = 0.02;
-/// How much higher the last days' typical latency may be than the first days'.
+/// How much higher the last days' typical latency may be than that of days 6 to 10.
 const LATENCY_RATIO_MAX: f64 = 1.25;
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -37,7 +37,7 @@ const COSTS: [Cost; 5] = [
     ("history on disk", |it| it.history_bytes),
     ("the logs on disk", |it| it.log_bytes),
     ("the number of files", |it| it.files),
-    ("the number of descriptors", |it| it.descriptors),
+    ("the number of open files", |it| it.open_files),
 ];
 
 /// Whether the run is long enough for [`growing`] to mean anything.
@@ -66,9 +66,11 @@ pub(super) fn growing(days: &[Day]) -> Vec<String> {
             ));
         }
     }
-    // A day with a fault has a high percentile of its own, so medians are compared.
-    let [first, last] = [&days[..STEADY_DAYS_MIN], &days[days.len() - STEADY_DAYS_MIN..]]
-        .map(|days| median(days.iter().map(|it| it.wait_p99_ms).collect()));
+    // A day with a fault has a high percentile of its own, so medians are compared. The very first
+    // days are left out, since no fault has yet moved devices away from their nearest relays.
+    let [first, last] =
+        [&days[STEADY_DAYS_MIN..2 * STEADY_DAYS_MIN], &days[days.len() - STEADY_DAYS_MIN..]]
+            .map(|days| median(days.iter().map(|it| it.wait_p99_ms).collect()));
     if last > LATENCY_RATIO_MAX * first {
         growing.push(format!("p99 latency has risen from {} to {}", wait(first), wait(last)));
     }
@@ -89,13 +91,13 @@ fn median(mut values: Vec<f64>) -> f64 {
 pub(super) fn table(days: &[Day]) -> String {
     let line = |cells: [String; 9]| cells.map(|cell| format!("{cell:>12}")).concat() + "\n";
     let headings =
-        ["day", "memory", "history", "logs", "files", "descriptors", "deliveries", "p50", "p99"];
+        ["day", "memory", "history", "logs", "files", "open files", "deliveries", "p50", "p99"];
     let rows = days.iter().map(|it| {
-        let Footprint { rss_bytes, history_bytes, log_bytes, files, descriptors } = it.footprint;
-        let [files, descriptors, deliveries] = [files, descriptors, it.deliveries].map(grouped);
+        let Footprint { rss_bytes, history_bytes, log_bytes, files, open_files } = it.footprint;
+        let [files, open_files, deliveries] = [files, open_files, it.deliveries].map(grouped);
         let [p50, p99] = [it.wait_p50_ms, it.wait_p99_ms].map(wait);
         let [memory, history, logs] = [rss_bytes, history_bytes, log_bytes].map(bytes);
-        [it.day.to_string(), memory, history, logs, files, descriptors, deliveries, p50, p99]
+        [it.day.to_string(), memory, history, logs, files, open_files, deliveries, p50, p99]
     });
     [headings.map(String::from)].into_iter().chain(rows).map(line).collect()
 }
@@ -113,7 +115,7 @@ mod tests {
                 history_bytes: level,
                 log_bytes: 100 * (day as u64 % 10),
                 files: level,
-                descriptors: 500,
+                open_files: 500,
             };
             let mut day =
                 Day { day, footprint, deliveries: 1, wait_p50_ms: 9.0, wait_p99_ms: 99.0 };
@@ -133,8 +135,8 @@ mod tests {
         named(|it| it.footprint.rss_bytes += 50 * it.day as u64, "memory");
         named(|it| it.footprint.history_bytes = 100 * it.day as u64, "history");
         named(|it| it.footprint.log_bytes += 200 * it.day as u64, "logs");
-        named(|it| it.footprint.files = 100 * it.day as u64, "files");
-        named(|it| it.footprint.descriptors += 5 * it.day as u64, "descriptors");
-        named(|it| it.wait_p99_ms += it.day as f64, "latency");
+        named(|it| it.footprint.files = 100 * it.day as u64, "of files");
+        named(|it| it.footprint.open_files += 5 * it.day as u64, "open files");
+        named(|it| it.wait_p99_ms += 2.0 * it.day as f64, "latency");
     }
 }

@@ -179,7 +179,7 @@ impl Stage {
             history_bytes: all.history_bytes + one.history_bytes,
             log_bytes: all.log_bytes + one.log_bytes,
             files: all.files + one.files,
-            descriptors: all.descriptors + one.descriptors,
+            open_files: all.open_files + one.open_files,
         })
     }
 

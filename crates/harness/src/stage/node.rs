@@ -154,7 +154,7 @@ impl Node {
             history_bytes,
             log_bytes,
             files,
-            descriptors: process.map_or(0, Process::descriptors),
+            open_files: process.map_or(0, Process::open_files),
         }
     }
 
