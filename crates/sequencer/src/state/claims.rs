@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::paged_map::PagedMap;
 
 /// How long a claim is remembered. Repeating an older one only wastes a package.
-const LIFETIME_MS: u64 = 6 * 60 * 60 * 1000;
+const LIFETIME_MS: u64 = 60 * 60 * 1000;
 
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
