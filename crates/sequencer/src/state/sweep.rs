@@ -2,7 +2,8 @@
 //!
 //! A sweep walks over all of a shard's state. Each `Sweep` entry advances it by a bounded amount of
 //! work. Its cursor is part of the replicated state, so every node does the same work at the same
-//! entry, and a snapshot may be taken in the middle.
+//! entry, and a snapshot may be taken in the middle. Slices are small enough that a node can apply
+//! one of every shard together, as it must when all fall due after a stop.
 
 use std::sync::Arc;
 
@@ -14,11 +15,11 @@ use super::claims::ClaimId;
 use super::memberships::Key;
 
 /// The most groups in a slice. Each seat of a group that is disbanded counts as one too.
-const SLICE_GROUPS: usize = 512;
-/// The most pages of memberships in a slice. Rewriting all of them takes about two milliseconds.
-const SLICE_PAGES: usize = 512;
+const SLICE_GROUPS: usize = 128;
+/// The most pages of memberships in a slice.
+const SLICE_PAGES: usize = 128;
 /// The most claims in a slice.
-const SLICE_CLAIMS: usize = 1024;
+const SLICE_CLAIMS: usize = 256;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sweep {

@@ -85,7 +85,7 @@ fn a_sweep_takes_several_entries_and_continues_alike_from_a_snapshot_between_any
         assert!(snapshot(&steady) == snapshot(&restarting));
     }
     // The dock's own group is visited last, and its only checkpoint is from the first day.
-    assert_eq!(expiries, [None, None, Some(log(&steady).time_ms - 31 * DAY_MS)]);
+    assert_eq!(expiries[10..], [None, Some(log(&steady).time_ms - 31 * DAY_MS)]);
     assert_eq!([0, 1, 2].map(|place| readers(&steady, place)), [GROUPS, 0, GROUPS]);
 }
 
@@ -99,8 +99,8 @@ fn a_new_leader_finishes_the_sweep_that_the_last_one_began() {
     dock.node.fail_over();
     dock.node.wait(Duration::from_secs(1));
     let probe = log(&dock).sweep(0);
-    // Had the old sweep been left where it was, two more slices would end it.
-    assert_eq!([(); 2].map(|()| follow(&mut dock, probe.clone())), [None; 2]);
+    // Had the old sweep been left where it was, eleven more slices would end it.
+    assert_eq!([(); 11].map(|()| follow(&mut dock, probe.clone())), [None; 11]);
     assert_eq!(readers(&dock, 1), 0);
 }
 
