@@ -29,7 +29,7 @@ fn seed() {
         Order::Remove(uid),
         Order::DeclareDead(uid),
         Order::Group(GroupId::default()),
-        Order::Device(DeviceId::default()),
+        Order::Accounts(AccountQuery::Device(DeviceId::default())),
         Order::Accounts(AccountQuery::Handle("ana".into())),
         Order::Register(cast::device().0.certificate().grant.clone()),
         Order::Amend(cast::device().0.revoke(DeviceId::default())),
