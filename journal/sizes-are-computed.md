@@ -14,7 +14,7 @@ One real relay, or three, on a shared 32-core machine with a load average of 15 
 |---|---|---|---|
 | A message in history | 29,942 messages with Harborline's sizes, a mean of 124 bytes, added 11.31 MB to `hawser_archive_stored_bytes` | **378 bytes** | 300 |
 | A delivery | 1,430,999 of them added 547.7 MB to `hawser_sent_bytes_total` | 383 bytes | 300 |
-| A connection | `hawser_resident_bytes` with 12,000 devices: 395 MB with all connected, 279 MB with 619. One run each. | 10 KB | 24, with no source |
+| A connection | `hawser_resident_bytes` with 12,000 devices: 395 MB with all connected, 279 MB with 619. One run each. | 10 KB. We use 12, which [an earlier test](../docs/performance.md) found. | 24, which was a goal |
 | The scrub | Its counter of bytes over 66 s, on fragments of 1 MiB | 8.00 MiB/s, which is its setting | |
 
 The rest are from earlier entries: [6.4 KB a device](what-a-relays-memory-holds.md), which is an upper bound; [the index](streams-are-trees-in-the-archive.md);
@@ -35,7 +35,8 @@ times, and on 40 nodes a segment is lost only if 25 of its fragments rot between
 ## Other figures in the guide
 
 - One of a region's three relays was restarted under 3,000 devices. It gained 20 a second, and stopped after 45 s with 838, against 1,062 and 1,100.
-- The guide's commands were run as written on five hosts in network namespaces, with a real Prometheus. With every relay killed, the page came after
-  83 s. A restarted node that reached no peer for 150 s raised no page.
+- The guide's commands were run as written, twice, on five hosts in network namespaces, with a real Prometheus. With every relay killed, the page came after
+  83 and 85 s. A restarted node that reached no peer, for 150 and 100 s, raised no page. The first run found that `status`, run just after the first start, offered to
+  declare running nodes dead, so it now waits three seconds before it reports an outage.
 - With 2,500 devices and 500 sends a second there, a stale folder's orders were refused, a node changed its address, two nodes in turn were killed and had a
-  bit flipped in their logs, and every certificate was renewed. The checker found every promise kept in 2.0 million deliveries. The longest took 2.7 s, at a load average of 43.
+  bit flipped in their logs, and every certificate was renewed. The checker found every promise kept in 2.0 million deliveries, both times. The longest took 2.7 s, at a load average of 40 to 43.

@@ -15,7 +15,7 @@ use crate::node::FileLimits;
 /// What MLS, padding and the record's envelope add to a message, in history and on the wire alike.
 const RECORD_OVERHEAD_BYTES: f64 = 254.0;
 /// A connection's memory in the process. The kernel's buffers come on top.
-const CONNECTION_BYTES: f64 = 10e3;
+const CONNECTION_BYTES: f64 = 12e3;
 /// A device's entry in the directory, its memberships and its share of trees, on every node.
 const DEVICE_BYTES: f64 = 6.4e3;
 /// The archive's index, for each byte of history.
