@@ -180,7 +180,6 @@ fn judge_change(
     }
 
     let updaters = commit.updated().iter().map(|update| &update.after);
-    let adders = commit.added().iter().filter_map(|added| added.proposer.member());
     let entering = commit.added().iter().map(|added| &added.member);
     let returning = entering.clone().filter(|_| !reseated.is_empty());
     let entering = entering.chain(rejoin.then(|| commit.committer()));
@@ -190,7 +189,9 @@ fn judge_change(
         added,
         removed,
         updated: sorted(updaters.clone()),
-        served: sorted(updaters.chain(adders).chain(returning).chain([commit.committer()])),
+        served: sorted(
+            updaters.chain(proposers(commit)).chain(returning).chain([commit.committer()]),
+        ),
         reseated,
         warranted: grounds.warranted,
         askers: grounds.askers,
@@ -229,14 +230,19 @@ fn check_addition(policy: &Policy, by: &Proposer, leaf: &LeafNode) -> Result<(),
 /// A member that is being removed may have been revoked, so its proposals count for nothing.
 /// Otherwise it could add another device of its own in the very commit that removes it.
 fn check_proposers_stay(commit: &ValidatedCommit, removed: &[DeviceId]) -> Result<(), Denial> {
-    let adders = commit.added().iter().map(|added| &added.proposer);
-    let removers = commit.removed().iter().map(|gone| &gone.proposer);
-    let proposers = adders.chain(removers).chain(commit.extension_change().map(|it| &it.proposer));
     let is_removed = |member: &Member| removed.binary_search(&member.id().into()).is_ok();
-    match proposers.filter_map(Proposer::member).any(is_removed) {
+    match proposers(commit).any(is_removed) {
         true => Err(Reason::Forbidden.because("it cites a proposal of a member that it removes")),
         false => Ok(()),
     }
+}
+
+/// The members in whose names a commit adds, removes or changes the policy.
+fn proposers(commit: &ValidatedCommit) -> impl Iterator<Item = &Member> {
+    let adders = commit.added().iter().map(|added| &added.proposer);
+    let removers = commit.removed().iter().map(|gone| &gone.proposer);
+    let proposers = adders.chain(removers).chain(commit.extension_change().map(|it| &it.proposer));
+    proposers.filter_map(Proposer::member)
 }
 
 fn check_removals(

@@ -209,3 +209,23 @@ fn dead_links_that_are_always_named_first_do_not_keep_a_living_member_from_its_t
     }
     assert!(dock.turns().iter().any(|(holder, _)| *holder == 3));
 }
+
+/// A commit need not remove a device that was revoked after its turn began.
+#[test]
+fn a_revoked_admins_proposal_evicts_nobody_in_a_turn_that_began_earlier() {
+    let mut dock = Dock::new(4, Who::Admins);
+    dock.node.online = vec![dock.id(1)];
+    dock.ask_to_remove(3, 3);
+    let (accomplice, turn) = dock.only_turn();
+    assert_eq!(dock.refusal(2, dock.revocation(0)), None);
+
+    let stolen = &dock.phones[0];
+    let eviction = stolen.mls().propose(stolen.remove(dock.id(2)), &[]);
+    let turn = Turn { proposals: vec![eviction.into()], ..turn };
+    let commit = dock.phones[accomplice].commit(vec![], &turn, dock.node.host.now.wall_ms);
+    assert_eq!(commit.proposals.len(), 1);
+    let refusal = dock.refusal(accomplice, commit);
+    dock.follow();
+    assert_eq!(dock.members(), [0, 1, 2, 3]);
+    assert!(refusal.is_some());
+}
