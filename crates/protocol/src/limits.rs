@@ -53,6 +53,9 @@ pub const PERSON_DEVICES: usize = 64;
 /// once more for each day of the account's age. So its list grows slowly, but without end.
 pub const FREE_LIST_ENTRIES: u64 = 256;
 
+/// The most bytes in a request to change a device list. A linked device's enrolment has about 700.
+pub const LIST_EVENT_BYTES: usize = 2048;
+
 /// The most bytes of device lists in one notice.
 pub const LIST_BYTES: usize = 4 << 20;
 

@@ -1,6 +1,7 @@
 //! Checking the signatures on what is put in the directory.
 
 use hawser_mls::KeyPackage;
+use hawser_protocol::limits::LIST_EVENT_BYTES;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Certificate, Claim, Grant, ListEntry, Message, Reason, Stock};
@@ -78,6 +79,10 @@ impl DeviceRequest {
 
 impl ListRequest {
     fn check(&mut self, keys: &DirectoryKeys, sender: DeviceId) -> Result<(), Denial> {
+        // Any key can sign an event, and one that its list refuses is still an entry in the log.
+        if self.event.encoded_len() > LIST_EVENT_BYTES {
+            return Err(Reason::TooLarge.because(format!("the limit is {LIST_EVENT_BYTES} bytes")));
+        }
         keys.trust.verify_event(&self.event)?;
         self.entry.event = Some(self.event.clone());
         match self.event.clone() {

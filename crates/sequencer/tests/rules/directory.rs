@@ -6,7 +6,8 @@ use bytes::Bytes;
 use hawser_protocol::Account;
 use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::wire::{
-    Certificate, Claim, Hello, Lookup, Message, Reason, Stock, notice::Kind,
+    Certificate, Claim, Hello, ListHead, Lookup, Message, Reason, Request, Stock,
+    amendment::Action, notice::Kind,
 };
 
 use crate::dock::Dock;
@@ -139,5 +140,28 @@ fn a_package_that_was_stocked_late_in_its_life_is_not_handed_out_once_it_has_exp
         dock.node.skip_days(days);
         let answer = dock.send(0, Claim { id, device: dock.id(1) });
         assert!(matches!(&answer[..], [Kind::Claimed(it)] if it.key_package == expected));
+    }
+}
+
+/// Changes to device lists are neither rationed nor charged to a quota, and any key can sign one.
+#[test]
+fn a_padded_change_to_a_device_list_does_not_enter_the_log() {
+    let mut dock = Dock::open(2);
+    let (padding, stranger) = ("x".repeat(1 << 20), dock.unbox_sibling(0));
+    let signer = dock.phones[stranger].identity.clone();
+    let head = ListHead { length: 1, hash: padding.clone().into() };
+    let federation = dock.invite().federation;
+    let link = signer.sponsor(federation, u64::MAX, head.clone(), &mut dock.phones[1].rng);
+    let linked = dock.unbox(&link);
+    let requests: [(usize, Request); 3] = [
+        (1, signer.amend(Action::DisplayName(padding), ListHead::default()).into()),
+        (1, signer.amend(Action::Revoke(dock.id(0)), head).into()),
+        (linked, dock.hello(linked).into()),
+    ];
+    dock.node.host.stalled = true;
+    for (sender, request) in requests {
+        let refusal = dock.refusal(sender, request);
+        assert_eq!(dock.node.host.uncommitted.iter().map(Bytes::len).sum::<usize>(), 0);
+        assert_eq!(refusal, Some(Reason::TooLarge));
     }
 }
