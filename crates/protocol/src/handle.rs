@@ -4,6 +4,7 @@
 //! characters together (Unicode Technical Standard 39, section 4).
 
 use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 use unicode_security::GeneralSecurityProfile;
 
 use crate::certificate::BadCredential;
@@ -20,12 +21,32 @@ pub fn check(handle: &str) -> Result<(), BadCredential> {
     let is_visible = |it: char| unicode_security::skeleton(it.encode_utf8(&mut [0; 4])).count() > 0;
     let is_word = |word: &str| {
         word.starts_with(char::is_alphanumeric)
+            && !has_hidden_mark(word)
             && word.chars().all(|it| it.identifier_allowed() && is_visible(it))
     };
     let is_sound = handle.len() <= HANDLE_BYTES
         && handle.split(' ').all(is_word)
         && unicode_normalization::is_nfkc(handle);
     if is_sound { Ok(()) } else { Err(BadCredential::BadHandle) }
+}
+
+/// Whether a letter has the same mark twice, or an `i` or a `j` has a dot above it. Fonts may draw
+/// either just as they do without that mark, although the skeleton differs (UTS 39, section 5.4).
+fn has_hidden_mark(word: &str) -> bool {
+    const DOT_ABOVE: char = '\u{307}';
+    let mut marks = Vec::new();
+    for it in word.nfd() {
+        if !is_combining_mark(it) {
+            let is_dotted = unicode_security::skeleton(it.encode_utf8(&mut [0; 4]))
+                .any(|it| matches!(it, 'i' | 'j'));
+            marks = Vec::from_iter(is_dotted.then_some(DOT_ABOVE));
+        } else if marks.contains(&it) {
+            return true;
+        } else if canonical_combining_class(it) != 0 {
+            marks.push(it);
+        }
+    }
+    false
 }
 
 /// What all handles that could be mistaken for this one have in common.
@@ -81,6 +102,25 @@ mod tests {
         let unsound = ["", " a", "a ", "a  b", "a\u{200b}", "a\u{200d}b", "a\u{202e}", "a\n", "-a"];
         for unsound in unsound.into_iter().chain(["Mari\u{301}a", "\u{ff41}", &long]) {
             assert_eq!(check(unsound), Err(BadCredential::BadHandle), "{unsound:?}");
+        }
+    }
+
+    #[test]
+    fn a_handle_has_no_mark_that_is_drawn_over_its_like() {
+        for hidden in
+            ["li\u{307}na", "l\u{131}\u{307}na", "j\u{307}o", "Mar\u{ed}\u{301}a", "\u{456}\u{307}"]
+        {
+            assert_eq!(check(&normalize(hidden)), Err(BadCredential::BadHandle), "{hidden:?}");
+        }
+        for sound in [
+            "\u{130}pek",
+            "Bo\u{17c}ena",
+            "Nguy\u{1ec5}n",
+            "Ren\u{e9}\u{e9}",
+            "\u{1ecb}\u{1e45}",
+            "\u{c95}\u{ccb}",
+        ] {
+            assert_eq!(check(sound), Ok(()), "{sound}");
         }
     }
 }
