@@ -1,9 +1,12 @@
 //! People, their handles and their devices, as the operator and users see them at the command line.
 
+use hawser_protocol::wire::Reason;
 use serde_json::Value;
 
 use crate::fleet::Fleet;
+use crate::line::Line;
 use crate::member::{Member, text};
+use crate::phone::identity;
 
 fn admin(fleet: &Fleet, args: &[&str]) -> Vec<Value> {
     let output = fleet.admin(&[&["--json"], args].concat());
@@ -97,4 +100,19 @@ fn off_boarding_ends_every_device_invitation_and_admin_right() {
     // The handle is never reused, so nobody inherits her place among the admins.
     invite_fails(&fleet, &["ada"], "off-boarded");
     invite_fails(&fleet, &["ada", "--another-device"], "off-boarded");
+}
+
+#[test]
+fn a_connected_device_is_cut_off_when_its_term_ends() {
+    let fleet = Fleet::init(3, "").with_movable_clock().launched();
+    let [brief, lasting] = [["ada", "--valid-for=2d"], ["bram", "--valid-for=9d"]]
+        .map(|args| identity(&fleet.invite(&args)));
+    let mut lines = [0, 1, 2].map(|node| Line::dial(&fleet, node).unwrap());
+    lines.iter_mut().for_each(|line| line.greet(&brief, Vec::new()).unwrap());
+    let greet = |who| Line::dial(&fleet, 0).unwrap().greet(who, Vec::new());
+    assert_eq!(greet(&lasting), Ok(()));
+
+    fleet.skip_to(3.0);
+    assert_eq!(lines.each_mut().map(Line::dismissal), [Reason::Revoked; 3]);
+    assert_eq!([greet(&brief), greet(&lasting)], [Err(Reason::Expired), Ok(())]);
 }
