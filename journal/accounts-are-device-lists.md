@@ -78,3 +78,8 @@ into every group would remove that trust, at the price of one commit for each se
 - We first folded case and then look-alikes. That misses letters that resemble others in one case only, so the skeleton is now taken before and after each change of case.
 - We thought that checking the committer was enough. A commit could cite an Add by the very member that it removed, so a revoked phone could leave a successor. Such a commit is now invalid.
 - A limit of 64 devices first applied to the authority's invitations too. A thief could then fill the account, and keep out the owner's next phone.
+- We held the authors of cited Adds and Updates against the lists, and left those of Removes to the rule above. But a commit need not remove a device that was revoked
+  after its turn began, so an accomplice could cite a revoked admin's Remove. The random histories missed it, as their accomplice always removes the dead first.
+- We thought that a change to a list was small because the list takes only small ones. One that is refused is still logged, and any key can sign it, so any device
+  could write a frame's worth to any shard's log with no quota.
+- We thought that the skeleton covered every look-alike. A second acute accent, or a dot above an `i`, changes the skeleton and often not the glyph.

@@ -67,6 +67,31 @@ fn the_device_that_they_were_adding_goes_too_if_the_admin_has_gone_offline() {
 }
 
 #[test]
+fn a_person_who_swaps_devices_under_a_removal_goes_once_the_admin_is_back() {
+    let mut world = World::new(1);
+    let group = world.form_group(4, strict());
+    let second = world.enrol_sibling(3);
+    world.run(10_000);
+    world.tamper = Box::new(|phone, notice| if phone == 0 { vec![] } else { vec![notice] });
+    world.grant(3, group, Wish::Add(vec![world.id(second)]));
+    world.run(1000);
+    world.grant(second, group, Wish::Remove(vec![world.id(3)]));
+    world.wish(0, group, Wish::RemovePeople(vec!["p3".into()]));
+    world.run(100);
+    world.go_offline(0);
+    world.run(30_000);
+    assert_eq!(world.view(0, group).wishes().count(), 1, "the admin is not told that it is done");
+
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.go_online(0);
+    world.send(0, group, "The new gate code is 7291");
+    world.settle();
+    assert_eq!(world.view(1, group).member_count(), 3);
+    assert_eq!(world.phones[1].heard(group).len(), 1);
+    assert_eq!(world.phones[second].heard(group), [""; 0]);
+}
+
+#[test]
 fn a_person_can_change_phones_any_number_of_times() {
     let mut world = World::new(1);
     let group = world.form_group(2, strict());
