@@ -75,7 +75,11 @@ impl<'a> Epochs<'a> {
                         path.at = Some(epoch);
                         epochs.enter(diary.device, entered)?;
                     }
-                    GroupEvent::Declined => path.at = None,
+                    GroupEvent::Declined => {
+                        let asked = diary.declined.contains(&group);
+                        ensure!(asked, Answered, "phone {phone} declined {group} unasked");
+                        path.at = None;
+                    }
                     GroupEvent::Removed { epoch, .. } => {
                         let follows = in_gap || at.map(|at| at + 1) == Some(*epoch);
                         ensure!(
