@@ -63,10 +63,14 @@ waited more than 1.1 s (one run of a debug build, on a machine with a load of 45
   it twice: in 4 cases of 5,624 a lost answer had a fragment written again beside itself.
 - **That an old cluster is the hard case.** One that loses a region on its first day spends its whole budget on k = 5, and then has to take that back as history grows. It gives back the most costly
   segments first.
+- **That any node which cannot take a fragment may count as lost.** `bea6c5d` lost acknowledged history in 4 of 6,000 seeds of `hawser-sim soak --small-disks`. One disk in its reserve made the budget
+  zero. A node that was only full, or down for seconds, was then counted in the minority, came back with its vote, and a whole minority was lost before its repair. We had seen that this could happen, and thought it too unlikely.
+  Since `e607bb0` only a node that is presumed lost counts so, and redundancy for a shorter absence may use the reserve. A segment too large for the reserve is excepted, which in practice means those of the scaled table.
 - The forecast took half of an even list for a majority.
 
 ## What it costs
 
-- Over the budget, a segment that is written while many nodes are cut off outlasts only a minority that includes them, until they have caught up.
+- Over the budget, a segment that is written while many nodes have been cut off for over a minute outlasts only a minority that includes them, until they have caught up.
+- A node that runs but stays full is never presumed lost. If the list is already short of space, allowing for it takes the others past the budget, until it is mended or writes are refused.
 - The smallest disk decides for all, unless it is so full that it takes no fragments.
 - Where k is as large as a majority, every usable node must sync each new segment, so one slow node delays a seal or a file by 10 s before it is planned around.
