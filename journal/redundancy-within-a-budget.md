@@ -50,6 +50,10 @@ while the joiners are still empty. Waiting costs one rebuild for each command, s
 `losses.rs` keeps a month of history in 30 segments, with traffic and expiry, on disks of the guide's proportions. It loses 1% of datagrams, changes leaders and restarts nodes.
 After each step it really takes away as many nodes as history should outlast, and reads everything. [The guide](../docs/operations.md#after-a-loss) has the figures for 14 and 19 dead.
 
+The whole table is 5,624 cases. With `ARCHIVE_SEED=420000` no disk passed 3.34 TB and every read succeeded. Nineteen were refused, all rightly: to remove a running node would have left no majority.
+Three failed the last check, as the nodes reported too few spare nodes. The test world's log is trimmed at once, so a restarted node repeated its arrival every second, and each time the others restored a snapshot
+and could vouch for nothing. The test now stops trimming before it reads that figure.
+
 A segment there is a day's traffic, so peaks are higher than a real cluster's, in which it is a two-millionth of history.
 
 `LOSSES=1 scripts/operate` kills four of nine real relays, replaces them, and kills and removes four more, under 1,000 sends a second from 5,000 devices. Every promise held, and no send

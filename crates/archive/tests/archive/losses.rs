@@ -309,6 +309,9 @@ impl Trial {
                     >= forecast.spare_nodes.min(forecast.minority_nodes)
         });
         (self.world.cluster.loss, self.unsteady) = (0.0, false);
+        // This log is trimmed past most arrivals at once, so a restarted node repeats its own every
+        // second. Each makes the others restore a snapshot, and report nothing until they have listed.
+        self.world.cluster.trims = false;
         (0..40).for_each(|_| self.step());
         // The figure is cautious, and dips while a node checks its disk. Its best must be true too.
         let mut spare_nodes = 0;
