@@ -170,6 +170,10 @@ class Person:
 
     def settle(self, groups):
         """Connects, and returns what the device then has and what it has yet to send."""
+        # As docs/cli.md says, a stranger's group is fetched only so far until the person accepts it.
+        for it in self.run("requests")[1]:
+            if it["request"]["paused"]:
+                self.run("accept", it["group"])
         for group in groups:
             self.catch_up(group)
             if any(entry["kind"] == "unconfirmed" for entry in self.read[group]):

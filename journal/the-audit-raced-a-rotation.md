@@ -30,6 +30,9 @@ that add nobody, remove nobody and change no policy, they settle again and every
 
 The new check still fails, in 3 runs of 3 each, when an entry read in pieces is dropped, repeated or swapped, and when a message or a removal follows the settling.
 
+When we ran the scene again later, it failed for a new reason. A device now fetches only 8 MiB of a stranger's group until its user accepts it, and the
+sleeper, who never did, stopped after 84 of the large messages. People in the audit now accept a paused request when they settle. Every message is still owed to them.
+
 ## Left as it is
 
 A device that starts often rotates after about 5.25 days rather than 7, since any early draw wins. That costs a third more rotations, and no safety.
