@@ -109,6 +109,8 @@ impl Device {
         let verdict = Inbox::classify(id, adder, true, &self.groups, &self.cx);
         self.tell(id, |group, _| match (&mut group.consent, verdict) {
             (Consent::Pending(old), Consent::Pending(new)) => old.adder = new.adder,
+            // The adder was a contact when it was offered. As a request it would have no place.
+            (Consent::Implied(old), Consent::Pending(new)) if **old == new.adder => {}
             (consent, Consent::Pending(new)) => *consent = Consent::pending(new.adder, bytes),
             (consent, verdict) => *consent = verdict,
         });

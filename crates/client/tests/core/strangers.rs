@@ -223,6 +223,18 @@ fn a_contacts_additions_are_bounded_too_and_make_no_more_contacts() {
 }
 
 #[test]
+fn a_contact_that_stops_being_one_gets_no_more_requests_joined_than_a_stranger() {
+    let (mut world, real) = scene(0);
+    world.go_offline(VICTIM);
+    add_to_new(&mut world, FRIEND, QUOTA.from_contacts.each);
+    world.grant(FRIEND, real, Wish::Remove(vec![world.id(VICTIM)]));
+    world.go_online(VICTIM);
+    world.settle();
+    let (_, joined) = requests(&world);
+    assert!(joined <= QUOTA.requests.each, "{joined}");
+}
+
+#[test]
 fn declining_leaves_the_group_with_nobody_else_online_and_makes_room() {
     let (mut world, _) = scene(1);
     let groups = add_to_new(&mut world, 2, 6);
