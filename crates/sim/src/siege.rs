@@ -108,7 +108,9 @@ impl Siege {
             let complaint = operator.complaint(world);
             let serving = |phone: &usize| world.phones[*phone].device.serving_relay().is_some();
             let connected = present(world, users).iter().all(serving);
-            if complaint.is_none() && connected && self.progress.is_idle() {
+            // A pause can outlast the other faults, and its node still seems to serve.
+            if complaint.is_none() && connected && self.progress.is_idle() && !world.is_any_frozen()
+            {
                 self.progress = Progress::default();
                 self.watch(world, users);
                 return Ok(());

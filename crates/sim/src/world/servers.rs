@@ -200,6 +200,10 @@ impl World {
         self.servers[server].thaws = self.servers[server].thaws.max(self.now() + time);
     }
 
+    pub(crate) fn is_any_frozen(&self) -> bool {
+        self.servers.iter().any(|server| self.now() < server.thaws)
+    }
+
     /// Does something to a node, as its admin port would, unless it is down or frozen.
     pub(crate) fn with_node(&mut self, server: usize, act: impl FnOnce(&mut Node)) {
         let awake = self.servers[server].thaws <= self.now();
