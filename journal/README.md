@@ -22,6 +22,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [An addition outlasts its asker's connection](additions-outlast-their-askers.md)
 - [The authority stays offline: an invitation is a one-time key](offline-authority.md)
 - [A person is an account with a list of devices, and a leaf carries no chain](accounts-are-device-lists.md)
+- [A revocation is confirmed once every shard has acknowledged it](shards-acknowledge-revocations.md)
 - [A revocation is countersigned, and members pass it on](revocations-are-countersigned.md)
 - [A removal of a person covers devices that its signer never saw](removals-cover-siblings.md)
 - [Every client speaks protobuf over WebSocket over TLS](one-protocol-for-every-client.md)

@@ -6,6 +6,8 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::continuity::StampKey;
+use crate::ending_mark::EndingMark;
+use crate::layout::ShardId;
 use crate::reseats::Reseats;
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +64,8 @@ pub(crate) enum Action {
     AcknowledgeRollbacks { until_ms: u64 },
     /// The authority has changed how long records are kept. Its signature has been checked.
     Retain(Retention),
+    /// The leader has applied these shards' revocations and expiries up to these marks.
+    AcknowledgeEndings(Vec<(ShardId, EndingMark)>),
 }
 
 /// What is saved with the record that begins an epoch, in the same entry, but not sent to every

@@ -13,6 +13,7 @@
 
 mod continuity;
 mod desk;
+mod ending_mark;
 mod entry;
 mod format;
 #[cfg(any(test, feature = "fuzzing"))]

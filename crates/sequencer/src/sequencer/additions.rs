@@ -18,7 +18,8 @@ impl Sequencer {
     pub(super) fn adopt_additions(&mut self, group: GroupId, tree: &Tree) -> Result<(), Denial> {
         let now = self.now;
         let (desk, state) = self.desk_and_state(group)?;
-        desk.additions.drop_revoked(|device| state.has_ended(device));
+        desk.additions
+            .drop_revoked(|device| state.has_ended(device) || desk.tip.has_revocation(device));
         for addition in desk.abandoned_additions(now.instant) {
             let Addition { asker, device, claim, .. } = addition;
             if judge_addition(&tree.public, &addition).is_err() {

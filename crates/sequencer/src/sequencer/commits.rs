@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_protocol::limits::{COMMIT_BYTES, PERSON_GROUPS};
 use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{
-    Commit, CommitBody, Create, CreationBody, Message, Reason, Record, record::Body,
+    Certificate, Commit, CommitBody, Create, CreationBody, Message, Reason, Record, record::Body,
 };
 use hawser_protocol::{About, Denial, DeviceId, GroupId};
 
@@ -100,7 +100,7 @@ impl Sequencer {
         // removed. Otherwise a culprit could have each reseat refused by revoking a device.
         let tip = &self.desk(group)?.tip;
         certificates.retain(|(device, _)| !tip.is_departing(*device));
-        self.check_enrolled(&certificates)?;
+        self.check_newcomers(group, &certificates)?;
         let (desk, state) = self.desk_and_state(group)?;
         desk.check(&change, &grant)?;
         check_authority(&change, &grant, &desk.tip, state)?;
@@ -139,6 +139,17 @@ impl Sequencer {
         desk.turns.hold();
         desk.proposed = Some(Proposed { tree, change: Some(change), grant, repair_bytes });
         Ok(())
+    }
+
+    /// Checks that these devices are valid, by every ending that the group's shard has acknowledged.
+    fn check_newcomers(
+        &self,
+        group: GroupId,
+        devices: &[(DeviceId, Certificate)],
+    ) -> Result<(), Denial> {
+        let shard = self.state.layout.group_shard(group);
+        self.check_enrolled(devices)?;
+        devices.iter().try_for_each(|(device, _)| self.state.check_caught_up(shard, *device))
     }
 
     /// A commit or a creation has been applied.
@@ -194,7 +205,7 @@ impl Sequencer {
             return Ok(());
         }
         let Founded { public, group_info, policy, certificates, exported } = founded;
-        self.check_enrolled(&certificates)?;
+        self.check_newcomers(group, &certificates)?;
         let shard = self.state.layout.group_shard(group);
         let time_ms = self.log_time_ms(shard);
         let start = Start { record: 0, time_ms, group_info: group_info.clone() };
@@ -242,8 +253,14 @@ fn check_authority(
     state: &State,
 ) -> Result<(), Denial> {
     let signers = change.served.iter().filter(|it| change.reseated.binary_search(it).is_err());
-    for device in signers.filter(|device| state.has_ended(**device)) {
-        state.active(*device)?;
+    for device in signers {
+        if state.has_ended(*device) {
+            state.active(*device)?;
+        }
+        // The group's own log may be ahead of this node's directory.
+        if tip.has_revocation(*device) {
+            return Err(Reason::Halted.because(format!("device {device} has ended")));
+        }
     }
     // The leader checked these removals when it took them, and they stand whatever came after.
     let is_due =

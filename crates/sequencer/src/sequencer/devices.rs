@@ -128,9 +128,35 @@ impl Sequencer {
         for to in audience {
             self.out.push_back(Output::Push { to, notice: Box::new(news.clone().into()) });
         }
+        if !ended.is_empty() {
+            self.acknowledge_endings_everywhere();
+        }
         for device in ended {
             self.out.push_back(Output::Revoked(device));
             self.expel(device);
+        }
+    }
+
+    pub(super) fn acknowledge_endings_everywhere(&mut self) {
+        (0..self.state.layout.shards()).for_each(|shard| self.acknowledge_endings(shard));
+    }
+
+    /// Logs which endings this node has applied, if it leads the shard. One such entry is in flight
+    /// at a time, so many endings at once cost no more than a few.
+    pub(super) fn acknowledge_endings(&mut self, shard: ShardId) {
+        let reign = self.reigns[usize::from(shard)].as_mut();
+        let Some(reign) = reign.filter(|reign| !reign.is_acknowledging) else { return };
+        let marks = self.state.unacknowledged_endings(shard);
+        if !marks.is_empty() {
+            reign.is_acknowledging = true;
+            self.propose(shard, Action::AcknowledgeEndings(marks));
+        }
+    }
+
+    pub(super) fn endings_acknowledged(&mut self, shard: ShardId) {
+        if let Ok(reign) = self.reign(shard) {
+            reign.is_acknowledging = false;
+            self.acknowledge_endings(shard);
         }
     }
 
@@ -241,8 +267,8 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Answers each revocation whose device's groups have all halted. They are in other shards,
-    /// whose leaders hear of it only when this one does.
+    /// Answers each revocation that every shard has acknowledged, once its device's groups have all
+    /// halted. The leaders of other shards hear of it no sooner than this one does.
     pub(super) fn answer_revokers(&mut self) {
         while let Some(place) = self.revoking.iter().position(|it| self.state.is_shut_out(it.1)) {
             let (to, device) = self.revoking.remove(place);

@@ -66,7 +66,7 @@ pub struct DeviceReport {
     pub ended: Option<Ending>,
     /// The groups of which it is still a member.
     pub groups: Vec<GroupId>,
-    /// Whether it has ended, and each of those has stopped taking messages that it could read.
+    /// Whether it has ended, none of those takes a message that it could read, and no other will add it.
     pub is_shut_out: bool,
 }
 
@@ -189,7 +189,7 @@ impl Sequencer {
             valid_until_ms: listed.valid_until_ms,
             ended: listed.ended.map(|(ending, _)| ending),
             groups: self.state.groups_of(listed.id).collect(),
-            is_shut_out: listed.ended.is_some() && self.state.is_shut_out(listed.id),
+            is_shut_out: self.state.is_shut_out(listed.id),
         };
         let invitation = |(listed, state): (&ListedInvitation, _)| InvitationReport {
             key: listed.key.to_vec(),

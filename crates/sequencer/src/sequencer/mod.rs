@@ -93,7 +93,7 @@ pub struct Sequencer {
     upkeep_at: Instant,
     rations: Rations,
     quota: Quota,
-    /// Who waits to hear that which device is revoked, until all its groups have halted.
+    /// Who waits to hear that which device is revoked, until it is shut out of every group.
     revoking: Vec<(Origin, DeviceId)>,
     now: Now,
     out: VecDeque<Output>,
@@ -231,6 +231,7 @@ impl Sequencer {
             Applied::Checkpoint | Applied::Retention => self.note_refreshed(shard),
             Applied::Listed(Ok(Some(appended))) => self.listed(appended),
             Applied::Listed(_) => {}
+            Applied::EndingsAcknowledged => self.endings_acknowledged(shard),
             Applied::Swept(swept) => self.note_swept(shard, swept),
         }
         self.answer_revokers();
@@ -259,6 +260,8 @@ impl Sequencer {
         snapshot.debts.into_iter().for_each(|debt| self.quota.inherit(debt));
         // The entries that the snapshot skips may have revoked members of any group.
         self.reigns.iter_mut().flatten().for_each(Reign::restart_review);
+        self.acknowledge_endings_everywhere();
+        self.answer_revokers();
     }
 
     /// Takes the items that an [`Output::Read`] found, each with its number: as many as is

@@ -33,6 +33,8 @@ pub(super) struct Reign {
     pub(super) doubted: bool,
     /// Requests to answer once so many entries are applied.
     pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
+    /// Whether an acknowledgement of endings has been proposed, and has yet to be applied.
+    pub(super) is_acknowledging: bool,
     /// When the latest sweep began, or was proposed.
     pub(super) swept_ms: u64,
     /// Groups whose trees must be checkpointed again.
@@ -71,6 +73,7 @@ impl Sequencer {
         reign.note_applied(state.time_ms, now, self.time_in_doubt);
         reign.restart_review();
         self.propose(shard, Action::Lead(self.stamp_key(shard)));
+        self.acknowledge_endings(shard);
         self.review_slice(shard);
     }
 

@@ -2,7 +2,7 @@
 //!
 //! An earlier leader may have left a group halted, or died before it halted the groups of a revoked
 //! device, and a snapshot may skip a revocation. The pass goes a slice at a time, between other
-//! work. A revocation is confirmed only once its groups have halted, so no promise waits on it.
+//! work. A revocation is confirmed only once its groups have logged it, so no promise waits on it.
 
 use hawser_protocol::DeviceId;
 

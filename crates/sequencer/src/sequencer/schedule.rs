@@ -134,8 +134,7 @@ impl Sequencer {
         let (owner, now) = (Owner::of(&self.state, device), self.now.instant);
         let Ok(desk) = self.desk(group) else { return };
         // It is logged even for a device that is departing, in case members doubt that warrant.
-        let needless = desk.tip.has_revocation(device) || desk.tip.is_over();
-        if desk.tip.seat(device).is_ok() && !needless {
+        if desk.tip.seat(device).is_ok() && !desk.tip.has_expelled(device) {
             desk.note_ended(owner, now);
             self.depart(group, Warrants { removals: vec![], revocations: vec![revocation] });
             self.schedule(group);

@@ -29,6 +29,7 @@ pub(crate) enum Applied {
     Swept(Swept),
     /// Retention may have changed.
     Retention,
+    EndingsAcknowledged,
 }
 
 /// Where an entry's effects go.
@@ -114,6 +115,10 @@ impl State {
             Action::Retain(setting) => {
                 state.retention.change(setting);
                 return Ok(Applied::Retention);
+            }
+            Action::AcknowledgeEndings(marks) => {
+                state.known_endings.advance(marks);
+                return Ok(Applied::EndingsAcknowledged);
             }
             Action::Barrier => {}
             Action::Lead(key) => state.continuity.note_leader(key, previous_ms, time_ms),

@@ -12,6 +12,7 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, Lis
 use serde::{Deserialize, Serialize};
 
 use super::device::Device;
+use crate::ending_mark::EndingMark;
 use crate::paged_map::PagedMap;
 
 /// Only the lists are kept of accounts. What every request needs is copied into each [`Device`], and
@@ -25,7 +26,8 @@ pub(crate) struct Directory {
     /// The valid devices, by the end of their terms.
     terms: PagedMap<(u64, DeviceId), ()>,
     /// The other devices. A new leader looks up every member here, so it is kept apart and small.
-    ended: PagedMap<DeviceId, ()>,
+    ended: PagedMap<DeviceId, EndingMark>,
+    pub(super) last_ending: EndingMark,
     /// The accounts that had an open invitation when they last changed.
     inviting: PagedMap<AccountId, ()>,
 }
@@ -45,6 +47,10 @@ impl Directory {
 
     pub(crate) fn has_ended(&self, id: DeviceId) -> bool {
         self.ended.get(&id).is_some()
+    }
+
+    pub(super) fn ending_mark(&self, id: DeviceId) -> Option<EndingMark> {
+        self.ended.get(&id).copied()
     }
 
     pub(crate) fn device_mut(&mut self, id: DeviceId) -> Option<&mut Device> {
@@ -127,6 +133,9 @@ impl Directory {
         };
         let ends_here = |device: &&ListedDevice| device.ended.is_some_and(|(_, at)| at == position);
         let ended = || account.devices().iter().filter(ends_here);
+        if ended().next().is_some() {
+            self.last_ending = self.last_ending.next(time_ms);
+        }
         account.valid_devices().chain(ended()).for_each(|device| self.index(id, device));
         let audience = account.valid_devices().filter(|device| device.position < position);
         let entries = account.entries()[position as usize..].into();
@@ -147,7 +156,7 @@ impl Directory {
         let old_until_ms = std::mem::replace(&mut device.valid_until_ms, valid_until_ms);
         if let Some((ending, _)) = ended {
             device.end(ending);
-            self.ended.insert(id, ());
+            self.ended.insert(id, self.last_ending);
         }
         self.terms.remove(&(old_until_ms, id));
         if ended.is_none() {

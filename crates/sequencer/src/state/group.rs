@@ -191,6 +191,11 @@ impl Group {
             && self.departure.warrants.revocations.iter().any(|it| it.device == device)
     }
 
+    /// Whether this member is departing by a warrant that cannot lapse, as a sibling's can.
+    pub(crate) fn has_expelled(&self, device: DeviceId) -> bool {
+        self.has_revocation(device) || self.is_over()
+    }
+
     /// Forgets the part of the departure that a commit has carried out.
     fn prune_departure(&mut self) {
         let mut departure = std::mem::take(&mut self.departure);

@@ -5,6 +5,7 @@ mod checkpoints;
 mod claims;
 mod device;
 mod directory;
+mod endings;
 mod group;
 mod memberships;
 mod retention;
@@ -22,6 +23,7 @@ pub(crate) use self::claims::ClaimId;
 use self::claims::Claims;
 pub(crate) use self::device::Device;
 pub(crate) use self::directory::{Appended, Directory};
+use self::endings::KnownEndings;
 pub(crate) use self::group::{Group, stranger};
 use self::memberships::Memberships;
 pub use self::memberships::Span;
@@ -75,6 +77,7 @@ pub(crate) struct Shard {
     groups: PagedMap<GroupId, Arc<Group>>,
     memberships: Memberships,
     pub(crate) directory: Directory,
+    known_endings: KnownEndings,
     claims: Claims,
 }
 
@@ -136,10 +139,10 @@ impl State {
         self.shard(self.layout.device_shard(claim.device)).claims.package(claim, time_ms)
     }
 
-    /// Whether no group of this device takes a message that it could read.
+    /// Whether a device has ended, no group takes a message that it could read, and none will add it.
     pub(crate) fn is_shut_out(&self, device: DeviceId) -> bool {
         let mut groups = self.groups_of(device).filter_map(|id| self.group(id));
-        groups.all(|group| group.is_departing(device))
+        self.is_ending_acknowledged(device) && groups.all(|group| group.has_expelled(device))
     }
 
     /// Whether a device has been revoked, or has expired.

@@ -6,6 +6,7 @@ mod directory;
 mod dock;
 mod gate;
 mod history;
+mod lag;
 mod limits;
 mod lost_trees;
 mod node;

@@ -182,7 +182,8 @@ fn a_revocation_is_confirmed_only_once_the_halt_is_committed() {
         let notices = dock.node.notices(dock.id(1));
         steps.push((halted, notices.iter().any(|it| matches!(it, Kind::Revoked(_)))));
     }
-    assert_eq!(steps, [(false, false), (true, true)]);
+    // The revocation, its acknowledgement and the halt.
+    assert_eq!(steps, [(false, false), (false, false), (true, true)]);
 }
 
 #[test]
