@@ -80,6 +80,8 @@ into every group would remove that trust, at the price of one commit for each se
 - A limit of 64 devices first applied to the authority's invitations too. A thief could then fill the account, and keep out the owner's next phone.
 - We held the authors of cited Adds and Updates against the lists, and left those of Removes to the rule above. But a commit need not remove a device that was revoked
   after its turn began, so an accomplice could cite a revoked admin's Remove. The random histories missed it, as their accomplice always removes the dead first.
+- We then held those authors against the lists alone. An admin whose Removal has been accepted is still in her list, so an accomplice could cite her Remove, or carry
+  a Removal that she signed afterwards. The leader now refuses both from any member that is going.
 - We thought that a change to a list was small because the list takes only small ones. One that is refused is still logged, and any key can sign it, so any device
   could write a frame's worth to any shard's log with no quota.
 - We thought that the skeleton covered every look-alike. A second acute accent, or a dot above an `i`, changes the skeleton and often not the glyph.

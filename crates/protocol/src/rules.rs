@@ -35,6 +35,8 @@ pub struct Change {
     pub warranted: Vec<(DeviceId, u64)>,
     /// The devices that it may remove only by those, each with the member that made the request.
     pub askers: Vec<(DeviceId, DeviceId)>,
+    /// The other members whose proposals to remove devices, or to change the policy, it cites.
+    pub cited_authorities: Vec<DeviceId>,
     /// The devices that it may remove only because they have expired, which only the relay knows.
     pub expired: Vec<DeviceId>,
     /// The new policy, if it sets one.
@@ -195,6 +197,9 @@ fn judge_change(
         reseated,
         warranted: grounds.warranted,
         askers: grounds.askers,
+        cited_authorities: sorted(
+            authorities(commit).filter(|it| DeviceId::from(it.id()) != committer),
+        ),
         expired: grounds.expired,
         policy: commit.extension_change().map(|_| next_policy),
         closes_window: !commit.removed().is_empty() || commit.extension_change().is_some(),
@@ -239,9 +244,13 @@ fn check_proposers_stay(commit: &ValidatedCommit, removed: &[DeviceId]) -> Resul
 
 /// The members in whose names a commit adds, removes or changes the policy.
 fn proposers(commit: &ValidatedCommit) -> impl Iterator<Item = &Member> {
-    let adders = commit.added().iter().map(|added| &added.proposer);
+    commit.added().iter().filter_map(|added| added.proposer.member()).chain(authorities(commit))
+}
+
+/// Those in whose names it removes or changes the policy.
+fn authorities(commit: &ValidatedCommit) -> impl Iterator<Item = &Member> {
     let removers = commit.removed().iter().map(|gone| &gone.proposer);
-    let proposers = adders.chain(removers).chain(commit.extension_change().map(|it| &it.proposer));
+    let proposers = removers.chain(commit.extension_change().map(|it| &it.proposer));
     proposers.filter_map(Proposer::member)
 }
 

@@ -431,6 +431,14 @@ impl Desk {
                 return Err(Reason::Halted.because("the commit leaves out a departure"));
             }
         }
+        // A member that is going can still sign, and another could commit what it signs. Only the
+        // removals that it asked for in time stand.
+        let is_going = |device: &DeviceId| self.removals.is_going(*device, &self.tip);
+        if change.cited_authorities.iter().any(is_going)
+            || change.askers.iter().any(|(device, asker)| is_going(asker) && !is_going(device))
+        {
+            return Err(Reason::Halted.because("the commit relies on a member that is going"));
+        }
         for (device, signed_at) in &change.warranted {
             if self.tip.seat(*device)?.epoch > *signed_at {
                 return Err(Reason::Forbidden.because("a warrant is older than its target's seat"));

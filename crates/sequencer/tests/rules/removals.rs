@@ -230,3 +230,45 @@ fn a_revoked_admins_proposal_evicts_nobody_in_a_turn_that_began_earlier() {
     assert_eq!(dock.members(), [0, 1, 2, 3]);
     assert!(refusal.is_some());
 }
+
+/// Phone 0, an admin, is leaving or being removed, and phone 1 holds a turn.
+fn accomplice_of_a_going_admin(turn_came_first: bool) -> (Dock, Turn) {
+    let mut dock = Dock::new(4, Who::Admins);
+    let other = dock.add_siblings(0..1, 1).start;
+    dock.join(other);
+    dock.ask(1, Need::Turn);
+    let mut turn = dock.only_turn();
+    dock.ask_to_remove(other, 0);
+    if !turn_came_first {
+        dock.ask(3, Need::Turn);
+        dock.take(turn);
+        turn = dock.only_turn();
+        assert_eq!((turn.0, &turn.1.remove[..]), (3, &[dock.id(0)][..]));
+    }
+    (dock, turn.1)
+}
+
+#[test]
+fn an_admin_who_is_being_removed_takes_nobody_with_her_by_a_warrant() {
+    for (turn_came_first, accomplice) in [(true, 1), (false, 3)] {
+        let (mut dock, mut turn) = accomplice_of_a_going_admin(turn_came_first);
+        turn.remove.push(dock.id(2));
+        turn.warrants.removals.push(dock.phones[0].removal(dock.id(2)));
+        let commit = dock.phones[accomplice].commit(vec![], &turn, dock.node.host.now.wall_ms);
+        assert_eq!(dock.refusal(accomplice, commit), Some(Reason::Halted));
+        dock.follow();
+        assert!(dock.members().contains(&2));
+    }
+}
+
+#[test]
+fn an_admin_who_is_being_removed_takes_nobody_with_her_by_a_proposal() {
+    let (mut dock, mut turn) = accomplice_of_a_going_admin(true);
+    let admin = &dock.phones[0];
+    turn.proposals.push(admin.mls().propose(admin.remove(dock.id(2)), &[]).into());
+    let commit = dock.phones[1].commit(vec![], &turn, dock.node.host.now.wall_ms);
+    assert_eq!(commit.proposals.len(), 1);
+    assert_eq!(dock.refusal(1, commit), Some(Reason::Halted));
+    dock.follow();
+    assert!(dock.members().contains(&2));
+}
