@@ -77,7 +77,7 @@ impl Gateway {
                 self.commands.push_back(Command::Offers(caller, asked.clone()));
             }
             (Some(kind), Phase::Open, Some(caller)) => {
-                let admitted = match self.congested && !is_removal(&request) {
+                let admitted = match self.congested && !is_removal(&request, caller.device) {
                     true => Err(Duration::from_secs(1)),
                     false if matches!(kind, Kind::Upload(_) | Kind::Fetch(_)) => {
                         let meter = self

@@ -105,7 +105,7 @@ impl Node {
 
     /// Gives a request to the sequencer, unless there is too much to do already.
     fn admit(&mut self, shard: Option<u16>, origin: Origin, request: Request) {
-        let slack = if is_removal(&request) { 4 } else { 1 };
+        let slack = if is_removal(&request, origin.device) { 4 } else { 1 };
         let is_post = matches!(request.kind, Some(Kind::Post(_) | Kind::DatedPost(_)));
         if shard.is_some_and(|shard| self.is_backed_up(shard, slack))
             || (!is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64)

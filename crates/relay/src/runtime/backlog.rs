@@ -36,7 +36,8 @@ impl Backlog {
         node: &mut Node,
         shared: &Shared,
     ) {
-        if matches!(&command, Command::Request(_, request) if !is_removal(request)) {
+        if matches!(&command, Command::Request(from, request) if !is_removal(request, from.device))
+        {
             return self.waiting.push_back((now, command));
         }
         // Unless there is a crowd, it keeps its place.

@@ -10,7 +10,7 @@ use hawser_protocol::limits::{KEY_PACKAGE_BYTES, STOCK_PACKAGES};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
     Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Revoked,
-    Stock,
+    Stock, amendment,
 };
 use hawser_protocol::{About, Denial, DeviceId};
 
@@ -175,7 +175,11 @@ impl Sequencer {
         let layout = self.state.layout;
         let (shard, action) = match request.clone() {
             DeviceRequest::List(request) => {
-                self.check_not_spent(&request)?;
+                if !self.needs_logging(origin.device, &request)? {
+                    self.answer_listed(origin, *request)?;
+                    self.answer_revokers();
+                    return Ok(());
+                }
                 (layout.account_shard(request.account), request.action())
             }
             DeviceRequest::Stock(Stock { batch, one_time, last_resort }, _) => {
@@ -194,15 +198,33 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Keeps spent and revoked credentials out of the log. No later entry can undo these two
-    /// refusals, so even a deposed leader is right to make them.
-    fn check_not_spent(&self, request: &ListRequest) -> Result<(), Denial> {
+    /// Keeps out of the log what this node's copy of the list refuses, or has already taken. This
+    /// node may have been deposed, so it refuses for good only what no later entry could allow.
+    fn needs_logging(&self, sender: DeviceId, request: &ListRequest) -> Result<bool, Denial> {
+        let mut account = self.state.account(request.account);
         let entry = ListEntry { event: Some(request.event.clone()), ..ListEntry::default() };
-        match self.state.account(request.account).append(entry, self.now.wall_ms) {
-            Err(denial) if matches!(denial.reason, Reason::InvitationUsed | Reason::Revoked) => {
-                Err(denial)
-            }
-            _ => Ok(()),
+        let verdict = account.append(entry, self.now.wall_ms);
+        let is_spent = |it: &Denial| matches!(it.reason, Reason::InvitationUsed | Reason::Revoked);
+        let Event::Amended(amendment) = &request.event else {
+            return verdict.err().filter(is_spent).map_or(Ok(true), Err);
+        };
+        let behind = || Reason::Unavailable.because("the leader's device list does not allow this");
+        let signer = amendment.signer();
+        if signer.is_some_and(|signer| account.device(signer).is_none()) {
+            return Err(behind());
+        }
+        let is_renaming = matches!(amendment.action, Some(amendment::Action::DisplayName(_)));
+        let has_seen_more = amendment.seen.length > account.head().length;
+        let is_replay = signer.is_some_and(|signer| signer != sender);
+        match verdict {
+            Ok(true) => Ok(true),
+            // A name is the only repeat that a later entry could make new again.
+            Ok(false) => Ok(is_renaming && !is_replay),
+            Err(denial) if is_spent(&denial) || denial.reason == Reason::Forbidden => Err(denial),
+            Err(denial) if denial.reason == Reason::Invalid && !has_seen_more => Err(denial),
+            Err(_) if is_replay || has_seen_more => Err(behind()),
+            // A listed device or the authority may know more than this node, so the log decides.
+            Err(_) => Ok(true),
         }
     }
 

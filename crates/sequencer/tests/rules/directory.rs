@@ -165,3 +165,29 @@ fn a_padded_change_to_a_device_list_does_not_enter_the_log() {
         assert_eq!(refusal, Some(Reason::TooLarge));
     }
 }
+
+#[test]
+fn an_amendment_that_is_forged_futile_or_replayed_does_not_enter_the_log() {
+    let mut dock = Dock::open(2);
+    let (unlisted, dead) = (dock.unbox_sibling(0), dock.sponsor(0));
+    let [owner, unlisted, dead] = [0, unlisted, dead].map(|it| dock.phones[it].identity.clone());
+    let revocation = owner.revoke(dead.device());
+    assert_eq!(dock.refusal(0, revocation.clone()), None);
+    let another_list = ListHead { length: 1, hash: vec![1; 32].into() };
+    let name = |name: &str| Action::DisplayName(name.into());
+    let amendments = [
+        (1, unlisted.revoke(owner.device())),
+        (1, unlisted.revoke(dead.device())),
+        (1, unlisted.amend(name("Mallory"), ListHead::default())),
+        (1, revocation),
+        (1, owner.revoke(dock.id(1))),
+        (0, owner.amend(name("two\nlines"), ListHead::default())),
+        (0, owner.amend(Action::Close(<_>::default()), ListHead::default())),
+        (0, owner.amend(Action::Revoke(owner.device()), another_list)),
+    ];
+    dock.node.host.stalled = true;
+    for (case, (sender, amendment)) in amendments.into_iter().enumerate() {
+        assert_eq!(dock.send(sender, amendment).len(), 1, "case {case} is answered");
+        assert_eq!(dock.node.host.uncommitted.len(), 0, "case {case}");
+    }
+}
