@@ -52,7 +52,7 @@ After each step it really takes away as many nodes as history should outlast, an
 
 The whole table is 5,624 cases. With `ARCHIVE_SEED=420000` no disk passed 3.34 TB and every read succeeded. Nineteen were refused, all rightly: to remove a running node would have left no majority.
 Three failed the last check, as the nodes reported too few spare nodes. The test world's log is trimmed at once, so a restarted node repeated its arrival every second, and each time the others restored a snapshot
-and could vouch for nothing. The test now stops trimming before it reads that figure.
+and could vouch for nothing. The test now stops trimming before it reads that figure, and with the same seed all pass.
 
 A segment there is a day's traffic, so peaks are higher than a real cluster's, in which it is a two-millionth of history.
 
