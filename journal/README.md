@@ -82,6 +82,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [The node, its log and each gateway keep a thread of their own](threads-keep-their-tasks.md)
 - [The leader sends to every node itself, and every node votes](leaders-send-to-everyone.md)
 - [Huge pages stay on: a relay's memory is mostly data](what-a-relays-memory-holds.md)
+- [The state is paged and packed, and all that walks it is sliced or on a worker](a-month-of-churn.md)
 - [Play two million devices from a few large machines, in shifts](forty-machines.md)
 - [NATS is measured with republish and direct gets, and with no consumers](nats-as-a-yardstick.md)
 

@@ -16,7 +16,7 @@
 //! | `message_ns` | Applying one message |
 //! | `seats_us` | Listing what one device may read |
 //!
-//! It panics if a sample of devices is ever told wrongly what they may read. It needs about 8 GB of
+//! It panics if a sample of devices is ever told wrongly what they may read. It needs about 10 GB of
 //! memory and 4 GB of disk. `SCALE=20` divides the population, and `SEED=2` draws another.
 
 mod node;
