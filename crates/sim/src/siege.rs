@@ -138,7 +138,10 @@ impl Siege {
             self.timed_round(world, operator, users)?;
         }
         self.evict(world, operator, users)?;
-        while !self.progress.is_idle() {
+        // In a group that is poisoned without pause some rejoin is always under way. By this time,
+        // whatever is under way now has ended or has broken its bound.
+        let end = world.now() + SETTLING;
+        while !self.progress.is_idle() && world.now() < end {
             self.timed_round(world, operator, users)?;
         }
         world.stop_attacks();
