@@ -109,6 +109,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [After a poisoned commit, reseat the group instead of resetting it](reseat-after-poison.md)
 - [A device reseats only on evidence that the committer signed](reseats-need-evidence.md)
 - [A group's name travels with an admin's signature](names-are-signed.md)
+- [A suspension doubles with each accuser](suspensions-grow-with-accusers.md)
 - [A stranger's groups get a quota until the user accepts them](strangers-get-a-quota.md)
 - [Each group has a circuit breaker on the device](a-breaker-for-each-group.md)
 - [Every store is a copy until proved otherwise](copies-change-keys-first.md)

@@ -89,8 +89,8 @@ Three of about 800 hostile seeds failed at `60d5f9a`.
   rests on the leader's soft state, so it is now "not now".
 - Seed 800299: on slow links each holder's late commit cut short the next holder's turn, and one phone lost three turns so, going to the back each time.
   It now has the first turn of the next epoch.
-- Seed 800666 **still fails**: an honest person in a small group is suspended, so their rotation waits for an hour. Two attackers' false
-  reports are enough for that there. The relay cannot verify a report, so this is the price of suspending poisoners.
+- Seed 800666 failed: an honest person in a small group was suspended, so their rotation waited for an hour. Two attackers' false
+  reports were enough for that there. A suspension now [grows with the number of accusers](suspensions-grow-with-accusers.md).
 
 ## What is left
 

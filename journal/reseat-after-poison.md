@@ -25,7 +25,7 @@ added is that the roster must come out the same. So a false report has nothing t
 
 We also dropped evicting the culprit. Nothing short of revealing a secret to the relay proves who it was:
 with a bad GroupInfo, the commit that members fail on is an honest rejoiner's. If 16 people, or half the
-group, name the same epoch, its author may not commit for an hour, which leaves admins time to decide.
+group, name the same epoch, its author may not commit for an hour, which leaves admins time to decide. (It is [now shorter](suspensions-grow-with-accusers.md) where few report it.)
 
 ## What it costs
 

@@ -16,6 +16,12 @@ pub(crate) struct Reseats {
 }
 
 impl Reseats {
+    /// Suspends a device, without cutting short a suspension that it already has.
+    pub(crate) fn suspend_at_least(&mut self, device: DeviceId, until_ms: u64) {
+        let end_ms = self.suspended.entry(device).or_default();
+        *end_ms = until_ms.max(*end_ms);
+    }
+
     /// Sets when each of these devices' suspensions ends, and forgets those that have ended.
     pub(crate) fn suspend(&mut self, until: &[(DeviceId, u64)], time_ms: u64) {
         self.suspended.extend(until.iter().copied());

@@ -1,10 +1,13 @@
 //! A commit that the relay cannot fault and members cannot read costs a gap, not the group.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use hawser_client::{GapCause, GroupEvent, Lie, Status, Via, Wish};
+use hawser_mls::GroupInfo;
+use hawser_mls::codec::Encode;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{
     Commit, CommitBody, Need, Record, Request, Turn, notice, record::Body, request,
@@ -58,11 +61,16 @@ fn poison_for(world: &mut World, victim: usize, group: GroupId) {
 }
 
 fn spoil_next_for(world: &mut World, victim: usize, group: GroupId) {
+    spoil_next_for_all(world, victim..victim + 1, group);
+}
+
+fn spoil_next_for_all(world: &mut World, victims: Range<usize>, group: GroupId) {
     let (epoch, key) = (world.view(0, group).epoch().unwrap() + 1, world.key(0));
     world.tamper = Box::new(move |phone, mut notice| {
         if let Some(notice::Kind::Record(record)) = &mut notice.kind
             && let Some(Body::Commit(body)) = &mut record.body
-            && (phone, body.epoch) == (victim, epoch)
+            && victims.contains(&phone)
+            && body.epoch == epoch
         {
             spoil(&mut body.commit);
             *body = body.clone().signed(&key);
@@ -321,6 +329,89 @@ fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
     assert_eq!(world.phones[0].heard(group), ["sorry"]);
     world.run(3_600_000);
     assert!(commits(&world, group).len() > recovered);
+}
+
+/// Phone 0 commits, and these phones report that sound commit as unreadable.
+fn accuse(world: &mut World, liars: Range<usize>, group: GroupId) {
+    let before = reseats(world, group);
+    spoil_next_for_all(world, liars, group);
+    world.wish(0, group, Wish::Rotate);
+    world.run(1_000);
+    assert_eq!(reseats(world, group), before + 1);
+}
+
+#[test]
+fn false_reports_by_three_people_delay_an_honest_persons_changes_by_seconds() {
+    for (people, liars) in [(3, 1..3), (5, 1..3), (4, 1..4), (7, 1..4)] {
+        let (mut world, group) = World::with_group(people);
+        // Each liar can lead one reseat a day, so that is how often they can do it.
+        for _ in liars.clone() {
+            accuse(&mut world, liars.clone(), group);
+            let wish = world.wish(0, group, Wish::Rotate);
+            world.run(8_000);
+            assert!(world.phones[0].outcome(group, wish).is_some(), "{liars:?} of {people}");
+        }
+    }
+}
+
+#[test]
+fn a_poisoned_rejoin_delays_the_honest_author_of_the_commit_before_it_by_seconds() {
+    let (mut world, group) = World::with_group(8);
+    let (honest, key) = (world.view(0, group).epoch().unwrap() + 1, world.key(7));
+    // Phone 7 rejoins after phone 0's commit, which it does not report, with a bad confirmation tag.
+    spoil_next_for(&mut world, 7, group);
+    world.intercept = Box::new(move |request| {
+        match &mut request.kind {
+            Some(request::Kind::Ask(ask)) if ask.unreadable == honest => ask.unreadable = 0,
+            Some(request::Kind::Commit(commit)) if commit.epoch == honest => {
+                spoil(&mut commit.commit);
+                let mut info = GroupInfo::from_bytes(&commit.group_info).unwrap();
+                let tag = &commit.commit[commit.commit.len() - info.confirmation_tag.len()..];
+                info.confirmation_tag = tag.to_vec();
+                let signed =
+                    ((&info.context, &info.extensions), (&info.confirmation_tag, info.signer));
+                info.signature = key.sign("GroupInfoTBS", &signed.encoded()).into();
+                commit.group_info = info.to_bytes().into();
+                *commit = commit.clone().signed(&key);
+            }
+            _ => {}
+        }
+        None
+    });
+    world.wish(0, group, Wish::Rotate);
+    world.run(1_000);
+    assert_eq!(reseats(&world, group), 1);
+    let wish = world.wish(0, group, Wish::Rotate);
+    world.run(8_000);
+    assert!(world.phones[0].outcome(group, wish).is_some());
+}
+
+#[test]
+fn a_member_of_a_small_group_that_poisons_every_commit_stops_no_message_nor_its_removal() {
+    let (mut world, group) = World::with_group(4);
+    let key = world.key(3);
+    world.intercept = Box::new(move |request| {
+        if let Some(request::Kind::Commit(commit)) = &mut request.kind
+            && commit.is_signed_by(key.public_key().as_bytes(), false)
+        {
+            spoil(&mut commit.commit);
+            *commit = commit.clone().signed(&key);
+        }
+        None
+    });
+    for round in 0..8 {
+        world.wish(3, group, Wish::Rotate);
+        world.run(5_000);
+        world.send(1, group, &round.to_string());
+        world.run(1_000);
+        assert_eq!(world.phones[0].heard(group).len(), round + 1);
+    }
+    assert!(reseats(&world, group) > 1, "it poisoned only once");
+    world.wish(3, group, Wish::Rotate);
+    world.run(100);
+    world.wish(0, group, Wish::Remove(vec![world.id(3)]));
+    world.run(8_000);
+    assert_eq!(world.view(1, group).member(world.id(3)), None);
 }
 
 /// Phone 7 has been suspended. Returns another phone of its owner's, which is a member.

@@ -7,7 +7,8 @@
 //!
 //! A report cannot be verified. So it changes no roster and no policy, and the work that it can
 //! cause is rationed by the person. The rations go into the log with each reseat, so an invitation
-//! that a change of leader cuts short uses up none.
+//! that a change of leader cuts short uses up none. For the same reason, a commit's author is
+//! suspended for long only on the word of many people.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -28,8 +29,8 @@ const QUORUM: usize = 16;
 const BENEFIT_OF_DOUBT_MS: u64 = HOUR_MS;
 /// One person leads a reseat at most this often.
 const LEADING_MS: u64 = 24 * HOUR_MS;
-/// How long the author of a commit that a quorum could not read may not commit, from any device.
-const SUSPENSION_MS: u64 = HOUR_MS;
+/// The longest that the author of a commit which a quorum could not read may not commit.
+const LONGEST_SUSPENSION_MS: u64 = HOUR_MS;
 /// How many of one person's devices may rejoin free of charge because of one commit.
 const EXCUSED_DEVICES: usize = 4;
 /// How many epochs' authors are remembered.
@@ -130,10 +131,15 @@ impl Recovery {
         reseats.suspended.retain(|_, until_ms| time_ms < *until_ms);
         for (place, author) in self.authors.iter().enumerate() {
             let accusers = self.reports.values().filter(|report| report.epoch == author.epoch);
-            if accusers.count() >= self.quorum {
-                // A bad GroupInfo shows only in the rejoin that uses it, so accuse its author too.
-                let accused = self.authors.range(place..).take(1 + usize::from(author.rejoin));
-                reseats.suspended.extend(accused.map(|it| (it.device, time_ms + SUSPENSION_MS)));
+            let accusers = accusers.count();
+            if accusers >= self.quorum {
+                // A bad GroupInfo shows only in the rejoin that uses it, so its author is a suspect
+                // too. One of the two may have been framed by the other, so they share the reports.
+                let suspects = 1 + usize::from(author.rejoin);
+                let until_ms = time_ms + suspension_ms(accusers / suspects);
+                for suspect in self.authors.range(place..).take(suspects) {
+                    reseats.suspend_at_least(suspect.device, until_ms);
+                }
             }
         }
         reseats
@@ -167,4 +173,11 @@ impl Recovery {
             (self.due, *invited_ms) = (Some(report.origin), Some(time_ms));
         }
     }
+}
+
+/// How long so many people's reports keep a person from committing: a second, doubled for each
+/// after the first. A few liars then cost an honest person seconds, while a commit that really cuts
+/// off many people costs its author far longer than they take to recover.
+fn suspension_ms(accusers: usize) -> u64 {
+    (1000 << accusers.saturating_sub(1).min(QUORUM)).min(LONGEST_SUSPENSION_MS)
 }
