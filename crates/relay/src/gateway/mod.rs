@@ -8,6 +8,7 @@ mod limits;
 mod outbox;
 mod pages;
 mod requests;
+mod seats;
 mod service;
 mod session;
 mod stats;
@@ -277,7 +278,10 @@ impl Gateway {
             Phase::Open if exceeds(idle_s) => {
                 Reason::Unavailable.because(format!("idle for {idle_s} s; send a Ping sooner"))
             }
-            Phase::Open => return None,
+            Phase::Open => {
+                session.seats.refill().into_iter().for_each(|seat| self.tell(now, id, seat.into()));
+                return None;
+            }
         };
         self.refuse(now, id, denial);
         None

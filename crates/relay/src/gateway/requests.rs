@@ -13,6 +13,7 @@ use super::Gateway;
 use super::admission::Letter;
 use super::frame::next_request;
 use super::limits::Meter;
+use super::seats::SeatLimit;
 use super::session::Phase;
 use crate::link::{Command, SessionId};
 use crate::overload::{is_removal, overloaded};
@@ -141,6 +142,7 @@ impl Gateway {
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
         session.device = Some(device);
+        session.seats = SeatLimit::new(certificate.account());
         session.phase = Phase::Greeting(Box::new(hello));
         self.devices.entry(device).or_default().push(id);
         self.proven += 1;

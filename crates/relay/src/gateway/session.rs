@@ -10,6 +10,7 @@ use hawser_protocol::{DeviceId, GroupId};
 use super::lanes::{Lane, Lanes};
 use super::limits::Meter;
 use super::outbox::Outbox;
+use super::seats::SeatLimit;
 use crate::link::{Caller, SessionId};
 
 /// A session with more than this to send waits behind those with less.
@@ -66,6 +67,7 @@ pub(super) struct Session {
     pub(super) since: Instant,
     /// Requests that do not reach the node, the refused included. Past its limit, the session is ended.
     pub(super) noise: Meter,
+    pub(super) seats: SeatLimit,
     pub(super) outbox: Outbox,
     /// The transport is writing to it, or waiting until it can.
     pub(super) held: bool,
@@ -90,6 +92,7 @@ impl Session {
             device: None,
             since: now,
             noise: Meter::new(now),
+            seats: SeatLimit::default(),
             outbox: Outbox::default(),
             held: false,
             subscriptions: Vec::new(),

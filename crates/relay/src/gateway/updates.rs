@@ -123,7 +123,9 @@ impl Gateway {
                 let cursor = session.subscription(seat.group).map(|subscription| subscription.next);
                 if !cursor.is_some_and(|next| has_entered(next, seat.record)) {
                     let previous = seating.returning.get(device).copied();
-                    self.tell(now, id, Seat { previous, ..seat.clone() }.into());
+                    if let Some(seat) = session.seats.admit(Seat { previous, ..seat.clone() }) {
+                        self.tell(now, id, seat.into());
+                    }
                 }
             }
         }

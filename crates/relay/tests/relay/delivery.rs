@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser_protocol::wire::{
     Credit, Follow, Gap, Head, Message, Reason, Seat, Subject, notice::Kind,
 };
-use hawser_protocol::{GroupId, Identity};
+use hawser_protocol::{AccountId, GroupId, Identity};
 use hawser_relay::gateway::{Lane, Limits};
 use hawser_relay::link::{Command, Content, Page, SessionId, Update};
 use rand::RngExt;
@@ -130,6 +130,35 @@ fn a_connected_device_is_told_of_a_new_seat_and_sent_none_of_it_unasked() {
         rig.take(id),
         [Seat { group: GROUP, record: 2, epoch: 0, ..Seat::default() }.into()]
     );
+}
+
+#[test]
+fn one_persons_additions_are_announced_at_a_bounded_rate_and_delay_nobody_elses() {
+    let (mut rig, members) = group_of(1);
+    let (id, device) = (rig.follow(&members[0], 1, PLENTY), members[0].device());
+    let seats = |rig: &mut Rig, adder, groups: std::ops::Range<u64>| {
+        rig.adder = adder;
+        groups.for_each(|low| rig.publish(GroupId { high: 0, low }, 10, &[device], &[]));
+        rig.settle();
+        let seat = |kind| if let Some(Kind::Seat(it)) = kind { Some(it) } else { None };
+        let seats = rig.take(id).into_iter().filter_map(|notice| seat(notice.kind));
+        Vec::from_iter(seats.map(|seat| (seat.group.low, seat.more)))
+    };
+    let wait_a_second = |rig: &mut Rig| {
+        for _ in 0..8 {
+            rig.now.instant += Duration::from_millis(125);
+            assert_eq!(rig.gateway.handle_timeout(rig.now), []);
+        }
+    };
+    let [stranger, contact] = ["mallory", "ben"].map(|name| AccountId::from_seed(name, &[]));
+    assert_eq!(seats(&mut rig, stranger, 0..500).len(), 16);
+    assert_eq!(seats(&mut rig, contact, 500..501), [(500, false)]);
+    assert_eq!(seats(&mut rig, members[0].account(), 600..700).len(), 100);
+    wait_a_second(&mut rig);
+    assert_eq!(seats(&mut rig, stranger, 700..800), [(499, true)]);
+    wait_a_second(&mut rig);
+    wait_a_second(&mut rig);
+    assert_eq!(seats(&mut rig, stranger, 800..900), [(799, true), (800, false)]);
 }
 
 #[test]

@@ -51,6 +51,8 @@ pub(crate) struct Rig {
     /// Sessions that the gateway has finished with.
     pub(crate) ended: BTreeSet<SessionId>,
     pub(crate) authority: Authority,
+    /// Whose devices commit the additions that are published.
+    pub(crate) adder: AccountId,
     phones: BTreeMap<SessionId, Phone>,
 }
 
@@ -62,9 +64,9 @@ impl Rig {
         let settings = Settings { index: 0, node: "one".into(), trust, connections, limits };
         let mut gateway = Gateway::new(now, settings, [0; 32]);
         gateway.handle_update(now, Update::Serving(true));
-        let (logs, updates, reads, passed_on, ended, phones) = Default::default();
+        let (logs, updates, reads, passed_on, ended, adder, phones) = Default::default();
         let rng = ChaCha12Rng::seed_from_u64(seed);
-        Self { gateway, now, rng, logs, updates, reads, passed_on, ended, authority, phones }
+        Self { gateway, now, rng, logs, updates, reads, passed_on, ended, authority, adder, phones }
     }
 
     pub(crate) fn identity(&mut self) -> Identity {
@@ -125,7 +127,7 @@ impl Rig {
         log.seats.extend(added.iter().map(|device| (*device, (number, None))));
         removed.iter().for_each(|device| log.seats.get_mut(device).unwrap().1 = Some(number));
         let seating = Some(Arc::new(Seating {
-            offer: Seat { group, record: number, ..Seat::default() },
+            offer: Seat { group, record: number, account: self.adder, ..Seat::default() },
             returning: <_>::default(),
             added: added.into(),
             removed: removed.into(),
