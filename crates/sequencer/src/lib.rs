@@ -44,6 +44,6 @@ pub use output::{Output, Published, Ticket};
 pub use sequencer::{
     AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DepartureReport,
     DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,
-    NamedDevice, Sequencer, TreeReport,
+    NamedDevice, OfferScan, Sequencer, TreeReport,
 };
 pub use state::{Snapshot, Span};

@@ -10,6 +10,7 @@ mod job;
 mod log;
 mod lookups;
 mod members;
+mod offers;
 mod operator;
 mod pulse;
 mod reads;
@@ -42,6 +43,7 @@ use self::files::Files;
 pub use self::job::{Class, Done, Job};
 use self::job::{Outcome, Work};
 use self::lookups::Lookups;
+use self::offers::OfferQueue;
 use self::pulse::{Batch, Pulse};
 use self::reads::Reader;
 pub use self::service::PARTING;
@@ -94,6 +96,7 @@ pub struct Node {
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
     files: Files,
     lookups: Lookups,
+    offers: OfferQueue,
     service: Service,
     space: space::Space,
     started: Instant,
@@ -131,6 +134,7 @@ impl Node {
             readers: BTreeMap::new(),
             files: Files::default(),
             lookups: Lookups::new(seed),
+            offers: OfferQueue::new(now.instant),
             service: Service::Closed,
             space: space::Space::default(),
             started: now.instant,
@@ -270,6 +274,7 @@ impl Node {
         if self.next_tick <= self.now.instant {
             self.tick();
         }
+        self.continue_offers();
         self.ask_for_marks();
         if self.next_append().is_some_and(|due| due <= self.now.instant) {
             self.pulse.spend();
@@ -289,7 +294,11 @@ impl Node {
         }
         let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];
         let wanted = self.next_append().into_iter().chain(self.lookups.deadline(self.now.instant));
-        timers.into_iter().chain(wanted).fold(self.next_tick, Ord::min)
+        timers
+            .into_iter()
+            .chain(wanted)
+            .chain(self.offers.deadline())
+            .fold(self.next_tick, Ord::min)
     }
 
     /// The next update for [its gateway](Update::gateway), or for all of them.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use hawser_archive::{Read, ShardId, Unavailable};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Follow, Offers};
+use hawser_protocol::wire::Follow;
 use hawser_sequencer::{Span, StampVerdict, Stream};
 
 use super::Node;
@@ -38,12 +38,6 @@ impl Node {
                 tracing::error!(group = %cursor.group, "a device has read a record that the log has lost");
                 self.submit(caller, (*cursor).into());
             }
-        }
-    }
-
-    pub(super) fn offer_seats(&mut self, caller: Caller, asked: &Offers) {
-        for seat in self.sequencer.offers(caller.device, asked) {
-            self.tell(caller, seat.into());
         }
     }
 

@@ -39,6 +39,7 @@ pub use self::inspection::{
     AccountQuery, AccountReport, DeviceReport, GroupReport, InvitationReport, TreeReport,
 };
 use self::loading::Load;
+pub use self::offers::OfferScan;
 pub use self::quota::DAILY_BYTES;
 use self::quota::Quota;
 use self::rations::Rations;

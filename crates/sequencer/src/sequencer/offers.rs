@@ -3,6 +3,8 @@
 //! Anyone can add a device to thousands of groups. So each account that has added it gets a bounded
 //! share of one answer, in round-robin order, and strangers share a bound of their own. An addition
 //! by someone whom the device knows is then never behind those of any number of strangers.
+//!
+//! Choosing must look at every membership, so it is done in slices, between the node's other work.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +16,9 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::Sequencer;
 use crate::state::Span;
+
+/// A slice ends once it has looked up this many memberships and groups.
+const SLICE_LOOKUPS: usize = 256;
 
 /// Whose share an offer counts against.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,49 +41,94 @@ impl Source {
     }
 }
 
-impl Sequencer {
-    /// The Seats to send a device that has these cursors. Those of one group are in order, and none
-    /// is sent without those before it.
-    pub fn offers(&self, device: DeviceId, asked: &Offers) -> Vec<Seat> {
+/// A choice of offers that is under way. See [`Sequencer::continue_offers`].
+pub struct OfferScan {
+    device: DeviceId,
+    /// In order.
+    accepted: Vec<GroupId>,
+    cursors: BTreeMap<GroupId, u64>,
+    /// The membership to continue from, after the first slice.
+    next: Option<Span>,
+    sources: BTreeMap<DeviceId, Source>,
+    counts: BTreeMap<Source, usize>,
+    known: Shortlist,
+    unknown: Shortlist,
+    /// Whether any offer has been left out.
+    more: bool,
+}
+
+/// The best offers so far, by rank within their source's share, then by group and record.
+type Shortlist = BTreeMap<(usize, GroupId, u64), Span>;
+
+impl OfferScan {
+    /// Begins the choice for a device that has these cursors.
+    pub fn new(device: DeviceId, asked: &Offers) -> Self {
         let accepted = asked.cursors.iter().take(asked.accepted as usize).map(|it| it.group);
         let mut accepted: Vec<GroupId> = accepted.collect();
         accepted.sort_unstable();
-        let cursors: BTreeMap<_, _> = asked.cursors.iter().map(|it| (it.group, it.next)).collect();
-        let is_covered = |span: &Span| {
-            cursors.get(&span.group).is_some_and(|next| *next > span.record || span.record == 0)
-        };
+        let cursors = asked.cursors.iter().map(|it| (it.group, it.next)).collect();
+        let (next, sources, counts, known, unknown, more) = Default::default();
+        Self { device, accepted, cursors, next, sources, counts, known, unknown, more }
+    }
 
-        let (mut sources, mut counts) = (BTreeMap::new(), BTreeMap::<Source, usize>::new());
-        let (mut known, mut unknown, mut more) = (Vec::new(), Vec::new(), false);
-        for span in self.state.spans(device).filter(|span| !is_covered(span)) {
-            let adder = self.adder(device, span.group);
-            let source = match accepted.binary_search(&span.group) {
-                Ok(_) => Source::AcceptedGroup(span.group),
-                Err(_) => {
-                    *sources.entry(adder).or_insert_with(|| self.source(device, adder, &accepted))
-                }
-            };
-            let count = counts.entry(source).or_default();
-            let list =
-                if matches!(source, Source::Stranger(_)) { &mut unknown } else { &mut known };
-            if *count < source.share() {
-                list.push((*count, span));
-                *count += 1;
-            } else {
-                more = true;
+    fn is_covered(&self, span: Span) -> bool {
+        self.cursors.get(&span.group).is_some_and(|next| *next > span.record || span.record == 0)
+    }
+
+    fn consider(&mut self, span: Span, source: Source) {
+        let count = self.counts.entry(source).or_default();
+        let (list, most) = match source {
+            Source::Stranger(_) => (&mut self.unknown, OFFERS_FROM_STRANGERS),
+            _ => (&mut self.known, OFFERS),
+        };
+        if *count < source.share() {
+            list.insert((*count, span.group, span.record), span);
+            *count += 1;
+        } else {
+            self.more = true;
+        }
+        if list.len() > most {
+            list.pop_last();
+            self.more = true;
+        }
+    }
+}
+
+impl Sequencer {
+    /// Does one slice of a choice of offers. If that was the last, returns the Seats to send. Those
+    /// of one group are in order, and none is sent without those before it.
+    ///
+    /// Entries may be applied between slices. A membership that begins meanwhile may be left out,
+    /// as the device is told of that one when it happens.
+    pub fn continue_offers(&self, scan: &mut OfferScan) -> Option<Vec<Seat>> {
+        let (device, mut lookups) = (scan.device, 0);
+        for span in self.state.spans_from(device, scan.next) {
+            if lookups >= SLICE_LOOKUPS {
+                scan.next = Some(span);
+                return None;
             }
+            lookups += 1;
+            if scan.is_covered(span) {
+                continue;
+            }
+            let source = if scan.accepted.binary_search(&span.group).is_ok() {
+                Source::AcceptedGroup(span.group)
+            } else {
+                let adder = self.adder(device, span.group);
+                *scan.sources.entry(adder).or_insert_with(|| {
+                    lookups += scan.accepted.len();
+                    self.source(device, adder, &scan.accepted)
+                })
+            };
+            scan.consider(span, source);
         }
-        for (list, most) in [(&mut known, OFFERS), (&mut unknown, OFFERS_FROM_STRANGERS)] {
-            list.sort_by_key(|(rank, span)| (*rank, span.group));
-            more |= list.len() > most;
-            list.truncate(most);
-        }
-        let offer = |(_, Span { group, record, epoch, .. })| {
+        let more = scan.more;
+        let offer = |&Span { group, record, epoch, .. }| {
             let current = self.state.group(group).filter(|it| it.seat(device).is_ok());
             let ended = current.is_none_or(|group| group.is_departing(device));
             Seat { more, ended, ..self.offer_by(self.adder(device, group), group, record, epoch) }
         };
-        known.into_iter().chain(unknown).map(offer).collect()
+        Some(scan.known.values().chain(scan.unknown.values()).map(offer).collect())
     }
 
     /// The Seat for the devices that this one added by this record.

@@ -68,6 +68,16 @@ impl Memberships {
         self.spans_while(first, move |key| key.device == device)
     }
 
+    /// The same, from the one that began with this record of this group.
+    pub(super) fn of_from(
+        &self,
+        device: DeviceId,
+        (group, record): (GroupId, u64),
+    ) -> impl Iterator<Item = Span> {
+        let group = self.numbers.get(&group).copied().unwrap_or_default();
+        self.spans_while(Key { device, group, record }, move |key| key.device == device)
+    }
+
     /// A device's memberships of one group, the earliest first.
     pub(super) fn within(&self, device: DeviceId, group: GroupId) -> impl Iterator<Item = Span> {
         self.numbers.get(&group).into_iter().flat_map(move |&group| {

@@ -184,6 +184,20 @@ impl State {
         self.shards.iter().flat_map(move |shard| shard.memberships.of(device))
     }
 
+    /// The same, but starting at one that an earlier call gave, or where that was.
+    pub(crate) fn spans_from(
+        &self,
+        device: DeviceId,
+        first: Option<Span>,
+    ) -> impl Iterator<Item = Span> {
+        let shard = first.map(|span| self.layout.group_shard(span.group));
+        let resumed = first.zip(shard).into_iter().flat_map(move |(span, shard)| {
+            self.shard(shard).memberships.of_from(device, (span.group, span.record))
+        });
+        let later = &self.shards[shard.map_or(0, |shard| usize::from(shard) + 1)..];
+        resumed.chain(later.iter().flat_map(move |shard| shard.memberships.of(device)))
+    }
+
     /// Those in one group.
     pub(crate) fn spans_in(&self, device: DeviceId, group: GroupId) -> impl Iterator<Item = Span> {
         self.shard(self.layout.group_shard(group)).memberships.within(device, group)

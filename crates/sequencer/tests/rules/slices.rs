@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::{CommitBody, Record, record::Body};
+use hawser_protocol::wire::{CommitBody, Offers, Record, record::Body};
 use hawser_protocol::{DeviceId, GroupId};
 use hawser_sequencer::sim::{Entries, Entry};
-use hawser_sequencer::{Layout, Output, Snapshot};
+use hawser_sequencer::{Layout, OfferScan, Output, Snapshot};
 
 use crate::dock::Dock;
 use crate::phone::GROUP;
@@ -155,4 +155,33 @@ fn churn_leaves_nothing_behind_once_it_is_past_retention() {
     assert!(sweep_all(&mut dock) > before + 200_000);
     dock.node.host.now.wall_ms += 31 * DAY_MS;
     assert!(sweep_all(&mut dock) < before + 200);
+}
+
+#[test]
+fn offers_are_chosen_in_slices_that_miss_nothing_behind_a_strangers_groups() {
+    let mut dock = Dock::open(3);
+    let (victim, stranger, friend) = (dock.id(0), dock.id(1), dock.id(2));
+    let found = |dock: &mut Dock, low, creator| {
+        let entry = log(dock).create(GroupId { high: 0, low }, vec![creator, victim]);
+        follow(dock, entry);
+    };
+    (0..GROUPS).for_each(|low| found(&mut dock, low, stranger));
+    // So many that one slice ends among them.
+    (GROUPS..GROUPS + 300).for_each(|low| found(&mut dock, low, victim));
+    found(&mut dock, 2 * GROUPS, friend);
+
+    let (mut scan, mut slices) = (OfferScan::new(victim, &Offers::default()), 1);
+    let seats = loop {
+        if let Some(seats) = dock.node.host.sequencer.continue_offers(&mut scan) {
+            break seats;
+        }
+        found(&mut dock, 2 * GROUPS + slices, stranger);
+        let (saved, host) = (snapshot(&dock), &mut dock.node.host);
+        host.sequencer.restore(host.now, 0, Snapshot::decode(&saved).unwrap());
+        slices += 1;
+    };
+    assert_eq!(slices, 8);
+    let by = |adder| seats.iter().filter(|it| it.adder == adder && it.group != GROUP).count();
+    assert_eq!([stranger, victim, friend].map(by), [16, 300, 1]);
+    assert!(seats.iter().all(|seat| seat.more));
 }

@@ -137,7 +137,9 @@ impl Relay {
     }
 
     fn offer(&mut self, id: u64, asked: &Offers) {
-        for seat in self.host.sequencer.offers(self.sessions[&id].device, asked) {
+        let mut scan = hawser_sequencer::OfferScan::new(self.sessions[&id].device, asked);
+        let slices = std::iter::repeat_with(|| self.host.sequencer.continue_offers(&mut scan));
+        for seat in slices.flatten().next().unwrap() {
             self.tell(id, seat);
         }
     }
