@@ -36,7 +36,8 @@ for weeks without pressing Accept did not get it on the new phone. Now only writ
 
 A Hello was answered with every membership that its cursors did not cover. Now each adder gets a share, in round-robin order, and strangers a
 separate total, so no number of them delays a contact. The Hello says which groups are accepted, which tells the relay who the contacts are. The device asks for
-more only after it has dealt with some. Live notices are not capped: each costs its sender a logged commit, and a cap would have let a flood delay real ones.
+more only after it has dealt with some. Live notices were not capped at first, as one cap for all would let a flood delay real ones. Each adding account now has its own token bucket on each connection.
+The gateway does not know who is a contact, so contacts have the same one, and the last Seat that was held back follows within a second to say `more`.
 
 ## Declining
 
@@ -53,5 +54,9 @@ Removal, which needs no keys, and stops. It has no acknowledgement and no timer:
 | 2 MB of messages against a quota of 100 KB | 103 KB are fetched, and all 200 messages on accepting 29 days later |
 | The simulator, where every third phone has a quota of 9 KB | 1,500 seeds, no failure; 364 requests were accepted after pausing |
 
-The choice still visits every membership, so it grows with the number of strangers: a hundred of them would cost the node's thread some 300 ms for each
-connection of their victim. Only an index by adder, or a limit on additions at the gate, would bound that.
+The choice visits every membership, so it grows with the number of strangers: done at once, a hundred of them would have cost the node's thread some 300 ms for each
+connection of their victim. It is now done in slices of 256 lookups. The first runs at once, which is all that most devices need, and the node does one further slice
+each millisecond, for one device after another. By the figures above a slice takes 0.2 to 0.6 ms; that was not measured again. The victim's offers wait instead, and its messages do not.
+
+Two other ways were considered and not built. A limit on additions at the gate would let strangers use it up and keep contacts out. An index by adder would
+enlarge every membership, and still leave a visit to each adder.
