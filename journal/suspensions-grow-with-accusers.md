@@ -28,11 +28,22 @@ Only the last was built.
 
 The two suspects of a rejoin share the reports. A short suspension never replaces a longer one, such as an operator's.
 
+## That alone let a poisoner stop the group
+
+We expected the rate limits to contain a poisoner once its suspension had ended. They did not: 2 of 1,500 hostile seeds failed that pass with the hour
+(3100328 and 3100902). Suspensions come with reseats, and the victims soon had none left. The poisoner then got eight commits between any two rejoins, which the
+queue gives to other changes, so the fifth victim waited over 10 s. A third seed, 3101197, failed with the hour too: one victim, too few for a
+suspension, was cut off again after each rejoin before it could make its addition.
+
+So each reporter's rejoin now holds the reported author for 1.5 s, which covers the group's pause of a second and a round trip. The holds chain until the last victim is back.
+A person can cause one hold between two of the author's commits, so three liars cost at most 4.5 s. Holds are the leader's soft state.
+All three seeds then passed, as did ten others in which an honest person had been suspended.
+
 ## What it costs
 
 A poisoner in a group of four can now strike every few seconds where it was once an hour. Messages and its removal still complete, but each strike is a gap. Once
 each victim has led its reseat for the day, they rejoin one by one, and members that are offline miss messages. A group of two was always so.
 
 Five liars in a group of eleven, or sixteen in any, can still hold up an honest person for longer than the simulator's bound of 10 s, and so can one who poisons a
-rejoin that ten people report. The simulator draws at most three hostile people, in small groups, so it does not see that.
+rejoin that ten people report. The simulator draws at most three hostile people in a group, and few large groups, so it says little about that.
 Closing it needs a report that the relay can check, or a way for a suspended person to have others commit all of its changes.

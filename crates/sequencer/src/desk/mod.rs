@@ -5,6 +5,7 @@ mod attempts;
 mod bench;
 mod bucket;
 mod fan_out;
+mod holds;
 mod moves;
 mod pacing;
 mod queue;
@@ -461,7 +462,13 @@ impl Desk {
             let owner = Owner::of(state, change.committer);
             self.recovery.committed(change, owner, &self.tip, wall_ms);
             self.turns.note_commit(change.rejoin);
-            if change.rejoin && self.recovery.take_excuse(change.committer) {
+            self.pacing.holds.note_commit(owner, now);
+            if change.rejoin
+                && let Some(excuse) = self.recovery.take_excuse(change.committer)
+            {
+                if let Some(suspect) = excuse.suspect {
+                    self.pacing.holds.note_rejoin(owner, suspect, now);
+                }
                 self.pacing.charge_group(change.closes_window, now);
             } else {
                 self.pacing.charge_commit(change, &grant, state, now);

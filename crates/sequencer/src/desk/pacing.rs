@@ -20,6 +20,7 @@ use hawser_protocol::rules::Change;
 use hawser_protocol::{DeviceId, Window};
 
 use super::bucket::{Bucket, Buckets};
+use super::holds::Holds;
 use crate::grant::Grant;
 use crate::owner::Owner;
 use crate::state::State;
@@ -46,11 +47,12 @@ const STREAM_BURST: Duration = Duration::from_secs(8);
 pub(super) struct Pacing {
     group: Bucket,
     people: Buckets,
+    pub(super) holds: Holds,
 }
 
 impl Pacing {
     pub(super) fn new(now: Instant) -> Self {
-        Self { group: Bucket::full(now), people: Buckets::default() }
+        Self { group: Bucket::full(now), people: Buckets::default(), holds: Holds::default() }
     }
 
     /// Until when only removals may be committed, if that is so now.
@@ -58,9 +60,9 @@ impl Pacing {
         self.group.empty_until(GROUP_BURST, now)
     }
 
-    /// For how long a person is over the rate limit, if at all.
+    /// For how long a person is over the rate limit or held, if at all.
     pub(super) fn wait(&self, owner: Owner, now: Instant) -> Option<Duration> {
-        self.people.wait(owner, PERSON_BURST, now)
+        self.people.wait(owner, PERSON_BURST, now).max(self.holds.wait(owner, now))
     }
 
     pub(super) fn charge_group(&mut self, closes_window: bool, now: Instant) {

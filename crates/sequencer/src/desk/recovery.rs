@@ -10,7 +10,7 @@
 //! that a change of leader cuts short uses up none. For the same reason, a commit's author is
 //! suspended for long only on the word of many people.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashSet;
 use hawser_protocol::rules::Change;
@@ -50,6 +50,12 @@ struct Author {
     victims: BTreeMap<AccountId, Vec<DeviceId>>,
 }
 
+/// A device has to rejoin because of another person's commit, by its own report.
+pub(super) struct Excuse {
+    /// That commit's author, unless it was a rejoin, which a bad GroupInfo may have spoilt.
+    pub(super) suspect: Option<Owner>,
+}
+
 pub(crate) struct Recovery {
     /// Each person's latest since the last reseat.
     reports: BTreeMap<AccountId, Report>,
@@ -63,7 +69,7 @@ pub(crate) struct Recovery {
     /// The latest first.
     authors: VecDeque<Author>,
     /// The devices whose next rejoin is not charged to their owners.
-    excused: BTreeSet<DeviceId>,
+    excused: BTreeMap<DeviceId, Excuse>,
 }
 
 impl Recovery {
@@ -93,7 +99,8 @@ impl Recovery {
             let victims = author.victims.entry(person).or_default();
             if victims.len() < EXCUSED_DEVICES && !victims.contains(&member.device()) {
                 victims.push(member.device());
-                self.excused.insert(member.device());
+                let suspect = (!author.rejoin).then_some(author.owner);
+                self.excused.insert(member.device(), Excuse { suspect });
             }
         }
     }
@@ -101,7 +108,7 @@ impl Recovery {
     /// Whether a device's rejoin is another person's doing, by its own report. Otherwise whoever
     /// poisons commits could use up its victims' rate limits, and so keep them without keys. A false
     /// report gains only rejoins that the group's own rate limit still spaces out.
-    pub(super) fn take_excuse(&mut self, device: DeviceId) -> bool {
+    pub(super) fn take_excuse(&mut self, device: DeviceId) -> Option<Excuse> {
         self.excused.remove(&device)
     }
 

@@ -230,3 +230,29 @@ fn a_member_that_keeps_poisoning_cannot_use_up_its_victims_rate_limit() {
         }
     }
 }
+
+#[test]
+fn a_reported_commits_author_waits_for_each_victims_rejoin_but_only_once_for_each() {
+    let mut dock = Dock::open(8);
+    dock.commit(2, vec![]);
+    let first = dock.phones[2].mls().epoch().0;
+    dock.commit(2, vec![]);
+    let mut is_held_after_rejoin = |phone: usize, unreadable| {
+        // Long enough for any hold to end, and for a turn to reseat to lapse.
+        dock.node.wait(Duration::from_secs(2));
+        dock.phones[phone].group = None;
+        let ask = Ask { group: GROUP, need: Need::Rejoin.into(), unreadable, ..Ask::default() };
+        let entry = dock.public_entry(phone);
+        dock.node.request(dock.id(phone), ask);
+        let commit = external_commit(&mut dock, phone, &entry);
+        dock.node.request(dock.id(phone), commit);
+        dock.follow();
+        assert_eq!(dock.phones[2].mls().epoch().0, entry.epoch + 1, "it could not rejoin");
+        dock.node.wait(Duration::from_secs(1));
+        let ask = Ask { group: GROUP, need: Need::Turn.into(), ..Ask::default() };
+        dock.refusal(2, ask) == Some(Reason::Overloaded)
+    };
+    assert!(is_held_after_rejoin(1, first));
+    assert!(is_held_after_rejoin(3, first));
+    assert!(!is_held_after_rejoin(1, first + 1));
+}
