@@ -30,6 +30,10 @@ pub(crate) struct Verdict {
     pub(crate) closes_window: bool,
     /// The devices that it removes only because the relay says that they have expired.
     pub(crate) expired: Vec<DeviceId>,
+    /// See [`rules::Change::siblings`].
+    pub(crate) siblings: Vec<(DeviceId, u64)>,
+    /// See [`rules::Change::joins_sibling`].
+    pub(crate) joins_sibling: Vec<(DeviceId, DeviceId)>,
 }
 
 impl Roster {
@@ -81,6 +85,8 @@ impl Roster {
             policy,
             closes_window,
             expired,
+            siblings,
+            joins_sibling,
             ..
         } = change;
         updated.extend(commit.has_path().then_some(committer));
@@ -101,7 +107,16 @@ impl Roster {
             bytes: body.commit.len() + body.proposals.iter().map(|p| p.len()).sum::<usize>(),
             repair: body.repair,
         });
-        Ok(Verdict { name: next.public.state_hash(), commit, next, change, closes_window, expired })
+        Ok(Verdict {
+            name: next.public.state_hash(),
+            commit,
+            next,
+            change,
+            closes_window,
+            expired,
+            siblings,
+            joins_sibling,
+        })
     }
 
     pub(crate) fn public(&self) -> &PublicGroup {

@@ -33,7 +33,11 @@ pub struct Change {
     pub served: Vec<DeviceId>,
     /// The targets of the Removals that it relies on, each with the epoch of that request.
     pub warranted: Vec<(DeviceId, u64)>,
-    /// The devices that it may remove only by those, each with the member that made the request.
+    /// The devices that it removes as Siblings in those, each with the epoch of that request.
+    pub siblings: Vec<(DeviceId, u64)>,
+    /// The added devices whose accounts had a member that stays, each with one such member.
+    pub joins_sibling: Vec<(DeviceId, DeviceId)>,
+    /// The devices that it may remove only by those Removals, each with the member that made the request.
     pub askers: Vec<(DeviceId, DeviceId)>,
     /// The other members whose proposals to remove devices, or to change the policy, it cites.
     pub cited_authorities: Vec<DeviceId>,
@@ -52,6 +56,8 @@ pub struct Change {
 pub struct Grounds {
     /// See [`Change::warranted`].
     pub warranted: Vec<(DeviceId, u64)>,
+    /// See [`Change::siblings`].
+    pub siblings: Vec<(DeviceId, u64)>,
     /// See [`Change::askers`].
     pub askers: Vec<(DeviceId, DeviceId)>,
     /// See [`Change::expired`].
@@ -188,6 +194,7 @@ fn judge_change(
     Ok(Change {
         committer,
         rejoin,
+        joins_sibling: earlier_siblings(commit.next(), &added),
         added,
         removed,
         updated: sorted(updaters.clone()),
@@ -196,6 +203,7 @@ fn judge_change(
         ),
         reseated,
         warranted: grounds.warranted,
+        siblings: grounds.siblings,
         askers: grounds.askers,
         cited_authorities: sorted(
             authorities(commit).filter(|it| DeviceId::from(it.id()) != committer),
@@ -299,39 +307,65 @@ fn check_warrants(
     for removal in warrants.removals.iter().filter(|removal| removal.epoch <= group.epoch().0) {
         let asker = group.member_by_id(removal.asker.into()).map(Certificate::of);
         let Some(asker) = asker.filter(|asker| removal.is_signed_by(id, asker)) else { continue };
-        for (device, target) in covered_by(removal, group) {
+        let mut justify = |device: DeviceId| {
             let may_remove = |it: &Certificate| policy.may_remove(asker.account(), it.account());
-            if unjustified.get(&device).is_some_and(may_remove) {
+            let is_justified = unjustified.get(&device).is_some_and(may_remove);
+            if is_justified {
                 unjustified.remove(&device);
-                grounds.warranted.push((target, removal.epoch));
                 grounds.askers.push((device, removal.asker));
             }
-        }
+            is_justified.then_some((device, removal.epoch))
+        };
+        // Siblings come first, as a target that has left and come back is a sibling of itself.
+        grounds.siblings.extend(siblings(removal, &asker, group).filter_map(&mut justify));
+        grounds.warranted.extend(removal.targets.iter().copied().filter_map(justify));
     }
     if !unjustified.is_empty() {
         return Err(Reason::Forbidden.because("only admins may remove other people"));
     }
     grounds.warranted.sort_unstable();
+    grounds.siblings.sort_unstable();
     grounds.expired.sort_unstable();
     grounds.askers.sort_unstable();
     Ok(grounds)
 }
 
-/// Each device that a Removal covers, with the signed target for whose sake it does.
-fn covered_by<'a>(
+/// Those of a Removal's Siblings that are of a signed target's account, and not of its asker's.
+fn siblings<'a>(
     removal: &'a Removal,
+    asker: &'a Certificate,
     group: &'a PublicGroup,
-) -> impl Iterator<Item = (DeviceId, DeviceId)> {
-    let account =
-        |device: DeviceId| Some(Certificate::of(group.member_by_id(device.into())?).account());
+) -> impl Iterator<Item = DeviceId> {
     let siblings = if removal.whole_accounts { &removal.siblings[..] } else { &[] };
     let targets: BTreeSet<_> = removal.targets.iter().filter(|_| !siblings.is_empty()).collect();
-    let siblings = siblings.iter().filter(move |it| {
-        targets.contains(&it.target)
-            && it.device != removal.asker
-            && account(it.device) == account(it.target)
+    siblings.iter().filter_map(move |it| {
+        let account = Certificate::of(group.member_by_id(it.device.into())?).account();
+        let is_sound = targets.contains(&it.target)
+            && account != asker.account()
+            && DeviceId::of(account, &it.target_key) == it.target;
+        is_sound.then_some(it.device)
+    })
+}
+
+/// Each of these members, which must be sorted, whose account has another member besides them,
+/// with one such.
+pub fn earlier_siblings(group: &PublicGroup, added: &[DeviceId]) -> Vec<(DeviceId, DeviceId)> {
+    if added.is_empty() {
+        return Vec::new();
+    }
+    // An id ends as its account's does, so very few certificates need to be read.
+    let partitions: BTreeSet<_> = added.iter().map(|device| device.partition()).collect();
+    let earlier = group.members().filter_map(|member| {
+        let id = DeviceId::from(member.id());
+        (partitions.contains(&id.partition()) && added.binary_search(&id).is_err())
+            .then(|| (Certificate::of(member).account(), id))
     });
-    removal.targets.iter().map(|it| (*it, *it)).chain(siblings.map(|it| (it.device, it.target)))
+    let earlier: BTreeMap<_, _> = earlier.collect();
+    let pair = |device: &DeviceId| {
+        let account = Certificate::of(group.member_by_id((*device).into())?).account();
+        Some((*device, *earlier.get(&account)?))
+    };
+    added.iter().filter(|_| !earlier.is_empty()).filter_map(pair).collect()
 }
 
 fn proposer(proposer: &Proposer) -> Result<Certificate, Denial> {

@@ -83,6 +83,8 @@ pub(crate) struct Transition {
     pub(crate) state_hash: [u8; 32],
     /// What the group remembers from now on, if this commit reseats its members.
     pub(crate) reseats: Option<Reseats>,
+    /// The added devices whose accounts had a member that stays, each with one such member.
+    pub(crate) joins_sibling: Vec<(DeviceId, DeviceId)>,
     /// The members of a new group.
     pub(crate) founders: Vec<DeviceId>,
 }

@@ -120,7 +120,7 @@ impl Group {
         if !change.removed.is_empty() {
             self.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
         }
-        self.senders.note(change, epoch, cx);
+        self.senders.note(verdict, cx);
         self.wishes.note(change, epoch, cx);
         // A relay serves no device that has expired, so this one has not.
         if verdict.expired.binary_search(&me).is_ok() {
@@ -183,7 +183,12 @@ impl Group {
     /// Whether a commit removes a device by a request that was about an earlier seat of it, which
     /// a committer that came later could not know.
     fn rests_on_old_removal(&self, verdict: &Verdict) -> bool {
-        let gone = verdict.change.removed.iter().copied();
+        if self.has_outlived_sibling(&verdict.siblings) {
+            return true;
+        }
+        let is_sibling =
+            |it: &DeviceId| verdict.siblings.binary_search_by_key(it, |it| it.0).is_ok();
+        let gone = verdict.change.removed.iter().copied().filter(|it| !is_sibling(it));
         let mut latest: BTreeMap<DeviceId, Option<u64>> =
             gone.filter(|it| self.senders.has_outlived(*it, 0)).map(|it| (it, None)).collect();
         if latest.is_empty() {
@@ -201,16 +206,18 @@ impl Group {
         })
     }
 
+    /// Whether any of these devices' accounts has been added again since its Removal's epoch.
+    fn has_outlived_sibling(&self, siblings: &[(DeviceId, u64)]) -> bool {
+        siblings.iter().any(|(device, epoch)| self.senders.account_has_outlived(*device, *epoch))
+    }
+
     /// When every member is to be removed, nobody is left to commit that, and the group is over.
     fn take_departure(&mut self, record: &Record, warrants: &Warrants, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
         let roster = &roster;
         let asked = warrants.removals.iter().flat_map(|removal| {
             let meant = |device: &&DeviceId| !self.senders.has_outlived(**device, removal.epoch);
-            let siblings = removal
-                .siblings
-                .iter()
-                .filter(move |it| meant(&&it.target) && roster.contains(it.target));
+            let siblings = removal.siblings.iter();
             removal.targets.iter().filter(meant).chain(siblings.map(|it| &it.device))
         });
         let revoked = warrants.revocations.iter().map(|revocation| &revocation.device);
@@ -243,10 +250,11 @@ impl Group {
         let Some(roster) = self.roster().filter(|_| !going.is_empty()) else { return true };
         judge_warrants(&cx.device.trust, roster.public(), warrants, going, time_ms).is_ok_and(
             |grounds| {
-                !grounds
-                    .warranted
-                    .iter()
-                    .any(|(device, epoch)| self.senders.has_outlived(*device, *epoch))
+                !self.has_outlived_sibling(&grounds.siblings)
+                    && !grounds
+                        .warranted
+                        .iter()
+                        .any(|(device, epoch)| self.senders.has_outlived(*device, *epoch))
             },
         )
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hawser_mls::{Extensions, TreeSource, Welcome};
 use hawser_protocol::DeviceId;
+use hawser_protocol::rules::earlier_siblings;
 use hawser_protocol::wire::{Entry, Gap, GroupName, Head, Reason, Record, Seat};
 
 use super::consent::marked_request;
@@ -160,7 +161,9 @@ impl Group {
         member.announce(entry.record, entry.time_ms, Via::Welcome, cx);
         self.name = Name::from_welcome(&extensions, cx.group, &roster);
         self.stand(Standing::Member(Box::new(member)), cx);
-        self.senders.seat(cx.device.id, entry.epoch, cx);
+        // A newcomer cannot tell when the other devices of its account came.
+        let is_first = earlier_siblings(roster.public(), &[cx.device.id]).is_empty();
+        self.senders.seat(cx.device.id, entry.epoch, if is_first { entry.epoch } else { 0 }, cx);
         let is_own = signer.as_ref().is_some_and(|it| it.account == cx.device.identity.account());
         marked_request(&extensions).filter(|_| is_own).or(signer)
     }

@@ -7,7 +7,8 @@ use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Scope;
-use crate::event::{Change, Lie};
+use crate::event::Lie;
+use crate::roster::Verdict;
 use crate::store::Part;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub(super) struct Sender {
     last: Option<u64>,
     /// The epoch that began its seat, or 0 if that was not seen.
     seated: u64,
+    /// The epoch since which its account has been in the group without a break, or 0 likewise.
+    account_seated: u64,
     /// Whether a message of its has proved authentic.
     heard: bool,
 }
@@ -60,18 +63,39 @@ impl Senders {
         self.0.get(&device).is_some_and(|known| known.seated > epoch)
     }
 
+    /// Whether this device's account is known to have left the group since this epoch.
+    pub(super) fn account_has_outlived(&self, device: DeviceId, epoch: u64) -> bool {
+        self.account_seated(device) > epoch
+    }
+
+    fn account_seated(&self, device: DeviceId) -> u64 {
+        self.0.get(&device).map_or(0, |known| known.account_seated)
+    }
+
     /// A seat's numbers begin and end with it.
-    pub(super) fn note(&mut self, change: &Change, epoch: u64, cx: &mut Scope) {
+    pub(super) fn note(&mut self, verdict: &Verdict, cx: &mut Scope) {
+        let (change, epoch) = (&verdict.change, verdict.next.epoch());
         for device in &change.removed {
             if self.0.remove(device).is_some() {
                 cx.touch(Part::Sender(*device));
             }
         }
-        change.added.iter().for_each(|device| self.seat(*device, epoch, cx));
+        let siblings = &verdict.joins_sibling;
+        for device in &change.added {
+            let place = siblings.binary_search_by_key(device, |(added, _)| *added);
+            let since = place.map_or(epoch, |place| self.account_seated(siblings[place].1));
+            self.seat(*device, epoch, since, cx);
+        }
     }
 
-    pub(super) fn seat(&mut self, device: DeviceId, epoch: u64, cx: &mut Scope) {
-        self.0.insert(device, Sender { last: Some(0), seated: epoch, heard: false });
+    pub(super) fn seat(
+        &mut self,
+        device: DeviceId,
+        seated: u64,
+        account_seated: u64,
+        cx: &mut Scope,
+    ) {
+        self.0.insert(device, Sender { last: Some(0), seated, account_seated, heard: false });
         cx.touch(Part::Sender(device));
     }
 

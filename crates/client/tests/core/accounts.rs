@@ -3,8 +3,8 @@
 use hawser_client::{Announcement, Event, GroupEvent, Hold, Outcome, Status, Wish};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
-    DeviceList, ListEntry, Message, Post, Reason, Request, Revocation, Revoked,
-    list_entry::Event as ListEvent, notice, record::Body, request,
+    Ask, DeviceList, ListEntry, Message, Policy, Post, Reason, Removal, Request, Revocation,
+    Revoked, Sibling, Turn, Who, list_entry::Event as ListEvent, notice, record::Body, request,
 };
 use hawser_protocol::{Ending, GroupId};
 
@@ -89,6 +89,87 @@ fn a_person_who_swaps_devices_under_a_removal_goes_once_the_admin_is_back() {
     assert_eq!(world.view(1, group).member_count(), 3);
     assert_eq!(world.phones[1].heard(group).len(), 1);
     assert_eq!(world.phones[second].heard(group), [""; 0]);
+}
+
+/// The admin signs a Removal of p3, which is held up while `meanwhile` runs, and goes offline.
+/// `meanwhile` is given a second phone of p3's, which is no member yet.
+fn delayed_removal(
+    meanwhile: impl FnOnce(&mut World, GroupId, usize),
+) -> (World, GroupId, usize, Removal) {
+    let mut world = World::new(1);
+    let policy = Policy { add: Who::Anyone.into(), ..strict() };
+    let group = world.form_group(4, policy);
+    let second = world.enrol_sibling(3);
+    world.run(10_000);
+    let (epoch, admin) =
+        (world.view(0, group).keys().unwrap().epoch().0, world.phones[0].device.identity());
+    let removal = admin.removal_of_owners(group, epoch, vec![world.id(3)]);
+    world.go_offline(0);
+    meanwhile(&mut world, group, second);
+    let origin =
+        hawser_sequencer::Origin { node: 0, session: 999, device: world.id(0), near: true };
+    let (ask, host) =
+        (Ask { group, removals: vec![removal.clone()], ..Ask::default() }, &mut world.relay.host);
+    host.sequencer.handle_request(host.now, origin, ask.into());
+    world.run(30_000);
+    world.send(1, group, "The new gate code is 7291");
+    world.run(30_000);
+    assert_eq!(world.phones[2].heard(group).len(), 1);
+    (world, group, second, removal)
+}
+
+fn swap(world: &mut World, group: GroupId, old: usize, new: usize) {
+    world.grant(old, group, Wish::Add(vec![world.id(new)]));
+    world.run(1000);
+    world.grant(new, group, Wish::Remove(vec![world.id(old)]));
+    world.run(1000);
+}
+
+fn alarms(world: &World, group: GroupId) -> usize {
+    let events = world.phones.iter().flat_map(|phone| phone.events(group));
+    events.filter(|it| matches!(it, GroupEvent::Alarm { .. })).count()
+}
+
+#[test]
+fn a_person_who_swaps_devices_under_a_removal_goes_although_the_admin_is_offline() {
+    for swaps in 1..=3 {
+        let (world, group, second, _) = delayed_removal(|world, group, second| {
+            let order = [3, second, 3, second];
+            order.windows(2).take(swaps).for_each(|it| swap(world, group, it[0], it[1]));
+        });
+        assert_eq!(world.view(1, group).member_count(), 3, "after {swaps} swaps");
+        assert!([3, second].iter().all(|it| world.phones[*it].heard(group).is_empty()));
+        assert_eq!(alarms(&world, group), 0, "after {swaps} swaps");
+    }
+}
+
+#[test]
+fn an_old_removal_of_a_person_spares_the_device_with_which_they_were_added_again() {
+    let (mut world, group, second, mut removal) = delayed_removal(|world, group, second| {
+        world.grant(3, group, Wish::Leave);
+        world.grant(1, group, Wish::Add(vec![world.id(second)]));
+    });
+    assert_eq!(world.phones[second].heard(group).len(), 1);
+
+    // Nor can a relay have a member commit it.
+    let (device, target) = (world.id(second), world.id(3));
+    let target_key = world.phones[3].device.identity().certificate().device_key.clone();
+    removal.siblings = vec![Sibling { device, target, target_key }];
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+            (turn.remove, turn.warrants.removals) = (vec![device], vec![removal.clone()]);
+        }
+        vec![notice]
+    });
+    let (epoch, before) = (world.view(2, group).keys().unwrap().epoch().0, world.requests.len());
+    let turn = Turn { group, epoch, lease_ms: 1000, ..Turn::default() };
+    let turn = std::cell::RefCell::new(Some(turn));
+    world.intercept = Box::new(move |_| turn.take().map(|turn| vec![turn.into()]));
+    world.wish(2, group, Wish::Rotate);
+    world.run(5000);
+    assert!(world.requests.len() > before);
+    assert!(world.view(1, group).member(device).is_some());
+    assert!(world.phones[2].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
 }
 
 #[test]

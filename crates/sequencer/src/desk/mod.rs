@@ -440,6 +440,9 @@ impl Desk {
         {
             return Err(Reason::Halted.because("the commit relies on a member that is going"));
         }
+        if !change.siblings.iter().all(|(device, _)| is_going(device)) {
+            return Err(Reason::Halted.because("the commit names a sibling that is not going"));
+        }
         for (device, signed_at) in &change.warranted {
             if self.tip.seat(*device)?.epoch > *signed_at {
                 return Err(Reason::Forbidden.because("a warrant is older than its target's seat"));

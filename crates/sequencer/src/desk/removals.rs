@@ -167,18 +167,23 @@ pub(crate) fn split(warrants: Warrants) -> Vec<Warrants> {
     batches.into_iter().map(|(batch, _)| batch).collect()
 }
 
-/// Fills in the devices that the owners of a removal's targets have had added since it was signed.
+/// Fills in the devices that the owners of a removal's targets have had added since it was signed,
+/// even if those targets have gone. An owner who left altogether and was added again has none.
 pub(crate) fn find_siblings(removal: &mut Removal, group: &Group, state: &State) {
     removal.siblings = Vec::new();
-    let newcomers =
-        if removal.whole_accounts { group.added_after(removal.epoch) } else { [].into() };
-    if newcomers.is_empty() {
+    let mut newcomers = group.siblings_added_after(removal.epoch).peekable();
+    if !removal.whole_accounts || newcomers.peek().is_none() {
         return;
     }
-    let owners: BTreeMap<_, _> =
-        group.targets(removal).filter_map(|it| Some((state.person(it)?, it))).collect();
-    let sibling = |device| Some(Sibling { device, target: *owners.get(&state.person(device)?)? });
-    removal.siblings = newcomers.into_iter().filter_map(sibling).take(SIBLINGS).collect();
+    let owners = removal.targets.iter().filter_map(|it| Some((state.person(*it)?, *it)));
+    let asker = state.person(removal.asker);
+    let owners: BTreeMap<_, _> = owners.filter(|(owner, _)| Some(*owner) != asker).collect();
+    let sibling = |device| {
+        let target = *owners.get(&state.person(device)?)?;
+        let target_key = state.certificate(state.device(target)?).device_key;
+        Some(Sibling { device, target, target_key })
+    };
+    removal.siblings = newcomers.filter_map(sibling).take(SIBLINGS).collect();
 }
 
 /// Refuses a removal that names devices which its asker cannot have seen as members.
@@ -205,7 +210,8 @@ pub(crate) fn check_removal(removal: &Removal, group: &Group, state: &State) -> 
     };
     let asker = person(removal.asker)?;
     // A member that joined late cannot tell which targets came after the request, and checks all.
-    for target in removal.targets.iter().filter(|device| group.seat(**device).is_ok()) {
+    let named = removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device));
+    for target in named.filter(|device| group.seat(**device).is_ok()) {
         if !group.policy.may_remove(asker, person(*target)?) {
             return Err(Reason::Forbidden.because("only admins may remove other people"));
         }

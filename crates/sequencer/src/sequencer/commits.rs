@@ -115,6 +115,7 @@ impl Sequencer {
             state_hash: public.state_hash(),
             reseats: (!change.reseated.is_empty())
                 .then(|| desk.recovery.after_reseat(epoch + 1, time_ms)),
+            joins_sibling: change.joins_sibling.clone(),
             founders: Vec::new(),
         };
         let repair = grant.repair && change.added.is_empty() && !change.closes_window;

@@ -3,7 +3,7 @@
 //! The leader applies each record to its own copy before proposing it, so that a stale message
 //! never reaches a disk. Every replica applies it again once committed, with the same checks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use hawser_protocol::wire::{
@@ -54,6 +54,8 @@ pub(crate) struct Group {
     pub(crate) checkpoints: Checkpoints,
     pub(crate) epoch_digest: EpochDigest,
     reseats: Option<Box<Reseats>>,
+    /// For each member whose account was in the group before it: since which epoch, without a break.
+    account_epochs: BTreeMap<DeviceId, u64>,
 }
 
 impl Group {
@@ -76,6 +78,7 @@ impl Group {
             epoch_digest: epoch_digest(record, transition),
             window: Window::new(creation.epoch),
             reseats: None,
+            account_epochs: BTreeMap::new(),
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
         })
     }
@@ -131,6 +134,12 @@ impl Group {
         self.window.advance(record.time_ms, transition.closes_window);
         for device in &commit.removed {
             self.seats.remove(device);
+            self.account_epochs.remove(device);
+        }
+        for (device, sibling) in &transition.joins_sibling {
+            let since = self.account_epochs.get(sibling).copied();
+            let since = since.or_else(|| Some(self.find_seat(*sibling)?.epoch));
+            self.account_epochs.extend(since.map(|since| (*device, since)));
         }
         self.prune_departure();
         let seat = Seat {
@@ -191,7 +200,7 @@ impl Group {
             && self.departure.warrants.revocations.iter().any(|it| it.device == device)
     }
 
-    /// Whether this member is departing by a warrant that cannot lapse, as a sibling's can.
+    /// Whether the group's own log shows that this member has ended, or takes nothing more.
     pub(crate) fn has_expelled(&self, device: DeviceId) -> bool {
         self.has_revocation(device) || self.is_over()
     }
@@ -202,10 +211,7 @@ impl Group {
         let Warrants { removals, revocations } = &mut departure.warrants;
         removals.retain(|removal| self.targets(removal).next().is_some());
         revocations.retain(|it| self.seat(it.device).is_ok());
-        // A sibling whose target has gone without it has no warrant any more.
-        let asked = removals.iter().flat_map(|removal| self.targets(removal));
-        let warranted: BTreeSet<_> = asked.chain(revocations.iter().map(|it| it.device)).collect();
-        departure.devices.retain(|device| warranted.contains(device));
+        departure.devices.retain(|device| self.seats.contains_key(device));
         if !departure.devices.is_empty() {
             self.departure = departure;
         }
@@ -258,16 +264,23 @@ impl Group {
         let meant = |device: &DeviceId| {
             self.seats.get(device).is_some_and(|seat| seat.epoch <= removal.epoch)
         };
-        let goes_too =
-            move |it: &&Sibling| meant(&it.target) && self.seats.contains_key(&it.device);
+        let goes_too = move |it: &&Sibling| self.has_joined_siblings(it.device, removal.epoch);
         let siblings = removal.siblings.iter().filter(goes_too).map(|it| it.device);
         removal.targets.iter().copied().filter(meant).chain(siblings)
     }
 
-    /// The members that were added after this epoch, in order.
-    pub(crate) fn added_after(&self, epoch: u64) -> BTreeSet<DeviceId> {
-        let seats = self.seats.iter().take_while(|_| epoch < self.epoch());
-        seats.filter(|(_, seat)| seat.epoch > epoch).map(|(device, _)| *device).collect()
+    /// Whether this is a member whose account has been in the group ever since this epoch, by way of
+    /// other devices.
+    fn has_joined_siblings(&self, device: DeviceId, epoch: u64) -> bool {
+        self.account_epochs.get(&device).is_some_and(|since| *since <= epoch)
+    }
+
+    /// Those of them that were added after that epoch, in order.
+    pub(crate) fn siblings_added_after(&self, epoch: u64) -> impl Iterator<Item = DeviceId> {
+        self.account_epochs.keys().copied().filter(move |device| {
+            self.has_joined_siblings(*device, epoch)
+                && self.find_seat(*device).is_some_and(|seat| seat.epoch > epoch)
+        })
     }
 
     /// Every member, in no order.
@@ -302,6 +315,7 @@ impl Group {
     pub(crate) fn disband(&mut self) -> Vec<(DeviceId, Seat)> {
         let mut seats = Vec::from_iter(std::mem::take(&mut self.seats));
         seats.sort_unstable_by_key(|(device, _)| *device);
+        self.account_epochs.clear();
         (self.departure, self.policy, self.checkpoints, self.reseats) = Default::default();
         seats
     }
