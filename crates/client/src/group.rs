@@ -220,7 +220,12 @@ impl Group {
         if !self.is_caught_up() {
             return;
         }
-        self.current_ms = self.feed.followed_ms;
+        // It is compared with days, so it need not be saved for every connection.
+        const SAVE_MS: u64 = 60 * 60 * 1000;
+        let previous_ms = std::mem::replace(&mut self.current_ms, self.feed.followed_ms);
+        if previous_ms / SAVE_MS != self.current_ms / SAVE_MS {
+            cx.touch(crate::store::Part::Header);
+        }
         if self.known.is_some() {
             self.ask_user(cx);
             return self.stand_aside(cx);

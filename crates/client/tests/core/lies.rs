@@ -276,3 +276,35 @@ fn a_member_that_may_remove_does_not_do_so_on_the_relays_word() {
     assert_eq!(lies(&world, 0, group), [Lie::UnwarrantedRemoval]);
     assert_eq!(world.view(0, group).member_count(), 3);
 }
+
+#[test]
+fn a_device_that_restarts_just_after_joining_raises_an_alarm_for_an_early_gap() {
+    for was_online in [true, false] {
+        let (mut world, group) = World::with_group(2);
+        let newcomer = world.enrol("newcomer");
+        world.settle();
+        if !was_online {
+            world.go_offline(newcomer);
+        }
+        world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+        if !was_online {
+            world.go_online(newcomer);
+        }
+        world.settle();
+        world.go_offline(newcomer);
+        let disk = world.phones[newcomer].disk.clone();
+        world.phones[newcomer].device =
+            hawser_client::Device::resume(disk, world.config.clone(), [1; 32]).unwrap();
+
+        let first_kept = world.view(newcomer, group).cursor() + 1;
+        world.tamper = Box::new(move |phone, notice| match &notice.kind {
+            Some(Kind::Ready(_)) if phone == newcomer => {
+                vec![notice, Gap { group, first_kept }.into()]
+            }
+            _ => vec![notice],
+        });
+        world.go_online(newcomer);
+        world.run(1000);
+        assert_eq!(lies(&world, newcomer, group), [Lie::EarlyGap], "online: {was_online}");
+    }
+}
