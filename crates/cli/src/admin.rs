@@ -149,7 +149,7 @@ enum Command {
     Invitations,
     /// Cancel an invitation that has not been used
     Cancel {
-        /// Its id, as `hawser admin invitations` lists it
+        /// Its id, as `hawser admin invitations` lists it, or the code that `hawser devices link` printed
         invitation: String,
     },
     /// Close a person's account for good: its devices, its invitations and its admin rights

@@ -96,27 +96,38 @@ impl Accounts {
         })
     }
 
-    pub(super) fn cancel(&self, id: &str) -> Result<()> {
+    /// The account and key of an invitation. No list has a link before it is used, so only its code names it.
+    fn invitation(&self, name: &str) -> Result<(AccountId, Vec<u8>)> {
+        if let Ok(invitation) = name.parse::<Invitation>() {
+            let account = self.named(&invitation.grant.account.to_string())?.account;
+            return Ok((account, invitation.key().to_vec()));
+        }
         let mut found = None;
         self.each_open_invitation(|account, invitation| {
-            if invitation_id(&invitation.key) == id {
+            if invitation_id(&invitation.key) == name {
                 found = Some((account.account, invitation.key.clone()));
             }
             Ok(())
         })?;
-        let (account, key) = found.ok_or_else(|| {
-            usage(format!("no open invitation is {id}; `hawser admin invitations` lists them"))
-        })?;
-        let is = |report: &AccountReport, state| {
-            report.invitations.iter().any(|it| it.key == key && it.state == state)
+        found.ok_or_else(|| {
+            usage(format!("no open invitation is {name}; `hawser admin invitations` lists them"))
+        })
+    }
+
+    pub(super) fn cancel(&self, name: &str) -> Result<()> {
+        let (account, key) = self.invitation(name)?;
+        let id = invitation_id(&key);
+        let is_cancelled = |report: &AccountReport| {
+            let mut invitations = report.invitations.iter();
+            invitations.any(|it| it.key == key && it.state == InvitationState::Cancelled)
         };
         let report = self.amend(account, Action::Cancel(key.clone().into()), |report| {
-            is(report, InvitationState::Cancelled) || is(report, InvitationState::Used)
+            is_cancelled(report) || report.devices.iter().any(|it| it.invitation == key)
         })?;
         let handle = &report.handle;
         ensure!(
-            is(&report, InvitationState::Cancelled),
-            "a device has just used it; see `hawser admin person {handle:?}`, and revoke that"
+            is_cancelled(&report),
+            "a device has used it; see `hawser admin person {handle:?}`, and revoke that"
         );
         let text = format!("Cancelled invitation {id} for {handle}.");
         self.console.say(json!({ "cancelled": id, "person": handle }), text)

@@ -77,6 +77,19 @@ fn the_operator_lists_and_cancels_invitations_and_an_unknown_id_is_an_error() {
 }
 
 #[test]
+fn the_operator_cancels_a_link_by_its_code() {
+    let fleet = Fleet::start(3, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    let [leaked, used] =
+        [(); 2].map(|()| text(&ada.ok(&["devices", "link", "--no-wait"])[0]["code"]).to_owned());
+    fleet.admin(&["cancel", &leaked]);
+    let refused = Member::at(&fleet, "thief").command(&["enrol", &leaked]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("cancelled"), "{refused:?}");
+    Member::at(&fleet, "tablet").ok(&["enrol", &used]);
+    fleet.admin_refuses(&["cancel", &used], "has used it");
+}
+
+#[test]
 fn off_boarding_ends_every_device_invitation_and_admin_right() {
     let fleet = Fleet::start(3, "");
     let [ada, bram] = ["ada", "bram"].map(|person| Member::enrol(&fleet, person, 0));

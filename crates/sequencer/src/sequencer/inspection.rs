@@ -58,6 +58,8 @@ pub struct DeviceReport {
     pub handle: String,
     /// The device that linked it, unless the authority invited it.
     pub sponsor: Option<DeviceId>,
+    /// The public key of the invitation or link that it used.
+    pub invitation: Vec<u8>,
     /// When it enrolled.
     pub enrolled_ms: u64,
     /// When it expires, unless it renews.
@@ -185,6 +187,7 @@ impl Sequencer {
             account: account.id(),
             handle: account.handle().into(),
             sponsor: listed.sponsor,
+            invitation: listed.invitation.to_vec(),
             enrolled_ms: listed.enrolled_ms,
             valid_until_ms: listed.valid_until_ms,
             ended: listed.ended.map(|(ending, _)| ending),
