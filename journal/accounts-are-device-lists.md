@@ -85,5 +85,5 @@ into every group would remove that trust, at the price of one commit for each se
 - We thought that a change to a list was small because the list takes only small ones. One that is refused is still logged, and any key can sign it, so any device
   could write a frame's worth to any shard's log with no quota.
 - Limiting its size was not enough, since small ones were still logged, and kept their priority under overload. The leader now tries each on its own copy of the list.
-  It may have been deposed, so a signer that it does not know is told to try again. Only a sender's own revocation has priority.
+  It may have been deposed, so a signer that it does not know is told to try again if it is the sender, which is known to have enrolled. Only a sender's own revocation has priority.
 - We thought that the skeleton covered every look-alike. A second acute accent, or a dot above an `i`, changes the skeleton and often not the glyph.

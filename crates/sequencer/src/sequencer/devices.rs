@@ -210,8 +210,11 @@ impl Sequencer {
         };
         let behind = || Reason::Unavailable.because("the leader's device list does not allow this");
         let signer = amendment.signer();
-        if signer.is_some_and(|signer| account.device(signer).is_none()) {
-            return Err(behind());
+        if let Some(signer) = signer.filter(|signer| account.device(*signer).is_none()) {
+            // The sender has enrolled, so if it signed, this node has missed that.
+            let forged =
+                || Reason::BadCredential.because("its signer is neither listed nor its sender");
+            return Err(if signer == sender { behind() } else { forged() });
         }
         let is_renaming = matches!(amendment.action, Some(amendment::Action::DisplayName(_)));
         let has_seen_more = amendment.seen.length > account.head().length;
