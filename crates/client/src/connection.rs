@@ -25,6 +25,10 @@ use search::{Conditions, Search};
 use stall::Stall;
 
 const DIAL_MS: u64 = 15_000;
+/// A dial whose relay has shown that it is running gets this long in all. No other races it for about
+/// so long while the user waits, or so long otherwise. That doubles for each other such dial.
+const ANSWERED_DIAL_MS: u64 = 40_000;
+const ANSWERED_HEAD_START_MS: [u64; 2] = [3000, 12_000];
 /// The devices of a relay that has died come back over this span, unless they are in a hurry.
 const SCATTER_MS: u64 = 500;
 /// The mean time that a device stays abroad before it tries its own region again.
@@ -71,6 +75,14 @@ struct Link {
     id: LinkId,
     relay: usize,
     dialled_ms: u64,
+    /// When the relay first sent any of its handshake, and a jitter in thousandths.
+    answered: Option<(u64, u64)>,
+}
+
+impl Link {
+    fn dial_expires_ms(&self) -> u64 {
+        self.dialled_ms + if self.answered.is_some() { ANSWERED_DIAL_MS } else { DIAL_MS }
+    }
 }
 
 #[derive(Debug)]
@@ -167,6 +179,18 @@ impl Connection {
     /// The user has just asked for something.
     pub(crate) fn hurry(&mut self, now_ms: u64) {
         self.pulse.hurry(now_ms);
+    }
+
+    pub(crate) fn set_busy_ms(&mut self, busy_ms: u64) {
+        self.pulse.set_busy_ms(busy_ms);
+    }
+
+    /// A relay has begun to answer a dial. If it is slow to finish, it has a queue, which more
+    /// dials would only lengthen.
+    pub(crate) fn dial_answered(&mut self, link: LinkId, chance: &mut Chance, now_ms: u64) {
+        if let Some(dial) = self.dials.iter_mut().find(|dial| dial.id == link) {
+            dial.answered.get_or_insert_with(|| (now_ms, chance.around(1000)));
+        }
     }
 
     /// A dial has won the race, and becomes the current link in place of all others.
@@ -307,7 +331,7 @@ impl Connection {
     }
 
     pub(crate) fn deadline(&self) -> Option<u64> {
-        let oldest_dial = self.dials.first().map(|dial| dial.dialled_ms + DIAL_MS);
+        let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
         [self.pulse_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
             .flatten()
@@ -317,7 +341,7 @@ impl Connection {
     /// Does whatever is due.
     pub(crate) fn tend(&mut self, chance: &mut Chance, now_ms: u64) {
         let due = |deadline: Option<u64>| deadline.is_some_and(|time_ms| time_ms <= now_ms);
-        while let Some(dial) = self.dials.first().filter(|d| d.dialled_ms + DIAL_MS <= now_ms) {
+        while let Some(dial) = self.dials.iter().find(|dial| dial.dial_expires_ms() <= now_ms) {
             self.abandon(dial.id, 0, chance, now_ms);
         }
         if due(self.pulse_ms()) {
@@ -385,10 +409,18 @@ impl Connection {
     fn next_dial_ms(&self) -> Option<u64> {
         let due_ms = self.search.as_ref()?.next_dial_ms(self.conditions());
         let urgent = self.pulse.is_urgent();
+        let due_ms = due_ms.max(self.head_start_ends_ms(urgent));
         match self.current.is_none() || self.pulse.is_overdue() {
             true => Some(due_ms),
             false => self.stall.as_ref().map(|stall| stall.next_dial_ms(urgent).max(due_ms)),
         }
+    }
+
+    fn head_start_ends_ms(&self, urgent: bool) -> u64 {
+        let answers = self.dials.iter().filter_map(|dial| dial.answered);
+        let doublings = answers.clone().count().saturating_sub(1);
+        let head_start_ms = ANSWERED_HEAD_START_MS[usize::from(!urgent)] << doublings;
+        answers.map(|(at_ms, jitter)| at_ms + head_start_ms * jitter / 1000).max().unwrap_or(0)
     }
 
     fn conditions(&self) -> Conditions {
@@ -433,7 +465,7 @@ impl Connection {
         }
         let link = LinkId(self.links_made);
         self.links_made = self.links_made.wrapping_add(1);
-        self.dials.push(Link { id: link, relay, dialled_ms: now_ms });
+        self.dials.push(Link { id: link, relay, dialled_ms: now_ms, answered: None });
         self.actions.push_back(Action::Dial {
             link,
             relay,

@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub(crate) skew_ms: i64,
     /// Whether a relay has accepted the device. If not, there is no point in making requests.
     pub(crate) connected: bool,
+    /// How much longer than usual the relay has said that its answers may take.
+    pub(crate) busy_ms: u64,
     /// The files of the groups' queued messages.
     pub(crate) uploads: Uploads,
 }
@@ -72,7 +74,7 @@ impl Context {
     }
 
     pub(crate) fn arm(&mut self, repeat: &mut Repeat) {
-        repeat.arm(&mut self.chance, self.now_ms);
+        repeat.arm(&mut self.chance, self.now_ms + self.busy_ms);
     }
 
     /// Takes a "not now".

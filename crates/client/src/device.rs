@@ -149,6 +149,7 @@ impl Device {
                 now_ms: 0,
                 skew_ms: 0,
                 connected: false,
+                busy_ms: 0,
                 uploads: Uploads::default(),
             },
             federation,
@@ -232,14 +233,16 @@ impl Device {
         self.settle();
     }
 
-    /// Part of a frame has moved on this link. Saying so is optional, and keeps a long transfer
-    /// from looking like silence.
+    /// Part of a frame, or of a dial's handshake, has moved on this link. Saying so is optional, and
+    /// keeps a long transfer or a busy relay from looking like silence.
     pub fn handle_activity(&mut self, link: LinkId, now_ms: u64) {
         self.set_time(now_ms);
         if self.connection.is_current(link) {
             self.mid_frame = true;
             self.connection.heard(self.cx.now_ms);
             self.settle();
+        } else {
+            self.connection.dial_answered(link, &mut self.cx.chance, self.cx.now_ms);
         }
     }
 

@@ -31,7 +31,7 @@ envelope!(Notice, notice: Record(Record), Challenge(Challenge), Ready(Ready), Po
     Head(Head), Gap(Gap), Seat(Seat), Entry(Entry), Collect(Collect), TreeWanted(TreeWanted), Turn(Turn), Shelf(Shelf),
     Claimed(Claimed), Found(Found), Revoked(Revoked), Retry(Retry), Refusal(Refusal),
     Relays(Relays), Stalled(Stalled), Resumed(Resumed), Receipt(Receipt), Slice(Slice),
-    Referral(Referral), Retention(Retention), DeviceList(DeviceList));
+    Referral(Referral), Busy(Busy), Retention(Retention), DeviceList(DeviceList));
 
 /// Writes what must precede an encoded [`Record`] of this length to make it a [`RelayFrame`].
 ///

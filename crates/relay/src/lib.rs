@@ -6,7 +6,8 @@
 //! | [`gateway`] | Holds devices' sessions, and feeds them records | none |
 //! | [`Relay`] | Runs a node and its gateways on threads, sockets and a disk | all |
 //!
-//! The first two speak only through [`link`], and run unchanged in a simulator. [`federation`]
+//! The first two speak only through [`link`], and run unchanged in a simulator. [`flow`] is the
+//! congestion control for the node's network link. [`federation`]
 //! makes the keys and files that nodes start from, and [`Config`] reads them. [`admin`] is how
 //! an operator speaks to a running node.
 
@@ -18,6 +19,7 @@ pub mod config;
 mod credentials;
 pub mod federation;
 mod file;
+pub mod flow;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 pub mod gateway;

@@ -48,6 +48,8 @@ pub(super) struct Pulse {
     /// Whether that probe has run out of time.
     overdue: bool,
     round_trip_ms: u64,
+    /// How much longer than usual the relay has said that it may be silent.
+    busy_ms: u64,
     doublings: u32,
     suspected_ms: u64,
 }
@@ -61,6 +63,10 @@ impl Pulse {
         self.awaited_ms = self.awaited_ms.map(|_| now_ms);
         self.probed_ms = Some(now_ms);
         self.overdue = false;
+    }
+
+    pub(super) fn set_busy_ms(&mut self, busy_ms: u64) {
+        self.busy_ms = busy_ms;
     }
 
     pub(super) fn hear_message(&mut self, now_ms: u64) {
@@ -139,15 +145,17 @@ impl Pulse {
                 Wait::Nothing | Wait::Errand => PONG_MS,
             };
             let patience_ms = least_ms.max(3 * self.round_trip_ms.min(READY_MS / 3));
-            return probed_ms + (patience_ms << self.doublings_at(probed_ms)).min(MOST_PATIENCE_MS);
+            let patience_ms = (patience_ms << self.doublings_at(probed_ms)).min(MOST_PATIENCE_MS);
+            return probed_ms + patience_ms + self.busy_ms;
         }
         let quiet_ms =
             self.chatter_ms.map_or(u64::MAX, |at_ms| self.heard_ms.saturating_sub(at_ms));
-        let idle_ms = self.heard_ms.saturating_add(quiet_ms.max(LULL_MS).min(idle_ping_ms));
+        let lull_ms = quiet_ms.max(LULL_MS + 4 * self.busy_ms);
+        let idle_ms = self.heard_ms.saturating_add(lull_ms.min(idle_ping_ms));
         // The longer a live relay has kept us waiting, the less its silence means.
         self.awaited_ms.map_or(idle_ms, |since_ms| {
             let gap_ms = PING_AFTER_MS.max(self.heard_ms.saturating_sub(since_ms) / 4);
-            idle_ms.min(self.heard_ms.max(since_ms) + gap_ms)
+            idle_ms.min(self.heard_ms.max(since_ms) + gap_ms + self.busy_ms)
         })
     }
 

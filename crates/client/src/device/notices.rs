@@ -19,6 +19,9 @@ use crate::group::Group;
 use crate::shelf::Shelf;
 use crate::store::Key;
 
+/// The most extra patience that a relay can ask for.
+const BUSY_MS: u64 = 8192;
+
 impl Device {
     /// Takes one binary message. Frames on a link that the device has closed are ignored.
     pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now_ms: u64) {
@@ -122,12 +125,18 @@ impl Device {
                 self.cx.outlet.event(Event::Stalled(false));
                 self.retry();
             }
+            Kind::Busy(busy) => self.set_busy_ms(busy.delay_ms.into()),
             Kind::Referral(referral) => self.connection.referred(&referral.relay, self.cx.now_ms),
             Kind::Refusal(refusal) => self.handle_refusal(&refusal),
             Kind::Relays(listed) => self.learn_relays(&listed.relays),
             Kind::Pong(_) => self.connection.heard_pong(self.cx.now_ms),
             Kind::Challenge(_) | Kind::Ready(_) => {}
         }
+    }
+
+    fn set_busy_ms(&mut self, busy_ms: u64) {
+        self.cx.busy_ms = busy_ms.min(BUSY_MS);
+        self.connection.set_busy_ms(self.cx.busy_ms);
     }
 
     fn is_paused(&self, id: GroupId) -> bool {
@@ -165,6 +174,7 @@ impl Device {
         }
         self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
+        self.set_busy_ms(0);
         self.debt_bytes = 0;
         self.shelf.rewind();
         self.shelf.repeat.reset();

@@ -113,6 +113,7 @@ impl Phone {
                     }
                     self.receive(link, frame);
                 }
+                Input::Activity(link) => self.device.handle_activity(link, now),
                 Input::Closed(link) => self.device.handle_closed(link, now),
                 Input::RemoveAttacker => self.remove_attacker(),
                 Input::Timeout => self.device.handle_timeout(now),

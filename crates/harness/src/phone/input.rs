@@ -42,6 +42,8 @@ pub(crate) enum Input {
     Errand(GroupId, Errand, u64),
     /// With the instant at which it reached the phone.
     Frame(LinkId, Bytes, Instant),
+    /// The relay has begun to answer a dial.
+    Activity(LinkId),
     Closed(LinkId),
     /// Have the attacker of the [`Siege`](super::Siege) removed.
     RemoveAttacker,

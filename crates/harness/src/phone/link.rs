@@ -131,6 +131,11 @@ impl Link {
         }
     }
 
+    /// Whether the relay has sent some of its handshake, but not all.
+    pub(super) fn is_partly_answered(&self) -> bool {
+        matches!(self, Self::Opening(it) if it.get_ref().get_ref().sock.has_read)
+    }
+
     /// Queues whatever the socket has no room for. A failure shows at the next [`Link::pump`].
     pub(super) fn send(&mut self, frame: Bytes) {
         if let Self::Open(socket) = self {

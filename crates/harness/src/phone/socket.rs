@@ -24,11 +24,13 @@ pub(super) struct Socket {
     /// How much more may be read, while it sips.
     allowance: Option<usize>,
     ahead: Bytes,
+    /// Whether anything has been read.
+    pub(super) has_read: bool,
 }
 
 impl Socket {
     pub(super) fn new(tcp: TcpStream) -> Self {
-        Self { tcp, allowance: Some(usize::MAX), ahead: Bytes::new() }
+        Self { tcp, allowance: Some(usize::MAX), ahead: Bytes::new(), has_read: false }
     }
 
     pub(super) fn begin(&mut self, thirst: Thirst) {
@@ -47,7 +49,11 @@ impl Read for Socket {
         match &mut self.allowance {
             _ if !self.ahead.is_empty() => {}
             Some(0) => return Err(ErrorKind::WouldBlock.into()),
-            Some(left) => return self.tcp.read(out).inspect(|n| *left = left.saturating_sub(*n)),
+            Some(left) => {
+                let len = self.tcp.read(out)?;
+                (*left, self.has_read) = (left.saturating_sub(len), true);
+                return Ok(len);
+            }
             None => SCRATCH.with_borrow_mut(|scratch| {
                 self.tcp.read(scratch).map(|n| self.ahead = Bytes::copy_from_slice(&scratch[..n]))
             })?,

@@ -331,7 +331,12 @@ impl Switchboard {
         }
         let due = Instant::now() + self.around.round_trip(region, line.region) / 2;
         let mut arrive = |input| self.timers.set(due, (place, Due::Download(id, input)));
+        let was_answered = line.link.is_partly_answered();
         match line.link.pump(thirst, |frame| arrive(Input::Frame(id, frame, due))) {
+            // The native client reports this too. A browser cannot.
+            Ok(false) if !was_answered && line.link.is_partly_answered() => {
+                arrive(Input::Activity(id))
+            }
             Ok(false) => {}
             Ok(true) => {
                 line.brimming = true;

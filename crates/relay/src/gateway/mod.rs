@@ -83,6 +83,8 @@ pub struct Gateway {
     rng: ChaCha12Rng,
     service: Service,
     congested: bool,
+    /// How much longer than usual devices should wait for anything.
+    busy_ms: u32,
     /// What devices should know of the relays, and its digest.
     relays: (Relays, u64),
     /// `None` while it has never been changed.
@@ -115,6 +117,7 @@ impl Gateway {
             rng: ChaCha12Rng::from_seed(seed),
             service: Service::Closed,
             congested: false,
+            busy_ms: 0,
             relays: Default::default(),
             retention: None,
             sessions: Sessions::default(),
@@ -171,6 +174,11 @@ impl Gateway {
         self.congested = congested;
     }
 
+    /// Says how long a write to a device may be held. Each is told along with its next one.
+    pub fn set_busy_ms(&mut self, busy_ms: u32) {
+        self.busy_ms = busy_ms;
+    }
+
     /// The next thing to send to the node.
     pub fn poll_command(&mut self, now: Now) -> Option<Command> {
         self.commands.pop_front().or_else(|| {
@@ -196,6 +204,7 @@ impl Gateway {
                 self.feed.refill(session, &mut self.stats);
             }
             if !session.outbox.is_empty() {
+                session.advertise(self.busy_ms);
                 session.lend();
                 return Some(session.id);
             }

@@ -68,7 +68,10 @@ impl Gateway {
                 match kind {
                     Kind::Credit(credit) => session.grant(credit.bytes),
                     Kind::Unfollow(unfollow) => self.feed.unsubscribe(session, unfollow.group),
-                    Kind::Ping(_) => self.tell(now, id, Pong {}.into()),
+                    Kind::Ping(_) => {
+                        self.stats.pings += 1;
+                        self.tell(now, id, Pong {}.into());
+                    }
                     _ => {}
                 }
             }

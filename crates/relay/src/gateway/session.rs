@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Hello, Notice};
+use hawser_protocol::wire::{Busy, Hello, Notice};
 use hawser_protocol::{DeviceId, GroupId};
 
 use super::lanes::{Lane, Lanes};
@@ -78,6 +78,8 @@ pub(super) struct Session {
     /// How many subscriptions are [`Progress::Reading`].
     pub(super) reading: usize,
     credit: i64,
+    /// What the last [`Busy`] said.
+    busy_ms: u32,
     /// The outbox holds something other than history.
     fresh: bool,
     /// It has not been lent out since it was open, with every cursor located.
@@ -99,6 +101,7 @@ impl Session {
             behind: VecDeque::new(),
             reading: 0,
             credit: 0,
+            busy_ms: 0,
             fresh: false,
             new: true,
         }
@@ -160,6 +163,13 @@ impl Session {
     pub(super) fn push_history(&mut self, record: &Bytes) {
         self.fresh &= !self.outbox.is_empty();
         self.credit -= self.outbox.push_record(record.clone()) as i64;
+    }
+
+    /// Adds a [`Busy`] to what is about to be written, if that is news. It does not change the lane.
+    pub(super) fn advertise(&mut self, delay_ms: u32) {
+        if self.is_open() && std::mem::replace(&mut self.busy_ms, delay_ms) != delay_ms {
+            self.credit -= self.outbox.push_notice(Busy { delay_ms }.into()) as i64;
+        }
     }
 
     pub(super) fn lend(&mut self) {

@@ -15,6 +15,8 @@ pub struct Stats {
     pub greetings: u64,
     /// Counter: requests received.
     pub requests: u64,
+    /// Counter: those of them that were Pings.
+    pub pings: u64,
     /// Counter: requests refused for coming too fast, or for overload.
     pub throttled: u64,
     /// Counter: connections that the gateway ended.

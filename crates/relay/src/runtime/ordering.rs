@@ -8,10 +8,10 @@ use hawser_cluster::Driver;
 
 use super::backlog::Backlog;
 use super::error::RelayError;
-use super::governor::Governor;
+use super::kernel::{Starvation, tcp_counters};
 use super::shared::{GatewayMail, NodeMail, Shared, now};
-use super::starvation::Starvation;
 use super::workers::Workers;
+use crate::flow::{Controller, Signals};
 use crate::link::Update;
 use crate::node::{Load, Node, PARTING};
 
@@ -39,7 +39,7 @@ pub(super) fn run(
 ) -> Result<(), RelayError> {
     let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
-    let (mut governor, mut leaving_since) = (Governor::default(), None);
+    let (mut controller, mut leaving_since) = (Controller::default(), None);
     let (mut began, mut starvation) = (Instant::now(), Starvation::default());
     let mut starting = true;
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
@@ -91,8 +91,9 @@ pub(super) fn run(
         let spent = shared.gateways.iter().map(|it| it.spent.load(Relaxed)).sum();
         let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let delay = node.cluster().egress_delay();
-        governor.set_usual_wait(starvation.usual_wait(began));
-        shared.set_write_limit(governor.review(began, delay, spent, connections));
+        let run_queue_wait = starvation.usual_wait(began);
+        let signals = Signals { egress_delay: delay, run_queue_wait, spent, connections };
+        shared.set_write_limit(controller.review(began, signals, tcp_counters));
         if let Some(limit) = balanced {
             let lag = shared.take_worst_lag() + delay;
             node.handle_load(Load { devices: connections, limit, lag });

@@ -10,6 +10,7 @@ use hawser_sequencer::Now;
 
 use super::lobby::Place;
 use super::mailbox::Mailbox;
+use crate::flow::Class;
 use crate::link::{Command, Publication, Update};
 use crate::{gateway, node};
 
@@ -28,7 +29,7 @@ pub(super) struct Shared {
     commanded: AtomicUsize,
     /// Whether they have been waiting too long.
     late: AtomicBool,
-    /// The governor's limit for all gateways together, or zero if there is none.
+    /// The flow controller's limit for all gateways together, or zero if there is none.
     write_limit: AtomicU64,
     /// Set when every thread should return.
     stopped: AtomicBool,
@@ -56,13 +57,13 @@ pub(super) struct GatewayPost {
     pub(super) mailbox: Mailbox<GatewayMail>,
     /// Sockets given to it and not yet closed.
     pub(super) connections: AtomicUsize,
-    /// All that it has spent on writes, as the governor counts them.
+    /// All that it has spent of its budget.
     pub(super) spent: AtomicU64,
     /// Whether it is holding devices' backlogs back.
     pub(super) overloaded: AtomicBool,
     /// How long its rounds have lately ended after the oldest record that they wrote was applied.
     lag_us: AtomicU64,
-    /// The longest that a record has waited there, its allowance included, since the node looked.
+    /// The longest that a record has waited there, for its budget too, since the node looked.
     pub(super) worst_lag_us: AtomicU64,
     figures: Mutex<Figures>,
 }
@@ -71,8 +72,13 @@ pub(super) struct GatewayPost {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Figures {
     pub(super) gateway: gateway::Stats,
-    pub(super) writes: u64,
-    pub(super) written_bytes: u64,
+    /// By [`Class`].
+    pub(super) writes: [u64; Class::ALL.len()],
+    pub(super) written_bytes: [u64; Class::ALL.len()],
+    /// Connections whose handshakes have begun, were abandoned before that, and are waiting for it.
+    pub(super) admitted: u64,
+    pub(super) abandoned: u64,
+    pub(super) queued: u64,
 }
 
 impl Shared {

@@ -4,6 +4,7 @@ use hawser_archive::{DiskSpace, SpaceLevel};
 
 use super::report::Report;
 use crate::admin::{NodeStatus, ShardStatus, Standing};
+use crate::flow::Class;
 use crate::runtime::shared::Figures;
 
 type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
@@ -42,6 +43,9 @@ const NODE: &[Metric<Report>] = &[
         |it| it.egress_delay.as_millis() as u64),
     ("write_limit", "Writes to devices a second, while the way out is crowded; otherwise 0.",
         |it| it.write_limit.unwrap_or(0.0) as u64),
+    ("tcp_received_segments_total", "TCP segments that the machine has received.", |it| it.machine.tcp.received),
+    ("tcp_sent_segments_total", "TCP segments that it has sent.", |it| it.machine.tcp.sent),
+    ("tcp_retransmitted_segments_total", "TCP segments that it has sent again.", |it| it.machine.tcp.retransmitted),
     ("spare_nodes", "How many more nodes may be lost before a shard stops.",
         |it| it.status.spare_nodes.max(0) as u64),
     ("shut_out_total", "Connections closed at once, as the node or their address had too many.",
@@ -116,8 +120,10 @@ const GATEWAYS: &[Metric<Figures>] = &[
     ("history_deliveries_total", "Records sent from history.", |it| it.gateway.history_deliveries),
     ("fell_behind_total", "Times that a device could not take a live record.", |it| it.gateway.fell_behind),
     ("page_reads_total", "Reads of history for devices.", |it| it.gateway.reads),
-    ("socket_writes_total", "Writes to devices.", |it| it.writes),
-    ("sent_bytes_total", "Bytes written to devices, before TLS.", |it| it.written_bytes),
+    ("pings_total", "Pings received.", |it| it.gateway.pings),
+    ("handshakes_total", "Connections that were admitted to begin their handshakes.", |it| it.admitted),
+    ("abandoned_dials_total", "Connections that devices closed before they were admitted.", |it| it.abandoned),
+    ("queued_handshakes", "Connections that are waiting to be admitted.", |it| it.queued),
 ];
 
 const SHARDS: &[Metric<ShardStatus>] = &[
@@ -157,6 +163,15 @@ pub(super) fn render(report: &Report) -> String {
     for (name, help, value) in GATEWAYS {
         put(name, help, &[(String::new(), report.gateways.iter().map(value).sum())]);
     }
+    let by_class = |value: fn(&Figures, usize) -> u64| {
+        Class::ALL.map(|class| {
+            let total = report.gateways.iter().map(|it| value(it, class as usize)).sum();
+            (format!("{{class=\"{}\"}}", class.name()), total)
+        })
+    };
+    put("socket_writes_total", "Writes to devices.", &by_class(|it, class| it.writes[class]));
+    let bytes = by_class(|it, class| it.written_bytes[class]);
+    put("sent_bytes_total", "Bytes written to devices, before TLS.", &bytes);
     for (name, help, value) in SHARDS {
         let sample = |it: &ShardStatus| (format!("{{shard=\"{}\"}}", it.shard), value(it));
         put(name, help, &report.status.shards.iter().map(sample).collect::<Vec<_>>());

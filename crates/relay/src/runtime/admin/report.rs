@@ -12,7 +12,9 @@ use rustls::pki_types::UnixTime;
 use crate::admin::{ArchiveStatus, HaltCounts, NodeStatus, Rollback, ShardStatus, Status};
 use crate::config::Config;
 use crate::federation::Member;
+use crate::flow::TcpCounters;
 use crate::node::{self, Node};
+use crate::runtime::kernel::tcp_counters;
 use crate::runtime::shared::{Figures, Shared};
 use crate::runtime::tls::Certificate;
 
@@ -32,6 +34,7 @@ pub(super) struct Report {
 /// What the operating system says. Whatever it will not say is zero.
 pub(super) struct Machine {
     pub(super) resident_bytes: u64,
+    pub(super) tcp: TcpCounters,
 }
 
 /// What only the node's thread can see.
@@ -227,6 +230,6 @@ impl Machine {
         let process = fs::read_to_string("/proc/self/status").unwrap_or_default();
         let resident = process.lines().find_map(|line| line.strip_prefix("VmRSS:"));
         let kib = resident.and_then(|it| it.trim_end_matches("kB").trim().parse().ok());
-        Self { resident_bytes: kib.unwrap_or(0u64) << 10 }
+        Self { resident_bytes: kib.unwrap_or(0u64) << 10, tcp: tcp_counters() }
     }
 }

@@ -18,7 +18,12 @@ use crate::link::SessionId;
 /// How much of a file is sealed at a time, and so the most that a slow reader makes us hold.
 const SLICE_BYTES: usize = 16 << 10;
 
+/// The first byte of every TLS handshake record, and so of both a ClientHello and its answer.
+pub(super) const TLS_HANDSHAKE: u8 = 22;
+
 enum Stage {
+    /// It has not been admitted, so nothing has been read.
+    Waiting,
     /// Nothing has come yet.
     Silent,
     /// The TLS handshake, and then this much of an HTTP request.
@@ -41,6 +46,8 @@ pub(super) struct Connection {
     pub(super) unread: bool,
     /// The device has closed its side, which a read must still find.
     pub(super) hung_up: bool,
+    /// The first byte of its TLS has been written already.
+    sent_early: bool,
     socket: TcpStream,
     channel: Channel,
     stage: Stage,
@@ -50,8 +57,34 @@ impl Connection {
     pub(super) fn new(id: SessionId, socket: TcpStream, mut tls: ServerConnection) -> Self {
         // The server bounds this itself: it adds nothing until all that came before has gone.
         tls.set_buffer_limit(None);
-        let (channel, stage) = (Channel::Tls(tls), Stage::Silent);
-        Self { id, lent: false, unread: false, hung_up: false, socket, channel, stage }
+        let (channel, stage) = (Channel::Tls(tls), Stage::Waiting);
+        Self {
+            sent_early: false,
+            id,
+            lent: false,
+            unread: false,
+            hung_up: false,
+            socket,
+            channel,
+            stage,
+        }
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting)
+    }
+
+    pub(super) fn admit(&mut self) {
+        self.stage = Stage::Silent;
+    }
+
+    /// Sends the first byte of the ServerHello ahead of the rest. That costs one packet and no
+    /// cryptography, and shows the device that this process is running, which TCP's handshake does not.
+    pub(super) fn show_life(&mut self) {
+        let mut first = [0];
+        if self.socket.peek(&mut first).is_ok() && first == [TLS_HANDSHAKE] {
+            self.sent_early = self.socket.write(&first).is_ok();
+        }
     }
 
     /// Memory held for a frame that is not whole yet.
@@ -176,7 +209,7 @@ impl Connection {
     /// Writes as much as the socket will take.
     pub(super) fn flush(&mut self) -> io::Result<()> {
         while self.channel.wants_write() {
-            match self.channel.write_to(&mut Sender(&self.socket)) {
+            match self.channel.write_to(&mut Sender(&self.socket, &mut self.sent_early)) {
                 Ok(_) if !self.channel.wants_write() && matches!(self.stage, Stage::Ending) => {
                     self.socket.shutdown(Shutdown::Write)?;
                 }
@@ -213,16 +246,18 @@ impl Connection {
 }
 
 /// Writes a lone TLS record with `send`, which unlike `writev` goes straight to the socket.
-struct Sender<'a>(&'a TcpStream);
+/// It skips one byte if that was sent early.
+struct Sender<'a>(&'a TcpStream, &'a mut bool);
 
 impl Write for Sender<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
+        if std::mem::take(self.1) { Ok(1) } else { self.0.write(bytes) }
     }
 
     fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
         match records {
-            [record] => self.0.write(record),
+            [record] => self.write(record),
+            [first, ..] if *self.1 => self.write(first),
             _ => self.0.write_vectored(records),
         }
     }

@@ -1,9 +1,7 @@
 //! Devices' sockets: WebSocket over TLS, on one thread for each gateway.
 
-mod allowance;
 mod channel;
 mod connection;
-mod lag;
 mod server;
 mod site;
 pub(crate) mod upgrade;

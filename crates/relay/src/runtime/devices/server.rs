@@ -16,12 +16,11 @@ use hawser_sequencer::Now;
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustls::{ServerConfig, ServerConnection};
 
-use super::allowance::Allowance;
 use super::connection::Connection;
-use super::lag::Lag;
 use super::site::Site;
+use crate::flow::{Budget, Class, Lag};
 use crate::gateway::{Gateway, Lane};
-use crate::link::Command;
+use crate::link::{Command, SessionId};
 use crate::runtime::lobby::Place;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
@@ -31,7 +30,7 @@ const WAKER: Token = Token(usize::MAX);
 const SHARE: Duration = Duration::from_micros(400);
 /// The least time between rounds, once they come faster than this.
 const REST: Duration = Duration::from_micros(500);
-/// How soon to look again at work that the allowance did not cover.
+/// How soon to look again at work that the budget did not cover.
 const SAVING: Duration = Duration::from_millis(1);
 /// The most fragments in one write.
 const FRAGMENTS: usize = 4;
@@ -76,12 +75,16 @@ pub(in crate::runtime) struct Server {
     site: Arc<Site>,
     /// The last wait was so short that the next round should gather more.
     hurried: bool,
-    allowance: Allowance,
+    budget: Budget,
     lag: Lag,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
     /// For each [`Intake`], the slots with something to read.
     unread: [VecDeque<usize>; 3],
+    /// Connections whose first bytes have come, and which wait to be admitted.
+    arrivals: VecDeque<SessionId>,
+    /// How many of the last of those have not been told that they must wait.
+    untold: usize,
     partial_bytes: [usize; 2],
     closed: usize,
     mail: Vec<GatewayMail>,
@@ -108,10 +111,12 @@ impl Server {
             tls,
             site,
             hurried: false,
-            allowance: Allowance::default(),
+            budget: Budget::default(),
             lag: Lag::default(),
             slots,
             unread,
+            arrivals: VecDeque::new(),
+            untold: 0,
             partial_bytes,
             closed,
             mail: Vec::new(),
@@ -139,7 +144,7 @@ impl Server {
     fn round(&mut self, now: Now, events: &Events, shared: &Shared) {
         let (post, began) = (&shared.gateways[self.index], Instant::now());
         let limit = shared.write_limit().map(|all| all / shared.gateways.len() as f64);
-        self.allowance.top_up(now.instant, limit);
+        self.budget.refill(now.instant, limit);
 
         for event in events.iter().filter(|event| event.token() != WAKER) {
             self.handle_event(now, event);
@@ -165,10 +170,12 @@ impl Server {
         let waiting = self.gateway.waiting(Lane::Live);
         applied.inspect(|at| self.lag.queued(*at, waiting));
         self.write_lane(now, Lane::Live, Duration::MAX);
-        applied.inspect(|at| post.note_lag(at.elapsed()));
         let left = self.gateway.waiting(Lane::Live);
         let lag = self.lag.wrote(Instant::now(), waiting.saturating_sub(left), left);
+        // A wait for the budget is a reason for a longer pulse only if it is far longer than one.
+        applied.inspect(|at| post.note_lag(at.elapsed().max(lag / 4)));
         post.worst_lag_us.fetch_max(lag.as_micros() as u64, Relaxed);
+        self.gateway.set_busy_ms(self.lag.bound_ms());
 
         // The shares grow with the round, so that heavy live traffic starves nothing.
         let share = SHARE.max(began.elapsed() / 4);
@@ -176,10 +183,12 @@ impl Server {
         self.read_queued(now, Intake::Bulk, share);
         self.write_lane(now, Lane::Backlog, share);
         self.read_queued(now, Intake::Strangers, share);
-        post.spent.store(self.allowance.spent(), Relaxed);
+        self.admit(now, share);
+        post.spent.store(self.budget.spent(), Relaxed);
 
         if self.gateway.deadline() <= now.instant {
             self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
+            self.figures.queued = self.arrivals.len() as u64;
             post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
             post.overloaded.store(self.gateway.is_overloaded(now), Relaxed);
         }
@@ -195,9 +204,11 @@ impl Server {
         began: Instant,
     ) -> io::Result<()> {
         let unread = self.unread.iter().any(|queue| !queue.is_empty());
-        let mut lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
-        let busy = unread || lanes.clone().next().is_some();
-        if busy && !unread && !lanes.any(|lane| self.allowance.allows(lane)) {
+        let lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
+        let arrivals = (!self.arrivals.is_empty()).then(|| self.budget.allows(Class::Handshake));
+        let mut allowed = lanes.map(|lane| self.allows(lane)).chain(arrivals).peekable();
+        let busy = unread || allowed.peek().is_some();
+        if busy && !unread && !allowed.any(|it| it) {
             std::thread::sleep(SAVING);
         } else if !busy && self.hurried {
             std::thread::sleep(REST.saturating_sub(began.elapsed()));
@@ -248,12 +259,52 @@ impl Server {
         let Token(slot) = event.token();
         let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut() else { return };
         connection.hung_up |= event.is_read_closed() || event.is_error();
-        if event.is_readable() || connection.hung_up {
+        if connection.is_waiting() {
+            if connection.hung_up {
+                self.figures.abandoned += 1;
+                return self.close(slot);
+            }
+            if event.is_readable() && !std::mem::replace(&mut connection.unread, true) {
+                self.arrivals.push_back(connection.id);
+                self.untold += 1;
+            }
+        } else if event.is_readable() || connection.hung_up {
             self.queue_read(slot, Intake::Live);
         }
         if event.is_writable() {
             self.flush(now, slot);
         }
+    }
+
+    /// Begins the handshakes that the budget and the time cover. The rest are told that they are
+    /// queued, so that their devices do not dial again.
+    fn admit(&mut self, now: Now, share: Duration) {
+        let began = Instant::now();
+        while self.budget.allows(Class::Handshake)
+            && began.elapsed() <= share
+            && let Some(id) = self.arrivals.pop_front()
+        {
+            if let Some(connection) = self.connection(id) {
+                connection.admit();
+                self.budget.spend_on_handshake();
+                self.figures.admitted += 1;
+                self.read(now, id.slot(), LIVE_READ_BYTES);
+            }
+        }
+        let told = self.arrivals.len().saturating_sub(std::mem::take(&mut self.untold));
+        for place in told..self.arrivals.len() {
+            self.connection(self.arrivals[place]).into_iter().for_each(Connection::show_life);
+        }
+    }
+
+    fn connection(&mut self, id: SessionId) -> Option<&mut Connection> {
+        let connection = &mut self.slots[id.slot()].as_deref_mut()?.connection;
+        (connection.id == id).then_some(connection)
+    }
+
+    /// Greetings are not held, as their connections were paid for when they were admitted.
+    fn allows(&self, lane: Lane) -> bool {
+        lane == Lane::Greeting || self.budget.allows(class_of(lane))
     }
 
     fn queue_read(&mut self, slot: usize, intake: Intake) {
@@ -277,9 +328,9 @@ impl Server {
     }
 
     fn read(&mut self, now: Now, slot: usize, bytes: usize) {
-        let Some(Slot { connection, counted, .. }) = self.slots[slot].as_deref_mut() else {
-            return;
-        };
+        // The slot may have been given to a new connection since it was queued.
+        let admitted = self.slots[slot].as_deref_mut().filter(|it| !it.connection.is_waiting());
+        let Some(Slot { connection, counted, .. }) = admitted else { return };
         connection.unread = false;
         let Ok(more) =
             connection.read(now, &mut self.gateway, &self.site, &mut self.input[..bytes])
@@ -315,8 +366,8 @@ impl Server {
     }
 
     fn write_lane(&mut self, now: Now, lane: Lane, share: Duration) {
-        let began = Instant::now();
-        while self.allowance.allows(lane)
+        let (began, class) = (Instant::now(), class_of(lane));
+        while self.allows(lane)
             && let Some(id) = self.gateway.poll_session(lane)
         {
             let Some(Slot { connection, place, .. }) = self.slots[id.slot()].as_deref_mut() else {
@@ -327,12 +378,14 @@ impl Server {
             if connection.is_writable() {
                 match connection.fill(&mut self.gateway, FRAGMENTS, &mut self.output) {
                     Ok(bytes) => {
-                        self.figures.written_bytes += bytes as u64;
-                        self.allowance.spend_on_write(lane, bytes);
+                        self.figures.written_bytes[class as usize] += bytes as u64;
+                        if class != Class::Handshake {
+                            self.budget.spend_on_write(class, bytes);
+                        }
                     }
                     Err(_) => self.close(id.slot()),
                 }
-                self.figures.writes += 1;
+                self.figures.writes[class as usize] += 1;
                 self.flush(now, id.slot());
             }
             if began.elapsed() > share {
@@ -355,6 +408,15 @@ impl Server {
         if outcome.is_err() {
             self.close(slot);
         }
+    }
+}
+
+fn class_of(lane: Lane) -> Class {
+    match lane {
+        Lane::Greeting => Class::Handshake,
+        Lane::Live => Class::Live,
+        Lane::Bulk => Class::Bulk,
+        Lane::Backlog => Class::History,
     }
 }
 

@@ -1,5 +1,6 @@
 //! A server on real sockets, turned by hand while its clock stands still.
 
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use hawser_mls::SigningKey;
@@ -12,6 +13,7 @@ use rustls::server::ResolvesServerCertUsingSni;
 use tungstenite::handshake::HandshakeError;
 use tungstenite::{Error, WebSocket};
 
+use super::super::connection::TLS_HANDSHAKE;
 use super::*;
 use crate::config::Web;
 use crate::gateway::{Limits, Settings};
@@ -86,15 +88,22 @@ impl Bench {
         }
     }
 
-    /// Takes a new device as far as the Head of its group.
-    fn greet(&mut self, seed: u8, next: u64) -> WebSocket<TcpStream> {
+    /// A new connection, on which these bytes have been sent.
+    fn dial(&mut self, first: &[u8]) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (far, address) = listener.accept().unwrap();
         for socket in [&near, &far] {
             socket.set_nonblocking(true).and(socket.set_nodelay(true)).unwrap();
         }
         self.server.open(self.now, far, Lobby::new(2).enter(address.ip(), 2).unwrap());
+        near.write_all(first).unwrap();
+        near
+    }
+
+    /// Takes a new device as far as the Head of its group.
+    fn greet(&mut self, seed: u8, next: u64) -> WebSocket<TcpStream> {
+        let near = self.dial(&[]);
         let mut opening = tungstenite::client(format!("ws://one{PATH}"), near);
         while let Err(HandshakeError::Interrupted(rest)) = opening {
             self.turn();
@@ -128,12 +137,43 @@ fn a_storm_of_handshakes_on_a_full_link_takes_nothing_from_catching_up() {
     let mut bench = Bench::new();
     bench.shared.set_write_limit(Some(1000.0));
     bench.turn();
-    // That earns one write, and the clock then stops.
-    bench.now.instant += Duration::from_millis(1);
-    let _storm: Vec<_> = (0..20).map(|seed| bench.greet(seed, 1)).collect();
-    assert_eq!(bench.server.allowance.spent(), 0);
-
-    let mut behind = bench.greet(20, 0);
+    // That earns one token for each class, and the clock then stops.
+    bench.now.instant += Duration::from_millis(5);
+    let mut behind = bench.greet(0, 0);
+    let _storm: Vec<_> = (0..20).map(|_| bench.dial(&[TLS_HANDSHAKE])).collect();
     assert!(matches!(bench.read(&mut behind), Kind::Record(_)));
-    assert!(!bench.server.allowance.allows(Lane::Backlog), "the limit was in force");
+    assert_eq!(bench.server.figures.admitted, 1);
+    assert!(!bench.server.budget.allows(Class::History), "the limit was in force");
+}
+
+#[test]
+fn a_queued_dial_is_sent_one_byte_and_later_the_rest_of_the_same_stream() {
+    let mut bench = Bench::new();
+    bench.shared.set_write_limit(Some(1000.0));
+    let config = rustls::ClientConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth();
+    let mut tls = rustls::ClientConnection::new(config.into(), "one".try_into().unwrap()).unwrap();
+    let mut hello = Vec::new();
+    tls.write_tls(&mut hello).unwrap();
+    let (abandoned, mut kept) = (bench.dial(&hello), bench.dial(&hello));
+    let mut receive = |bench: &mut Bench, buffer: &mut [u8]| loop {
+        bench.turn();
+        if let Ok(len) = kept.read(buffer) {
+            return buffer[..len].to_vec();
+        }
+    };
+    assert_eq!(receive(&mut bench, &mut [0; 64]), [TLS_HANDSHAKE]);
+    drop(abandoned);
+    while bench.server.figures.abandoned == 0 {
+        bench.turn();
+    }
+    assert_eq!(bench.server.budget.spent(), 0);
+
+    // This server has no certificate, so its answer is an alert: version, length, level and kind.
+    bench.now.instant += Duration::from_millis(5);
+    assert_eq!(receive(&mut bench, &mut [0; 64])[..5], [3, 3, 0, 2, 2]);
+    assert_eq!(bench.server.figures.admitted, 1);
 }

@@ -1,0 +1,17 @@
+//! Congestion control for a node's network link. It does no I/O and reads no clock.
+//!
+//! Nearly every packet on the link is one that the node writes, or a reply to one. So the node keeps
+//! the link's queue short by pacing itself, and replication, which is not paced, always finds room.
+//!
+//! - The [`Controller`] turns the node's [`Signals`] into one limit, in small writes a second.
+//! - Each gateway's [`Budget`] divides its part of that limit among four [classes](Class) of traffic.
+//! - A device whose write is held loses nothing: its records gather, and go in fewer packets.
+//! - [`Lag`] measures that wait, and devices are told of it so that they do not mistake it for a failure.
+
+mod budget;
+mod controller;
+mod lag;
+
+pub use budget::{Budget, Class};
+pub use controller::{Controller, Signals, TcpCounters};
+pub use lag::Lag;

@@ -1,0 +1,134 @@
+//! Weighted fair sharing of one gateway's limit, with a token bucket for each class of traffic.
+//!
+//! Tokens go to the buckets that are not full, in proportion to their weights. So any class may use
+//! whatever the others leave, and none starves.
+
+use std::time::{Duration, Instant};
+
+/// What a class may save up, and so its largest burst; and how far it may be overdrawn.
+const SAVED: Duration = Duration::from_millis(8);
+const OWED: Duration = Duration::from_millis(50);
+/// This many bytes load a link about as much as a packet and its acknowledgement do.
+const BYTES: usize = 8 << 10;
+/// A connection takes about 16 packets, from its SYN until it is told where its groups stand.
+const HANDSHAKE_COST: u64 = 8;
+
+/// What a gateway uses its link for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    /// New records and small answers.
+    Live,
+    /// Large commits, trees and files.
+    Bulk,
+    /// Records for devices that are catching up.
+    History,
+    /// New connections. One is paid for in full when it is admitted, and is not held afterwards.
+    Handshake,
+}
+
+impl Class {
+    /// Every class, in the order of their discriminants.
+    pub const ALL: [Self; 4] = [Self::Live, Self::Bulk, Self::History, Self::Handshake];
+
+    /// Its name in metrics.
+    pub fn name(self) -> &'static str {
+        ["live", "bulk", "history", "handshake"][self as usize]
+    }
+
+    fn weight(self) -> f64 {
+        [0.5, 0.1, 0.2, 0.2][self as usize]
+    }
+}
+
+/// One gateway's token buckets. A token pays for one small write.
+#[derive(Debug, Default)]
+pub struct Budget {
+    /// When it was last refilled, if there is a limit.
+    limited: Option<Instant>,
+    tokens: [f64; Class::ALL.len()],
+    spent: u64,
+}
+
+impl Budget {
+    /// Adds the tokens that have been earned by now, at `limit` a second.
+    pub fn refill(&mut self, now: Instant, limit: Option<f64>) {
+        let then = std::mem::replace(&mut self.limited, limit.map(|_| now));
+        let (Some(then), Some(limit)) = (then, limit) else { return self.tokens.fill(0.0) };
+        let worth = |time: Duration| limit * time.as_secs_f64();
+        // However low the limit, the dearest write must be paid for in full.
+        let least = -worth(OWED).max(2.0 * HANDSHAKE_COST as f64);
+        self.tokens.iter_mut().for_each(|tokens| *tokens = tokens.max(least));
+        let (full, mut income) = (worth(SAVED), worth(now - then));
+        // What overflows one bucket is shared out again.
+        for _ in Class::ALL {
+            let has_room = Class::ALL.map(|class| self.tokens[class as usize] < full);
+            let takers = || Class::ALL.into_iter().filter(|class| has_room[*class as usize]);
+            let each = std::mem::take(&mut income) / takers().map(Class::weight).sum::<f64>();
+            for class in takers() {
+                let offered = self.tokens[class as usize] + each * class.weight();
+                self.tokens[class as usize] = offered.min(full);
+                income += offered - offered.min(full);
+            }
+        }
+    }
+
+    /// Whether this class may go on.
+    pub fn allows(&self, class: Class) -> bool {
+        self.limited.is_none() || self.tokens[class as usize] > 0.0
+    }
+
+    /// Pays for a write of this size.
+    pub fn spend_on_write(&mut self, class: Class, bytes: usize) {
+        self.spend(class, 1 + (bytes / BYTES) as u64);
+    }
+
+    /// Pays for a new connection.
+    pub fn spend_on_handshake(&mut self) {
+        self.spend(Class::Handshake, HANDSHAKE_COST);
+    }
+
+    /// All that has ever been spent.
+    pub fn spent(&self) -> u64 {
+        self.spent
+    }
+
+    fn spend(&mut self, class: Class, cost: u64) {
+        self.tokens[class as usize] -= cost as f64;
+        self.spent += cost;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Class::*;
+    use super::*;
+
+    /// What each of these classes gets when it always wants more, in hundredths of the limit.
+    fn shares<const N: usize>(limit: f64, classes: [Class; N]) -> [u64; N] {
+        let (mut budget, start, mut got) = (Budget::default(), Instant::now(), [0; N]);
+        for ms in 0..=50_000 {
+            budget.refill(start + Duration::from_millis(ms), Some(limit));
+            for (class, got) in classes.into_iter().zip(&mut got) {
+                let before = budget.spent();
+                while budget.allows(class) {
+                    match class {
+                        Handshake => budget.spend_on_handshake(),
+                        _ => budget.spend_on_write(class, 100),
+                    }
+                }
+                *got += budget.spent() - before;
+            }
+        }
+        got.map(|it: u64| (it as f64 * 2.0 / limit).round() as u64)
+    }
+
+    #[test]
+    fn live_traffic_has_the_largest_share_and_nothing_starves_or_is_wasted() {
+        for limit in [100.0, 20_000.0] {
+            assert_eq!(shares(limit, Class::ALL), [50, 10, 20, 20]);
+            assert_eq!(shares(limit, [Live, History]), [71, 29]);
+            assert_eq!(shares(limit, [History, Handshake]), [50, 50]);
+            assert_eq!(shares(limit, [Handshake]), [100]);
+        }
+    }
+}
