@@ -3,6 +3,7 @@
 use hawser_workload::{DeviceId, FaultKind, GroupId, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::relay_metrics::RelayMetrics;
 use crate::search::Searched;
 use crate::violation::Violation;
 
@@ -17,6 +18,8 @@ pub struct Observations {
     pub faults: Vec<Struck>,
     /// What the relay's nodes used.
     pub relay: RelayUse,
+    /// What they counted, from time 0 to the end of traffic.
+    pub relay_metrics: RelayMetrics,
     /// The most that they held on each of the workload's `days`.
     pub days: Vec<Footprint>,
     /// The load generator's CPU time from time 0 to the end of traffic.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use hawser_checker::{Besieged, Observations, Report, Search};
+use hawser_checker::{Besieged, Observations, RelayMetrics, Report, Search};
 use hawser_workload::{Part, Time};
 
 use crate::assault::Assault;
@@ -103,18 +103,23 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let keys = Keys::load(&casting)?;
     let group_id = |group| keys.group_id(&plan, group);
     let director = Director::new(&stage, conductor.commits.clone(), &group_id, zero);
-    let ((relay_cpu, client_cpu, days, ended), faults) = director.during(plan.faults(), || {
-        performance::watch("Warming up", zero, Time::ZERO, || stage.notice_exits());
-        let (relays, clients) = (stage.cpu(), conductor.usage().cpu);
-        let mut days = Vec::new();
-        match plan.workload().days {
-            0 => performance::watch("Measuring", zero, plan.end(), || stage.notice_exits()),
-            _ => days = calendar::play(&stage, &plan, zero)?,
-        }
-        let used = (stage.cpu() - relays, conductor.usage().cpu.saturating_sub(clients));
-        let ended = performance::drain(&mut conductor, &plan, zero, || stage.notice_exits())?;
-        Ok((used.0, used.1, days, ended))
-    })?;
+    let ((relay_cpu, client_cpu, days, ended, relay_metrics), faults) =
+        director.during(plan.faults(), || {
+            performance::watch("Warming up", zero, Time::ZERO, || stage.notice_exits());
+            let (relays, clients) = (stage.cpu(), conductor.usage().cpu);
+            let (before, mut days) = (stage.metrics(), Vec::new());
+            match plan.workload().days {
+                0 => performance::watch("Measuring", zero, plan.end(), || stage.notice_exits()),
+                _ => days = calendar::play(&stage, &plan, zero)?,
+            }
+            let used = (stage.cpu() - relays, conductor.usage().cpu.saturating_sub(clients));
+            let mut metrics = RelayMetrics::default();
+            let pages =
+                before.into_iter().zip(stage.metrics()).filter_map(|(one, two)| one.zip(two));
+            pages.for_each(|(before, after)| metrics.add(&before, &after));
+            let ended = performance::drain(&mut conductor, &plan, zero, || stage.notice_exits())?;
+            Ok((used.0, used.1, days, ended, metrics))
+        })?;
 
     conductor.cue(&Cue::Stop { ended: ended.into() })?;
     stage.stop();
@@ -135,6 +140,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
     let observations = Observations {
         faults,
         days,
+        relay_metrics,
         relay: stage.usage(relay_cpu),
         searched: Some(searched),
         ..findings.observations(options.script.name(), client_cpu)

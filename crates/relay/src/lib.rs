@@ -23,6 +23,7 @@ pub mod flow;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 pub mod gateway;
+pub mod latency;
 pub mod link;
 pub mod node;
 mod overload;
@@ -32,4 +33,5 @@ pub mod sizing;
 pub use config::Config;
 pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, Layout, Now, StampKey};
+pub use overload::Refusals;
 pub use runtime::{Relay, RelayError, Remote, check};

@@ -5,6 +5,63 @@ use std::time::Duration;
 use hawser_protocol::wire::{Reason, Refusal, Request, request::Kind};
 use hawser_protocol::{About, DeviceId};
 
+/// Why a request is told to come back later. `docs/operations.md` gives the remedy for each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Overload {
+    DeviceRate,
+    UnreadAnswers,
+    NodeThread,
+    MessagesInFlight,
+    PeerLink,
+    UncommittedLog,
+    Workers,
+    Archive,
+    Lookups,
+    Files,
+    /// One of the sequencer's limits on a person, which has its own words.
+    Person,
+}
+
+/// The name in metrics and the words for the device, in the order of [`Overload`].
+const REASONS: [(&str, &str); 11] = [
+    ("device_rate", "this device is making too many requests"),
+    ("unread_answers", "earlier answers are still unread"),
+    ("node_thread", "this relay has a backlog of requests"),
+    ("messages_in_flight", "the cluster is logging messages more slowly than they are sent"),
+    ("peer_link", "the link to the group's leader is full"),
+    ("uncommitted_log", "the group's leader is waiting for replication"),
+    ("workers", "the group's leader has a backlog of commits and trees"),
+    ("archive", "the relays are behind with storing history"),
+    ("lookups", "too many people are being looked up"),
+    ("files", "too many files are being sent or read"),
+    ("person", "this person has reached a limit"),
+];
+
+/// How many requests have been refused for each reason.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Refusals([u64; REASONS.len()]);
+
+impl Refusals {
+    /// Each reason's name, with its count.
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        REASONS.iter().map(|(name, _)| *name).zip(self.0)
+    }
+
+    pub(crate) fn count(&mut self, why: Overload) {
+        self.0[why as usize] += 1;
+    }
+
+    /// Counts a refusal, and makes it. It says how long to wait before asking again.
+    pub(crate) fn refuse(&mut self, about: About, why: Overload, wait: Duration) -> Refusal {
+        self.count(why);
+        let retry_after_ms = wait.as_millis().try_into().unwrap_or(u32::MAX);
+        Refusal {
+            retry_after_ms,
+            ..about.refusal(Reason::Overloaded.because(REASONS[why as usize].1))
+        }
+    }
+}
+
 /// Whether a request may be part of shutting a device out, which is the last thing to refuse.
 pub(crate) fn is_removal(request: &Request, sender: DeviceId) -> bool {
     match &request.kind {
@@ -17,12 +74,6 @@ pub(crate) fn is_removal(request: &Request, sender: DeviceId) -> bool {
         Some(Kind::Commit(_)) => true,
         _ => false,
     }
-}
-
-/// A refusal that says how long to wait before asking again.
-pub(crate) fn overloaded(about: About, detail: &str, wait: Duration) -> Refusal {
-    let retry_after_ms = wait.as_millis().try_into().unwrap_or(u32::MAX);
-    Refusal { retry_after_ms, ..about.refusal(Reason::Overloaded.because(detail)) }
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ pub(super) fn render(figures: &Figures) -> String {
     let (setting, headline) = (figures.setting(), figures.headline());
     let outcome = if figures.violations.is_empty() { "held" } else { "broken" };
     let style = include_str!("report.css");
-    let sections = [violations, tiles, over_time, waits, commits, promises, faults, totals];
+    let sections = [violations, tiles, over_time, waits, relays, commits, promises, faults, totals];
     let sections = sections.map(|section| section(figures)).join("\n");
     format!(
         r#"<!doctype html>
@@ -213,6 +213,29 @@ fn promises(figures: &Figures) -> String {
     });
     let note = "Checked against what the devices saw, from set-up to the end of the drain.";
     card("Promises", note, &table("prose", &["", "Promise", "Outcome", "Checked against"], rows))
+}
+
+fn relays(figures: &Figures) -> String {
+    let metrics = &figures.observed.relay_metrics;
+    if metrics.totals().next().is_none() {
+        return String::new();
+    }
+    let stages = metrics
+        .stages()
+        .into_iter()
+        .map(|(stage, it)| vec![stage.into(), grouped(it.n), wait(it.p50), wait(it.p99)]);
+    let note = "From the relays' histograms. Each figure is the upper bound of a bucket.";
+    let stages =
+        card("Stages of a message", note, &table("", &["Stage", "Samples", "p50", "p99"], stages));
+    let traffic =
+        ["socket_writes", "sent_bytes", "handshakes", "abandoned", "pings", "refusals", "stalls"];
+    let counters = metrics.totals().filter(|(key, _)| traffic.iter().any(|it| key.starts_with(it)));
+    let counters = counters.map(|(key, count)| vec![escape(key), grouped(count)]);
+    let note = "Over all relays. report.json has every counter.";
+    pair(
+        &(stages
+            + &card("Traffic and refusals", note, &table("", &["Counter", "Total"], counters))),
+    )
 }
 
 fn faults(figures: &Figures) -> String {

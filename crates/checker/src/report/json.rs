@@ -68,6 +68,8 @@ pub(super) fn render(figures: &Figures) -> Value {
         "over_time": moments.collect::<Value>(),
         "attacker": observed.besieged,
         "relay": observed.relay,
+        "stage_wait_ms": object(observed.relay_metrics.stages()),
+        "relay_counters": object(observed.relay_metrics.totals()),
         "days": figures.days,
         "still_growing": figures.growing,
         "clients": {

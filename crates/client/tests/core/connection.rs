@@ -1,8 +1,8 @@
 //! No fault stalls a send for more than three seconds, and no slowness causes a storm of dials.
 
-use hawser_client::{Event, GroupEvent};
+use hawser_client::{Action, Config, Device, Event, GroupEvent};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Policy, notice::Kind};
+use hawser_protocol::wire::{Busy, Policy, notice::Kind};
 
 use crate::world::{Health, World};
 
@@ -406,4 +406,61 @@ fn a_referral_to_a_relay_that_does_not_serve_costs_nothing() {
         world.run(10_000);
         assert_eq!((world.phones[0].device.relay(), world.sockets(0)), (Some(first), 1));
     }
+}
+
+#[test]
+fn a_relay_that_says_how_busy_it_is_meets_no_dial_no_repeat_and_no_ping_for_a_send() {
+    let (mut world, group) = pair(1, 0);
+    world.tell(0, Busy { delay_ms: 4096 });
+    world.run(100);
+    (0..9).for_each(|node| world.set_health(node, Health::Busy(2500)));
+    let (before, pings) = (world.requests.len(), world.phones[0].pings);
+    for _ in 0..20 {
+        world.send(0, group, "still there?");
+        world.run(3000);
+    }
+    let requests = world.requests[before..].iter().filter(|(phone, _)| *phone == 0).count();
+    assert_eq!((world.phones[0].dials, world.phones[0].pings - pings, requests), (1, 0, 20));
+    world.verify(group);
+}
+
+#[test]
+fn a_relay_that_claims_to_be_busy_for_ever_is_still_left() {
+    let (mut world, group) = pair(1, 0);
+    world.tell(0, Busy { delay_ms: u32::MAX });
+    world.run(100);
+    world.set_health(world.phones[0].device.relay().unwrap(), Health::Silent);
+    world.send(0, group, "hello");
+    world.run(20_000);
+    assert_eq!(world.view(0, group).unsent().count(), 0);
+}
+
+/// How many dials a device makes in 30 s if none is ever completed.
+fn dials_into_queues(is_urgent: bool, are_answered: bool) -> usize {
+    let mut world = World::new(1);
+    let invitation = world.invite("ana");
+    let config = Config { persistent: false, ..Config::default() };
+    let mut device = Device::enrol(&invitation, config, world.seed()).unwrap();
+    device.go_online(0);
+    if is_urgent {
+        device.expect_news(0);
+    }
+    let mut dials = 0;
+    for now_ms in (0..30_000).step_by(50) {
+        device.handle_timeout(now_ms);
+        while let Some(action) = device.poll_action() {
+            let Action::Dial { link, .. } = action else { continue };
+            dials += 1;
+            if are_answered {
+                device.handle_activity(link, now_ms);
+            }
+        }
+    }
+    dials
+}
+
+#[test]
+fn a_dial_that_is_queued_at_a_running_relay_is_rarely_raced() {
+    assert!(dials_into_queues(false, true) <= 2 && dials_into_queues(true, true) <= 4);
+    assert!(dials_into_queues(false, false) > 8 && dials_into_queues(true, false) > 16);
 }

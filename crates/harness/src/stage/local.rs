@@ -225,6 +225,20 @@ impl Stage {
         self.nodes.iter().map(|node| node.home().to_owned()).collect()
     }
 
+    /// Each node's `/metrics`, or nothing from one that does not answer promptly.
+    pub(crate) fn metrics(&self) -> Vec<Option<String>> {
+        thread::scope(|scope| {
+            let ask = |node: &Node| {
+                let admin = node.admin;
+                scope.spawn(move || {
+                    status::get(admin, "/metrics").filter(|page| page.starts_with('#'))
+                })
+            };
+            let asked = Vec::from_iter(self.nodes.iter().map(ask));
+            asked.into_iter().map(|it| it.join().ok().flatten()).collect()
+        })
+    }
+
     pub(crate) fn cpu(&self) -> Duration {
         self.nodes.iter().map(Node::cpu).sum()
     }

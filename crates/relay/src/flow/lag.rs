@@ -39,6 +39,11 @@ impl Lag {
         lag
     }
 
+    /// Whether the timed run has still to be written to some device.
+    pub fn is_timing(&self) -> bool {
+        self.timed.is_some()
+    }
+
     /// How much longer than usual devices should wait for anything. It changes rarely.
     pub fn bound_ms(&self) -> u32 {
         self.bound.map_or(0, |(bound_ms, _)| bound_ms)

@@ -16,7 +16,7 @@ use super::limits::Meter;
 use super::seats::SeatLimit;
 use super::session::Phase;
 use crate::link::{Command, SessionId};
-use crate::overload::{is_removal, overloaded};
+use crate::overload::{Overload, is_removal};
 
 /// Answering an Offers visits every membership of the device, so it counts as a large request.
 const OFFERS_WEIGHT_BYTES: usize = 512 << 10;
@@ -81,25 +81,28 @@ impl Gateway {
                 self.commands.push_back(Command::Offers(caller, asked.clone()));
             }
             (Some(kind), Phase::Open, Some(caller)) => {
+                let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
-                    true => Err(Duration::from_secs(1)),
+                    true => Err((Overload::NodeThread, Duration::from_secs(1))),
                     false if matches!(kind, Kind::Upload(_) | Kind::Fetch(_)) => {
                         let meter = self
                             .file_meters
                             .entry(caller.device)
                             .or_insert(Meter::new(now.instant));
-                        meter.charge_slice(now.instant, bytes, limits)
+                        meter.charge_slice(now.instant, bytes, limits).map_err(over_rate)
                     }
                     false => {
                         let meter =
                             self.meters.entry(caller.device).or_insert(Meter::new(now.instant));
-                        meter.charge(now.instant, bytes, limits)
+                        meter.charge(now.instant, bytes, limits).map_err(over_rate)
                     }
                 };
                 let admitted = admitted.and_then(|()| match kind {
                     Kind::Post(_) | Kind::DatedPost(_) => {
                         let About { group, number: sequence, .. } = request.about();
-                        self.admission.admit(now.instant, caller.device, Letter { group, sequence })
+                        self.admission
+                            .admit(now.instant, caller.device, Letter { group, sequence })
+                            .map_err(|wait| (Overload::MessagesInFlight, wait))
                     }
                     _ => Ok(()),
                 });
@@ -110,10 +113,10 @@ impl Gateway {
                     }
                     (Ok(()), Kind::Follow(follow)) => self.follow(now, id, vec![*follow]),
                     (Ok(()), _) => self.commands.push_back(Command::Request(caller, request)),
-                    (Err(wait), _) => {
+                    (Err((why, wait)), _) => {
                         self.stats.throttled += 1;
                         session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
-                        let refusal = overloaded(request.about(), "too many requests", wait);
+                        let refusal = self.stats.refusals.refuse(request.about(), why, wait);
                         self.tell(now, id, refusal.into());
                     }
                 }

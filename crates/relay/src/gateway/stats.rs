@@ -19,6 +19,8 @@ pub struct Stats {
     pub pings: u64,
     /// Counter: requests refused for coming too fast, or for overload.
     pub throttled: u64,
+    /// Counters: requests told to come back later, by reason.
+    pub refusals: crate::Refusals,
     /// Counter: connections that the gateway ended.
     pub dismissals: u64,
     /// Counter: devices advised to move to another relay.

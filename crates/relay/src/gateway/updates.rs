@@ -17,7 +17,7 @@ use super::session::{Phase, Progress};
 use crate::link::{
     Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
 };
-use crate::overload::overloaded;
+use crate::overload::Overload;
 
 /// A session with this much unsent is given no more large answers.
 const ANSWER_BYTES: usize = 2 << 20;
@@ -170,7 +170,8 @@ impl Gateway {
             },
             _ => return self.tell(now, id, notice),
         };
-        let refusal = overloaded(about, "earlier answers are still unread", Duration::from_secs(1));
+        let refusal =
+            self.stats.refusals.refuse(about, Overload::UnreadAnswers, Duration::from_secs(1));
         self.tell(now, id, refusal.into());
     }
 

@@ -13,7 +13,8 @@ use crate::link::{Caller, SessionId};
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) enum Datagram {
     /// To a shard's leader, from a device on the sending node.
-    Request(Caller, Request),
+    /// It has the low bits of the time at which it was sent, in milliseconds.
+    Request(Caller, u16, Request),
     /// For a device on the receiving node.
     Notice(Caller, Notice),
     /// Who there is following this group, and is up to date?
@@ -42,7 +43,12 @@ impl Datagram {
     pub(crate) fn encode(&self) -> (Lane, Bytes) {
         let mut out = Vec::new();
         match self {
-            Self::Request(caller, request) => put_addressed(1, caller, request, &mut out),
+            Self::Request(caller, sent_ms, request) => {
+                out.put_u8(1);
+                put_caller(caller, &mut out);
+                out.put_u16(*sent_ms);
+                request.encode_raw(&mut out);
+            }
             Self::Notice(caller, notice) => put_addressed(2, caller, notice, &mut out),
             Self::Canvass(group) => {
                 out.put_u8(3);
@@ -77,7 +83,8 @@ impl Datagram {
             }
             Self::Archive(bytes) => return (Lane::Bulk, [&[5], &bytes[..]].concat().into()),
         }
-        let is_upload = matches!(self, Self::Request(_, Request { kind: Some(Kind::Upload(_)) }));
+        let is_upload =
+            matches!(self, Self::Request(_, _, Request { kind: Some(Kind::Upload(_)) }));
         (
             if is_upload || out.len() > MESSAGE_BYTES + 1024 { Lane::Bulk } else { Lane::Log },
             out.into(),
@@ -86,7 +93,11 @@ impl Datagram {
 
     pub(crate) fn decode(mut bytes: Bytes) -> Result<Self, Unreadable> {
         Ok(match bytes.try_get_u8().map_err(|_| Unreadable)? {
-            1 => Self::Request(get_caller(&mut bytes)?, get_message(&bytes)?),
+            1 => Self::Request(
+                get_caller(&mut bytes)?,
+                bytes.try_get_u16().map_err(|_| Unreadable)?,
+                get_message(&bytes)?,
+            ),
             2 => Self::Notice(get_caller(&mut bytes)?, get_message(&bytes)?),
             3 => Self::Canvass(GroupId::from_bytes(get_id(&mut bytes)?)),
             4 => {
@@ -154,7 +165,7 @@ mod tests {
         let (device, group) = (DeviceId::from_bytes([3; 16]), GroupId::from_bytes([9; 16]));
         let caller = Caller { session: SessionId(7 << 56 | 5), device };
         for datagram in [
-            Datagram::Request(caller, Claim { id: 4, device }.into()),
+            Datagram::Request(caller, 7, Claim { id: 4, device }.into()),
             Datagram::Notice(caller, Retry {}.into()),
             Datagram::Canvass(group),
             Datagram::Report(Report { devices: 9, lag_ms: 4, welcomes: true }),

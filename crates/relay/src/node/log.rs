@@ -11,6 +11,7 @@ use bytes::Bytes;
 use hawser_archive::Fault;
 use hawser_cluster::{NodeId, ProposeError, ShardId};
 use hawser_protocol::DeviceId;
+use hawser_protocol::wire::{Reason, notice::Kind};
 use hawser_sequencer::{ApplyError, Output, Published};
 
 use super::datagram::Datagram;
@@ -19,7 +20,9 @@ use super::pulse::Batch;
 use super::reads::{Reader, archived};
 use super::service::Service;
 use super::{Node, NodeError};
+use crate::latency::Stage;
 use crate::link::{Publication, Seating, Update};
+use crate::overload::Overload;
 
 const SEQUENCER: u8 = 1;
 const ARCHIVE: u8 = 2;
@@ -45,6 +48,10 @@ impl Node {
     }
 
     fn apply_batch(&mut self, shard: u16, index: u64, mut batch: Bytes) -> Result<(), NodeError> {
+        let state = &mut self.shards[usize::from(shard)];
+        if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
+            self.record_latency(Stage::Quorum, self.now.instant - at);
+        }
         while !batch.is_empty() {
             let entry = Batch::split(&mut batch)
                 .ok_or_else(|| NodeError::unreadable(shard, "a batch is cut short"))?;
@@ -95,7 +102,13 @@ impl Node {
                         unpublished.push(publication);
                     }
                 }
-                Output::Notify { to, notice } => self.notify(to, *notice),
+                Output::Notify { to, notice } => {
+                    if matches!(&notice.kind, Some(Kind::Refusal(it)) if it.reason() == Reason::Overloaded)
+                    {
+                        self.stats.refusals.count(Overload::Person);
+                    }
+                    self.notify(to, *notice);
+                }
                 Output::Read { ticket, shard, stream, numbers } => {
                     self.read(shard, stream, numbers, Reader::Sequencer(ticket));
                 }
@@ -131,6 +144,9 @@ impl Node {
         }
         let state = &mut self.shards[usize::from(shard)];
         if state.leading {
+            if state.batch.is_empty() {
+                state.batched_at = Some(self.now.instant);
+            }
             state.batch.push(SEQUENCER, entry);
         }
     }
@@ -144,6 +160,10 @@ impl Node {
     /// it, the reign is over and they are dropped too.
     pub(super) fn append(&mut self, shard: u16) {
         let state = &mut self.shards[usize::from(shard)];
+        if let Some(at) = state.batched_at.take().filter(|_| !state.batch.is_empty()) {
+            self.stats.latencies.record(Stage::Batch, self.now.instant - at);
+            state.appended_at.push_back(self.now.instant);
+        }
         if !state.batch.is_empty()
             && let Err(error) = self.cluster.propose(ShardId(shard), state.batch.take())
         {

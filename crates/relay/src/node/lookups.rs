@@ -14,6 +14,7 @@ use hawser_sequencer::Origin;
 
 use super::Node;
 use super::datagram::Datagram;
+use crate::overload::Overload;
 
 /// The least time between rounds, and the wait before a mark is asked for again.
 const REST: Duration = Duration::from_millis(100);
@@ -52,7 +53,7 @@ impl Node {
         } else if self.lookups.next.len() < WAITING {
             self.lookups.next.push((origin, lookup));
         } else {
-            self.turn_away(origin, Request::from(lookup).about());
+            self.turn_away(origin, Request::from(lookup).about(), Overload::Lookups);
         }
     }
 

@@ -50,6 +50,7 @@ pub use self::service::PARTING;
 use self::service::Service;
 pub use self::settings::Settings;
 pub use self::stats::Stats;
+use crate::latency::Stage;
 use crate::link::{Command, Publication, Update};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -64,6 +65,9 @@ struct Shard {
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
+    /// When the batch's first entry came, and when each batch that is yet to be applied was appended.
+    batched_at: Option<Instant>,
+    appended_at: VecDeque<Instant>,
     traffic: routing::Traffic,
     snapshots: snapshots::Schedule,
     restore: Option<restores::Restore>,
@@ -225,6 +229,11 @@ impl Node {
         self.gateway_lag = lag;
     }
 
+    /// Adds a sample to the node's histograms.
+    pub fn record_latency(&mut self, stage: Stage, time: Duration) {
+        self.stats.latencies.record(stage, time);
+    }
+
     /// Takes a gateway's next command.
     pub fn handle_command(&mut self, command: Command) {
         match command {
@@ -376,6 +385,7 @@ impl Node {
         tracing::info!(shard, "leading");
         let state = &mut self.shards[usize::from(shard)];
         (state.leading, state.interrupted) = (true, false);
+        state.appended_at.clear();
         self.sequencer.lead(self.now, shard);
         self.drain_sequencer();
         // A restarted node serves only once the archive has logged its arrival. With the leader's
@@ -394,7 +404,12 @@ impl Node {
 
     fn receive(&mut self, from: NodeId, bytes: Bytes) {
         match Datagram::decode(bytes) {
-            Ok(Datagram::Request(caller, request)) => {
+            Ok(Datagram::Request(caller, sent_ms, request)) => {
+                let took_ms = (self.now.wall_ms as u16).wrapping_sub(sent_ms).cast_signed().max(0);
+                self.record_latency(
+                    Stage::Forward,
+                    Duration::from_millis(took_ms.unsigned_abs().into()),
+                );
                 self.route(self.origin(from, caller), request)
             }
             Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),

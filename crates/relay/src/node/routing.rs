@@ -14,7 +14,7 @@ use hawser_sequencer::{Origin, Route};
 use super::Node;
 use super::datagram::Datagram;
 use crate::link::{Caller, SessionId, Update};
-use crate::overload::{is_removal, overloaded};
+use crate::overload::{Overload, is_removal};
 
 /// How long a request may wait for a leader, and how many bytes of them may wait in a shard.
 const HOLD: Duration = Duration::from_secs(1);
@@ -94,9 +94,10 @@ impl Node {
     fn forward(&mut self, leader: NodeId, origin: Origin, request: Request) {
         self.stats.forwarded += 1;
         let about = request.about();
-        match self.send(leader, Datagram::Request(caller(origin), request)) {
+        match self.send(leader, Datagram::Request(caller(origin), self.now.wall_ms as u16, request))
+        {
             Ok(()) | Err(SendError::Unreachable) => {}
-            Err(SendError::Full) => self.turn_away(origin, about),
+            Err(SendError::Full) => self.turn_away(origin, about, Overload::PeerLink),
             Err(error @ SendError::TooLarge) => {
                 self.notify(origin, about.refuse(Reason::TooLarge.because(error)));
             }
@@ -107,14 +108,15 @@ impl Node {
     fn admit(&mut self, shard: Option<u16>, origin: Origin, request: Request) {
         let slack = if is_removal(&request, origin.device) { 4 } else { 1 };
         let is_post = matches!(request.kind, Some(Kind::Post(_) | Kind::DatedPost(_)));
-        if shard.is_some_and(|shard| self.is_backed_up(shard, slack))
-            || (!is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64)
-        {
-            return self.turn_away(origin, request.about());
+        if shard.is_some_and(|shard| self.is_backed_up(shard, slack)) {
+            return self.turn_away(origin, request.about(), Overload::UncommittedLog);
+        }
+        if !is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64 {
+            return self.turn_away(origin, request.about(), Overload::Workers);
         }
         if shard.is_some_and(|shard| self.is_unarchived(shard, slack.min(2))) {
             self.stats.backlog_refusals += 1;
-            return self.turn_away(origin, request.about());
+            return self.turn_away(origin, request.about(), Overload::Archive);
         }
         match request.kind {
             Some(Kind::Upload(upload)) => self.upload(origin, upload),
@@ -143,11 +145,12 @@ impl Node {
         bytes > slack * self.settings.backlog_bytes
     }
 
-    pub(super) fn turn_away(&mut self, origin: Origin, about: About) {
+    pub(super) fn turn_away(&mut self, origin: Origin, about: About, why: Overload) {
         self.stats.overloads += 1;
         // Each device has its own wait, so that they do not all come back together.
         let wait = Duration::from_millis(250 + origin.device.low % 750);
-        self.notify(origin, overloaded(about, "the relay is busy", wait).into());
+        let refusal = self.stats.refusals.refuse(about, why, wait);
+        self.notify(origin, refusal.into());
     }
 
     /// Tells a device, on whichever node it is.

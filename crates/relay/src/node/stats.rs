@@ -21,6 +21,10 @@ pub struct Stats {
     pub overloads: u64,
     /// Counter: those of them that were turned away because archiving had stalled.
     pub backlog_refusals: u64,
+    /// Counters: requests told to come back later, by reason.
+    pub refusals: crate::Refusals,
+    /// The stages of a message that the node can time.
+    pub latencies: crate::latency::Latencies,
     /// Counter: requests that were told to wait for room on the disks.
     pub full_refusals: u64,
     /// Counter: datagrams that a link did not take.

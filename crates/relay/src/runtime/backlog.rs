@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::shared::Shared;
+use crate::latency::Stage;
 use crate::link::Command;
 use crate::node::Node;
 use crate::overload::is_removal;
@@ -50,6 +51,9 @@ impl Backlog {
 
     /// Gives the node one round's share.
     pub(super) fn serve(&mut self, began: Instant, node: &mut Node, shared: &Shared) {
+        if let Some((since, _)) = self.waiting.front() {
+            node.record_latency(Stage::Request, began - *since);
+        }
         self.run(node, shared);
         while !self.is_empty() && began.elapsed() < SHARE {
             self.run(node, shared);

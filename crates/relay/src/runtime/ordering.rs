@@ -12,6 +12,7 @@ use super::kernel::{Starvation, tcp_counters};
 use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
 use crate::flow::{Controller, Signals};
+use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::{Load, Node, PARTING};
 
@@ -62,7 +63,7 @@ pub(super) fn run(
         shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {
-                NodeMail::Command(command) => backlog.push(began, command, &mut node, shared),
+                NodeMail::Command(command, at) => backlog.push(at, command, &mut node, shared),
                 NodeMail::Done(done) => node.handle_done(*done),
                 NodeMail::DiskSpace(space) => node.handle_disk_space(space),
                 NodeMail::Visit(visit) => visit(&mut node),
@@ -78,7 +79,10 @@ pub(super) fn run(
         node.advance()?;
         starting &= node.is_decoding_snapshots();
 
-        sort_updates(began, &mut node, &mut batches);
+        let applied = Instant::now();
+        if sort_updates(began, &mut node, &mut batches) {
+            node.record_latency(Stage::Apply, applied - began);
+        }
         for (gateway, batch) in shared.gateways.iter().zip(&mut batches) {
             if !batch.is_empty() {
                 gateway.mailbox.post(batch.drain(..));
@@ -103,12 +107,13 @@ pub(super) fn run(
 }
 
 /// Adds the node's updates to each gateway's batch. Gateways share one copy of a run of records,
-/// since at scale each has followers for few of them.
-fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>]) {
-    let mut run = Vec::new();
+/// since at scale each has followers for few of them. Returns whether there were any records.
+fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>]) -> bool {
+    let (mut run, mut has_records) = (Vec::new(), false);
     loop {
         let update = node.poll_update();
         if let Some(Update::Publish(publication)) = update {
+            has_records = true;
             run.push(publication);
             continue;
         }
@@ -116,7 +121,7 @@ fn sort_updates(now: Instant, node: &mut Node, batches: &mut [Vec<GatewayMail>])
             let run = Arc::new(std::mem::take(&mut run));
             batches.iter_mut().for_each(|it| it.push(GatewayMail::Records(now, run.clone())));
         }
-        let Some(update) = update else { return };
+        let Some(update) = update else { return has_records };
         match update.gateway() {
             // An answer to an earlier run of this node may name a gateway that it now lacks.
             Some(index) => {

@@ -11,6 +11,7 @@ use hawser_sequencer::Now;
 use super::lobby::Place;
 use super::mailbox::Mailbox;
 use crate::flow::Class;
+use crate::latency::Latencies;
 use crate::link::{Command, Publication, Update};
 use crate::{gateway, node};
 
@@ -36,7 +37,8 @@ pub(super) struct Shared {
 }
 
 pub(super) enum NodeMail {
-    Command(Command),
+    /// With when the gateway passed it on.
+    Command(Command, Instant),
     Done(Box<node::Done>),
     DiskSpace(hawser_archive::DiskSpace),
     Visit(Box<dyn FnOnce(&mut node::Node) + Send>),
@@ -79,6 +81,7 @@ pub(super) struct Figures {
     pub(super) admitted: u64,
     pub(super) abandoned: u64,
     pub(super) queued: u64,
+    pub(super) latencies: Latencies,
 }
 
 impl Shared {
@@ -104,10 +107,10 @@ impl Shared {
     }
 
     /// Sends commands to the node, and returns whether it has fallen behind.
-    pub(super) fn command(&self, commands: &mut Vec<Command>) -> bool {
+    pub(super) fn command(&self, now: Instant, commands: &mut Vec<Command>) -> bool {
         if !commands.is_empty() {
             self.commanded.fetch_add(commands.iter().map(weight).sum(), Ordering::Relaxed);
-            self.node.post(commands.drain(..).map(NodeMail::Command));
+            self.node.post(commands.drain(..).map(|it| NodeMail::Command(it, now)));
         }
         self.commanded.load(Ordering::Relaxed) > CONGESTION || self.late.load(Ordering::Relaxed)
     }

@@ -11,7 +11,7 @@ use hawser_sequencer::Origin;
 
 use super::BUSY;
 use crate::node::Node;
-use crate::overload::overloaded;
+use crate::overload::Overload;
 
 /// Parts being read at once, which leaves half of what the archive fetches at once to history.
 const READS: usize = 32;
@@ -41,10 +41,10 @@ impl Node {
                 files.readers.insert(name, vec![(origin, fetch)]);
                 self.archive.read_blob(shard, name);
             }
-            _ => self.notify(
-                origin,
-                overloaded(about, "too many files are being read", BUSY / 4).into(),
-            ),
+            _ => {
+                let refusal = self.stats.refusals.refuse(about, Overload::Files, BUSY / 4);
+                self.notify(origin, refusal.into());
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use hawser_sequencer::Origin;
 use super::{BUSY, FRESH_MS, GRACE_MS};
 use crate::node::Node;
 use crate::node::job::{Job, UploadId, Work};
-use crate::overload::overloaded;
+use crate::overload::Overload;
 
 /// An upload that has got nowhere for this long is forgotten. Sooner, if its room is wanted.
 const ABANDONED: Duration = Duration::from_secs(60);
@@ -73,7 +73,7 @@ impl Node {
                 Receipt { group: upload.group, digest: upload.digest, received, until_ms }.into()
             }
             Err(denial) if denial.reason == Reason::Overloaded => {
-                overloaded(about, &denial.detail, BUSY).into()
+                self.stats.refusals.refuse(about, Overload::Files, BUSY).into()
             }
             Err(denial) => about.refuse(denial),
         };

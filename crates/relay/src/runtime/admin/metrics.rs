@@ -5,6 +5,7 @@ use hawser_archive::{DiskSpace, SpaceLevel};
 use super::report::Report;
 use crate::admin::{NodeStatus, ShardStatus, Standing};
 use crate::flow::Class;
+use crate::latency::{BOUNDS_US, Stage};
 use crate::runtime::shared::Figures;
 
 type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
@@ -172,9 +173,40 @@ pub(super) fn render(report: &Report) -> String {
     put("socket_writes_total", "Writes to devices.", &by_class(|it, class| it.writes[class]));
     let bytes = by_class(|it, class| it.written_bytes[class]);
     put("sent_bytes_total", "Bytes written to devices, before TLS.", &bytes);
+    let mut refusals = Vec::from_iter(report.node.refusals.iter());
+    for gateway in &report.gateways {
+        refusals
+            .iter_mut()
+            .zip(gateway.gateway.refusals.iter())
+            .for_each(|(all, one)| all.1 += one.1);
+    }
+    let labelled =
+        refusals.iter().map(|(reason, count)| (format!("{{reason=\"{reason}\"}}"), *count));
+    put("refusals_total", "Requests told to come back later.", &Vec::from_iter(labelled));
     for (name, help, value) in SHARDS {
         let sample = |it: &ShardStatus| (format!("{{shard=\"{}\"}}", it.shard), value(it));
         put(name, help, &report.status.shards.iter().map(sample).collect::<Vec<_>>());
+    }
+    text + &stages(report)
+}
+
+fn stages(report: &Report) -> String {
+    let name = "hawser_stage_seconds";
+    let mut text =
+        format!("# HELP {name} How long messages spend in each stage.\n# TYPE {name} histogram\n");
+    for stage in Stage::ALL {
+        let threads =
+            report.gateways.iter().map(|it| &it.latencies).chain([&report.node.latencies]);
+        let (histograms, label) =
+            (threads.map(|it| it.of(stage)), format!("stage=\"{}\"", stage.name()));
+        let bounds = BOUNDS_US.iter().map(|us| (*us as f64 / 1e6).to_string());
+        let mut count = 0;
+        for (bucket, bound) in bounds.chain(["+Inf".into()]).enumerate() {
+            count += histograms.clone().map(|it| it.counts[bucket]).sum::<u64>();
+            text += &format!("{name}_bucket{{{label},le=\"{bound}\"}} {count}\n");
+        }
+        let sum_s: f64 = histograms.map(|it| it.sum.as_secs_f64()).sum();
+        text += &format!("{name}_sum{{{label}}} {sum_s}\n{name}_count{{{label}}} {count}\n");
     }
     text
 }

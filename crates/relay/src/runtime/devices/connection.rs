@@ -99,6 +99,11 @@ impl Connection {
         }
     }
 
+    /// Whether the last flush left something unwritten.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.channel.wants_write()
+    }
+
     /// Whether fragments may be added now.
     pub(super) fn is_writable(&self) -> bool {
         matches!(self.stage, Stage::Open(_) | Stage::Deaf) && !self.channel.wants_write()

@@ -20,6 +20,7 @@ use super::connection::Connection;
 use super::site::Site;
 use crate::flow::{Budget, Class, Lag};
 use crate::gateway::{Gateway, Lane};
+use crate::latency::Stage;
 use crate::link::{Command, SessionId};
 use crate::runtime::lobby::Place;
 use crate::runtime::mailbox::Mailbox;
@@ -65,6 +66,8 @@ struct Slot {
     counted: (bool, usize),
     /// Held until it is greeted.
     place: Option<Place>,
+    /// Since when its socket has been full.
+    blocked_since: Option<Instant>,
 }
 
 pub(in crate::runtime) struct Server {
@@ -172,6 +175,9 @@ impl Server {
         self.write_lane(now, Lane::Live, Duration::MAX);
         let left = self.gateway.waiting(Lane::Live);
         let lag = self.lag.wrote(Instant::now(), waiting.saturating_sub(left), left);
+        if !lag.is_zero() && !self.lag.is_timing() {
+            self.figures.latencies.record(Stage::Gateway, lag);
+        }
         // A wait for the budget is a reason for a longer pulse only if it is far longer than one.
         applied.inspect(|at| post.note_lag(at.elapsed().max(lag / 4)));
         post.worst_lag_us.fetch_max(lag.as_micros() as u64, Relaxed);
@@ -227,7 +233,7 @@ impl Server {
 
     fn send_commands(&mut self, now: Now, shared: &Shared) {
         self.commands.extend(std::iter::from_fn(|| self.gateway.poll_command(now)));
-        let congested = shared.command(&mut self.commands);
+        let congested = shared.command(now.instant, &mut self.commands);
         self.gateway.set_congested(congested);
     }
 
@@ -243,8 +249,12 @@ impl Server {
             self.slots.resize_with(id.slot() + 1, || None);
         }
         let connection = Connection::new(id, socket, tls);
-        self.slots[id.slot()] =
-            Some(Box::new(Slot { connection, counted: (false, 0), place: Some(place) }));
+        self.slots[id.slot()] = Some(Box::new(Slot {
+            connection,
+            counted: (false, 0),
+            place: Some(place),
+            blocked_since: None,
+        }));
     }
 
     fn close(&mut self, slot: usize) {
@@ -396,8 +406,15 @@ impl Server {
 
     /// Writes what is sealed, and gives the session back to the gateway once that has all gone.
     fn flush(&mut self, now: Now, slot: usize) {
-        let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut() else { return };
+        let Some(Slot { connection, blocked_since, .. }) = self.slots[slot].as_deref_mut() else {
+            return;
+        };
         let mut outcome = connection.flush();
+        if connection.is_blocked() {
+            blocked_since.get_or_insert(now.instant);
+        } else if let Some(since) = blocked_since.take() {
+            self.figures.latencies.record(Stage::Socket, now.instant - since);
+        }
         if outcome.is_ok()
             && connection.is_writable()
             && std::mem::take(&mut connection.lent)

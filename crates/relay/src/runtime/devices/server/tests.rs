@@ -58,12 +58,12 @@ impl Bench {
         self.server.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         self.server.round(self.now, &events, &self.shared);
         self.shared.node.collect(&mut mail);
-        mail.retain(|mail| !matches!(mail, NodeMail::Command(Command::Offers(..))));
+        mail.retain(|mail| !matches!(mail, NodeMail::Command(Command::Offers(..), _)));
         let answers = mail.into_iter().map(|mail| match mail {
-            NodeMail::Command(Command::Request(caller, _)) => {
+            NodeMail::Command(Command::Request(caller, _), _) => {
                 Update::Notify(caller, Box::new(Ready::default().into()))
             }
-            NodeMail::Command(Command::Locate { caller, cursors, .. }) => {
+            NodeMail::Command(Command::Locate { caller, cursors, .. }, _) => {
                 let position = Position { cursor: cursors[0], head: 1, access: Access::Open };
                 Update::Position(caller.session, position)
             }
