@@ -1,5 +1,7 @@
 # Greetings are kept out of the write limit
 
+Handshakes have since been [paced after all](handshakes-are-paced.md), from a share of their own.
+
 ## The problem
 
 A ramp on three relays failed: 137,189 deliveries were owed when its 35 s drain ended, and came 10 s later. The same code then passed on other VMs. But the counters

@@ -126,6 +126,18 @@ impl Balance {
                 }
             }
         }
+        self.owed()
+    }
+
+    /// The deliveries that are owed, once every part is merged.
+    pub(crate) fn owed(&self) -> u64 {
         self.0.iter().map(|bucket| bucket.deliveries.max(0) as u64).sum()
+    }
+
+    /// Whether everything has cancelled.
+    pub(crate) fn is_settled(&self) -> bool {
+        let mut violations = Violations::default();
+        self.audit(&mut violations);
+        violations.is_empty()
     }
 }

@@ -37,6 +37,7 @@ mod balance;
 mod checks;
 mod error;
 mod event;
+mod fingerprints;
 mod histogram;
 mod history;
 mod measures;

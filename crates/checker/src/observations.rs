@@ -28,6 +28,8 @@ pub struct Observations {
     pub frame_lag_p99_ms: f64,
     /// How many devices shared nothing with any other.
     pub independent_devices: u64,
+    /// How many were still connecting, catching up or waiting for an answer at the very end.
+    pub unsettled_devices: u64,
     /// The attacks of P6.
     pub attacks: Vec<Attack>,
     /// What came of a hostile member's attack, if there was one.
@@ -50,6 +52,7 @@ impl Observations {
         self.client_cpu_s += other.client_cpu_s;
         self.frame_lag_p99_ms = self.frame_lag_p99_ms.max(other.frame_lag_p99_ms);
         self.independent_devices += other.independent_devices;
+        self.unsettled_devices += other.unsettled_devices;
         self.attacks.extend(other.attacks);
         self.besieged = self.besieged.or(other.besieged);
         self.violations.extend(other.violations);

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::balance::Balance;
 use crate::error::Error;
+use crate::fingerprints::Fingerprints;
 use crate::measures::Measures;
 use crate::observations::Observations;
 use crate::overtime::Overtime;
@@ -70,6 +71,7 @@ pub(crate) struct Findings {
     pub(crate) measures: Measures,
     pub(crate) balance: Balance,
     pub(crate) pairs: Pairs,
+    pub(crate) fingerprints: Fingerprints,
 }
 
 impl Findings {
@@ -78,12 +80,13 @@ impl Findings {
         self.measures.merge(other.measures);
         self.balance.merge(&other.balance);
         self.pairs.merge(other.pairs);
+        self.fingerprints.merge(other.fingerprints);
     }
 }
 
 impl Summary {
-    /// Writes it to a file of some tens of kilobytes, however large the run. Percentiles that are
-    /// read from the file may be up to 1% high.
+    /// Writes it to a file of some tens of kilobytes, and 8 bytes more for each epoch that a commit
+    /// began. Percentiles that are read from the file may be up to 1% high.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let mut small = self.clone();
         small.findings.measures.coarsen();

@@ -31,6 +31,8 @@ use crate::script::Zero;
 
 /// How many phones may be enrolling at once, in one crowd and in all together.
 const ENROLLING: [u64; 2] = [400, 40_000];
+/// Set-up fails when none of its steps has finished for this long.
+const STUCK: Duration = Duration::from_secs(100);
 /// The pace at which all crowds together register groups. Every tree goes to every relay, and this
 /// is about 40 MB of them a second.
 const FOUNDING_A_SEAT: Duration = Duration::from_micros(14);
@@ -201,7 +203,17 @@ impl Crowd {
 
     /// Waits until at most this many of set-up's steps are unfinished.
     fn wait_for_all_but(&self, unfinished: u64) {
-        while self.around.counters.finished.load(Acquire) + unfinished < self.begun {
+        let (counters, mut progress) = (&self.around.counters, (0, Instant::now()));
+        while let finished = counters.finished.load(Acquire)
+            && finished + unfinished < self.begun
+        {
+            if finished > progress.0 {
+                progress = (finished, Instant::now());
+            } else if progress.1.elapsed() > STUCK {
+                let (left, why) = (self.begun - finished, counters.diagnosis());
+                eprintln!("Set-up is stuck, with {left} steps unfinished for {STUCK:?}: {why}.");
+                std::process::exit(2);
+            }
             thread::sleep(Duration::from_micros(300));
         }
     }

@@ -132,10 +132,13 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let last = plan.limit() + Duration::from_secs(options.overtime);
     let ended = performance::overtime(&mut conductor, zero, plan.limit()..last)?;
 
+    let unsettled_devices = conductor.count()?.busy;
+
     let _phase = Phase::begin("Checking");
     conductor.cue(&Cue::Stop { ended: zero.instant(ended).into() })?;
     let findings = conductor.finish()?;
     let observations = Observations {
+        unsettled_devices,
         faults: plan.faults().iter().map(as_planned).collect(),
         ..findings.observations(options.script.name(), client_cpu)
     };

@@ -121,6 +121,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
             Ok((used.0, used.1, days, ended, metrics))
         })?;
 
+    let unsettled_devices = conductor.count()?.busy;
     conductor.cue(&Cue::Stop { ended: ended.into() })?;
     stage.stop();
     let client_memory = conductor.usage().peak_rss_bytes;
@@ -141,6 +142,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
         faults,
         days,
         relay_metrics,
+        unsettled_devices,
         relay: stage.usage(relay_cpu),
         searched: Some(searched),
         ..findings.observations(options.script.name(), client_cpu)

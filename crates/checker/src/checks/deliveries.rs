@@ -100,6 +100,12 @@ fn had_all(
         let what =
             format_args!("{device} never decrypted message {n} of {sender}, of epoch {epoch}");
         scope.owe(Promise::EveryMessage, what);
+        measure(scope, device, message, Time::NEVER);
+        let was_skipped =
+            messages.find(*sender, n + 1).is_some_and(|next| reached[next] == Some(device));
+        if scope.setting.is_behind && !was_skipped {
+            continue;
+        }
         // The same loss may break narrower promises too.
         if !scope.plan.online(device, *first_seen, *first_seen) {
             scope.flag(Promise::Saved, format_args!("{what}, saved while it was offline"));
@@ -107,10 +113,9 @@ fn had_all(
         if is_aged(scope, message, scope.plan.end()) {
             scope.flag(Promise::Retention, format_args!("{what}, and was told of no gap"));
         }
-        if messages.find(*sender, n + 1).is_some_and(|next| reached[next] == Some(device)) {
+        if was_skipped {
             scope.flag(Promise::SenderOrder, format_args!("{what}, but did decrypt the next"));
         }
-        measure(scope, device, message, Time::NEVER);
     }
 }
 

@@ -147,7 +147,7 @@ fn entered_all(
                     Promise::SameSequence,
                     format_args!("{device} never entered epoch {epoch}"),
                 );
-                if epoch == span.start {
+                if epoch == span.start && !scope.setting.is_behind {
                     scope.flag(
                         Promise::Saved,
                         format_args!("{device}, added at {epoch}, never joined"),

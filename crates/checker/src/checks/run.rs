@@ -46,6 +46,7 @@ pub fn check(
             own: plan.devices_of(part),
             whole: part == Part::WHOLE,
             parts: part.count,
+            is_behind: observations.unsettled_devices > 0,
             ended: reader.ended,
             faults: &observations.faults,
             requests: &requests,
@@ -122,6 +123,14 @@ fn belongs(seen: &Seen, setting: &Setting<'_>) -> bool {
 fn one_group(scope: &mut Scope<'_>, events: &[Seen], exported: &mut Vec<Exported>) {
     let chain = Chain::read(scope, events);
     exported.extend(chain.entries().map(|entry| (entry.secret, scope.id, entry.epoch)));
+    if !scope.setting.whole {
+        // Most groups never leave the epoch that they were dealt, which nobody can have forked.
+        let is_dealt =
+            chain.links.values().next().is_some_and(|it| it.first_seen < scope.plan.start());
+        for entry in chain.entries().skip(is_dealt.into()) {
+            scope.findings.fingerprints.note(scope.id, entry);
+        }
+    }
     let poison = Poison::find(&chain, events);
     let by_device = events.chunk_by(|a, b| a.device == b.device);
     let seats: Vec<Seat<'_>> =

@@ -23,6 +23,8 @@ pub(super) struct Setting<'a> {
     pub(super) whole: bool,
     /// How many parts the run has.
     pub(super) parts: u32,
+    /// Whether the run ended while devices knew that they had more to do.
+    pub(super) is_behind: bool,
     /// Epochs that nobody had seen by this instant are owed to nobody.
     pub(super) ended: Time,
     pub(super) faults: &'a [Struck],
@@ -53,9 +55,10 @@ impl Scope<'_> {
     }
 
     /// Flags something that should have happened by the end of the drain, and counts it as owed.
+    /// If devices were still at work then, it is known only to be late.
     pub(super) fn owe(&mut self, promise: Promise, what: fmt::Arguments<'_>) {
         self.findings.measures.counts.owed += 1;
-        self.flag(promise, what);
+        self.flag(if self.setting.is_behind { Promise::Partitions } else { promise }, what);
     }
 
     /// Whether some of the group's past is old enough to have expired.

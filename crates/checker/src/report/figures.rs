@@ -3,7 +3,7 @@
 use hawser_workload::{ChangeKind, GroupId};
 
 use super::days::{self, Day};
-use super::judgement::{evidence, judge, owed_after_overtime};
+use super::judgement::{ending, evidence, judge, owed_after_overtime};
 use super::units::grouped;
 use crate::histogram::Spread;
 use crate::measures::{CommitCost, Counts, DeliveryWaits, SIZE_CLASSES, size_class};
@@ -20,6 +20,8 @@ pub(super) struct Figures {
     pub(super) violations: Vec<Violation>,
     pub(super) promises: Vec<Standing>,
     pub(super) owed: u64,
+    /// Whether the run is known to have forked, to have lost something, or only to be behind.
+    pub(super) ending: Option<&'static str>,
     /// How many seconds the parts went on past the limit, if they did, and what was owed then.
     pub(super) overtime: Option<(f64, u64)>,
     /// All groups; each size class; the unnamed groups; each named group.
@@ -66,6 +68,7 @@ impl Figures {
         let Summary { run, observations, .. } = summary;
         let measures = &summary.findings.measures;
         let (violations, owed) = judge(summary);
+        let ending = ending(&violations, owed);
         let standing = |(promise, title)| Standing {
             promise,
             title,
@@ -98,6 +101,7 @@ impl Figures {
             violations: violations.list(),
             promises: Promise::TITLED.into_iter().map(standing).collect(),
             owed,
+            ending,
             overtime: owed_after_overtime(summary)
                 .map(|(_, owed)| (summary.overtime.lasted.as_secs_f64(), owed)),
             deliveries: delivery_rows(run, &measures.deliveries),
@@ -167,7 +171,10 @@ impl Figures {
             }
             (true, false) => "Every promise held".into(),
             (true, true) => "Nothing broke among these parts; merge all for a verdict".into(),
-            (false, _) => format!("Broken: {}", broken.join(", ")),
+            (false, _) => {
+                let ending = self.ending.map(|word| format!(" ({word})")).unwrap_or_default();
+                format!("Broken: {}{ending}", broken.join(", "))
+            }
         }
     }
 }

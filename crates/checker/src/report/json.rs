@@ -54,6 +54,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         },
         "violations": violations.collect::<Value>(),
         "promises": object(promises),
+        "ending": figures.ending,
         "owed_at_end": figures.owed,
         "overtime": figures.overtime.map(|(lasted_s, owed)| json!({"lasted_s": lasted_s, "owed": owed})),
         "sends": {"planned": counts.planned, "acknowledged": counts.acknowledged, "moot": counts.moot},

@@ -12,8 +12,13 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
     let Summary { run, parts, findings, overtime, observations } = summary;
     let mut violations = findings.violations.clone();
     let mut owed = findings.measures.counts.owed;
+    let is_behind = observations.unsettled_devices > 0;
     if parts.len() < run.parts as usize {
         owed += findings.pairs.audit(parts, &mut violations);
+    } else if is_behind {
+        // The books cannot balance, and a sender that is behind has not even credited its messages.
+        owed += findings.balance.owed();
+        findings.fingerprints.audit(&mut violations);
     } else {
         owed += findings.balance.audit(&mut violations);
     }
@@ -28,8 +33,16 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
             violations = findings.violations.clone();
             violations.flag(Promise::Partitions, what);
         }
+        Some(_) if is_behind => violations.merge(overtime.violations.clone()),
         Some((later, _)) => violations.merge(later),
         None => {}
+    }
+    if is_behind && (owed > 0 || !findings.balance.is_settled()) {
+        let devices = observations.unsettled_devices;
+        let what = format_args!(
+            "{devices} devices were still behind, which may hide a loss; a longer drain would tell"
+        );
+        violations.flag(Promise::Partitions, what);
     }
     for violation in &observations.violations {
         violations.flag(violation.promise, &violation.detail);
@@ -57,6 +70,22 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
         }
     }
     (violations, owed)
+}
+
+/// The worst that is known of how a run ended, in one word, if it ended badly.
+pub(super) fn ending(violations: &Violations, owed: u64) -> Option<&'static str> {
+    use Promise::{
+        EveryMessage, OneCommit, Partitions, Retention, SameSecrets, SameSequence, Saved,
+        SenderOrder,
+    };
+    let any = |promises: &[Promise]| promises.iter().any(|promise| violations.count(*promise) > 0);
+    if any(&[OneCommit, SameSecrets]) {
+        Some("forked")
+    } else if any(&[Saved, SameSequence, EveryMessage, SenderOrder, Retention]) {
+        Some("lost")
+    } else {
+        (owed > 0 || any(&[Partitions])).then_some("behind")
+    }
 }
 
 /// What is wrong, and how much is owed, counting all that came after the limit.

@@ -409,6 +409,30 @@ fn a_repair_that_comes_after_the_end_is_owed_to_nobody() {
 }
 
 #[test]
+fn a_run_that_ends_badly_is_behind_or_lost_or_forked() {
+    let endings = |run: &Run| [run.whole(), run.in_parts()].map(|it| it.json()["ending"].clone());
+    let mut run = Run::sound(&[]);
+    run.observations.unsettled_devices = 1;
+    assert!(endings(&run).iter().all(|it| it.is_null()), "a device may be at work on nothing owed");
+
+    let last = |line: &Line| line.group == HALL && matches!(line.event, Event::Entered(_));
+    let from = run.lines.iter().rposition(last).unwrap();
+    let device = run.lines[from].device;
+    run.lines.extract_if(from.., |line| line.device == device).for_each(drop);
+    assert_eq!(endings(&run), ["behind"; 2]);
+    run.breaks(&[Partitions], &[Partitions]);
+
+    run.split(|entry| entry.secret = digest("another"));
+    assert_eq!(endings(&run), ["forked"; 2]);
+
+    let mut run = Run::sound(&[]);
+    run.lines.remove(run.delivery().0);
+    assert_eq!(endings(&run), ["lost"; 2]);
+    run.observations.unsettled_devices = 1;
+    assert_eq!(endings(&run), ["lost", "behind"], "only a whole record shows what was skipped");
+}
+
+#[test]
 fn overtime_tells_a_device_that_was_behind_from_a_loss() {
     let mut run = Run::sound(&[]);
     let last = |line: &Line| line.group == HALL && matches!(line.event, Event::Entered(_));

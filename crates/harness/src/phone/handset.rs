@@ -165,6 +165,7 @@ impl Phone {
     /// Takes all that the device has to say.
     fn listen(&mut self) {
         while let Some(event) = self.device.poll_event() {
+            self.around.counters.note(&event);
             match event {
                 // Its user accepts being added again by a stranger. A rejoin must need no user.
                 Event::Group(id, GroupEvent::Unconfirmed(doubt))

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
+use hawser_client::{Event, GroupEvent};
 use hawser_workload::{DeviceId, GroupId, Plan, Region};
 
 use super::link::Directory;
@@ -129,11 +130,47 @@ pub(crate) struct Counters {
     pub(crate) finished: AtomicU64,
     /// By group, the latest epoch that a request has been seen to begin.
     pub(crate) epochs: Vec<AtomicU64>,
+    /// How many phones a relay has ever accepted, and the last trouble that any phone reported.
+    pub(super) connections: AtomicU64,
+    pub(super) trouble: Mutex<Option<String>>,
 }
 
 impl Counters {
     pub(crate) fn new(plan: &Plan) -> Self {
-        Self { finished: 0.into(), epochs: plan.groups().iter().map(|_| 0.into()).collect() }
+        Self {
+            finished: 0.into(),
+            connections: 0.into(),
+            trouble: Mutex::default(),
+            epochs: plan.groups().iter().map(|_| 0.into()).collect(),
+        }
+    }
+
+    pub(super) fn note(&self, event: &Event) {
+        match event {
+            Event::Connected { .. } => {
+                _ = self.connections.fetch_add(1, std::sync::atomic::Ordering::Relaxed)
+            }
+            Event::Stalled(true)
+            | Event::RelaysFull(true)
+            | Event::Group(_, GroupEvent::Troubled { .. }) => {
+                *self.trouble.lock().expect("a panic ends the process") =
+                    Some(format!("{event:?}"));
+            }
+            _ => {}
+        }
+    }
+
+    /// The likeliest reason why steps have stopped finishing.
+    pub(crate) fn diagnosis(&self) -> String {
+        let trouble = self.trouble.lock().expect("a panic ends the process").clone();
+        match (self.connections.load(std::sync::atomic::Ordering::Relaxed), trouble) {
+            (0, _) => {
+                "no relay has accepted any phone; check their addresses, and that they are ready"
+                    .into()
+            }
+            (_, Some(trouble)) => format!("the last trouble that a phone reported was {trouble}"),
+            (_, None) => "phones have connected and report no trouble, but get no answers".into(),
+        }
     }
 
     pub(super) fn finish_one(&self) {
