@@ -27,8 +27,8 @@ use stall::Stall;
 const DIAL_MS: u64 = 15_000;
 /// A dial whose relay has shown that it is running gets this long in all. No other races it for about
 /// so long while the user waits, or so long otherwise. That doubles for each other such dial.
-const ANSWERED_DIAL_MS: u64 = 40_000;
-const ANSWERED_HEAD_START_MS: [u64; 2] = [3000, 12_000];
+const ANSWERED_DIAL_MS: u64 = 120_000;
+const ANSWERED_HEAD_START_MS: [u64; 2] = [3000, 24_000];
 /// The devices of a relay that has died come back over this span, unless they are in a hurry.
 const SCATTER_MS: u64 = 500;
 /// The mean time that a device stays abroad before it tries its own region again.

@@ -148,6 +148,16 @@ impl Gateway {
         id
     }
 
+    /// Says whether a new session's handshake is waiting for this node. If so its time limit does not
+    /// run, as its device would only dial again and join the back of the queue.
+    pub fn set_queued(&mut self, now: Now, id: SessionId, is_queued: bool) {
+        if let Some(session) =
+            self.sessions.get(id).filter(|it| matches!(it.phase, Phase::Challenged(_)))
+        {
+            (session.is_queued, session.since) = (is_queued, now.instant);
+        }
+    }
+
     /// Forgets a session whose connection has ended.
     pub fn close(&mut self, id: SessionId) {
         self.detach(id);
@@ -275,6 +285,7 @@ impl Gateway {
             Phase::Closing(linger) => return (waited >= linger).then_some(id),
             // Strangers who say nothing must not keep devices out of a full node.
             Phase::Challenged(_) if crowded && waited >= LINGER => return Some(id),
+            Phase::Challenged(_) if session.is_queued => return None,
             Phase::Challenged(_) | Phase::Greeting(_) if exceeds(handshake_s) => {
                 Reason::Unavailable.because(format!("not greeted within {handshake_s} s"))
             }

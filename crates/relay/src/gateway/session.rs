@@ -69,6 +69,8 @@ pub(super) struct Session {
     pub(super) noise: Meter,
     pub(super) seats: SeatLimit,
     pub(super) outbox: Outbox,
+    /// Its handshake has not been admitted yet.
+    pub(super) is_queued: bool,
     /// The transport is writing to it, or waiting until it can.
     pub(super) held: bool,
     /// In order of group.
@@ -96,6 +98,7 @@ impl Session {
             noise: Meter::new(now),
             seats: SeatLimit::default(),
             outbox: Outbox::default(),
+            is_queued: false,
             held: false,
             subscriptions: Vec::new(),
             behind: VecDeque::new(),

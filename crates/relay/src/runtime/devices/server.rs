@@ -275,6 +275,7 @@ impl Server {
                 return self.close(slot);
             }
             if event.is_readable() && !std::mem::replace(&mut connection.unread, true) {
+                self.gateway.set_queued(now, connection.id, true);
                 self.arrivals.push_back(connection.id);
                 self.untold += 1;
             }
@@ -296,6 +297,7 @@ impl Server {
         {
             if let Some(connection) = self.connection(id) {
                 connection.admit();
+                self.gateway.set_queued(now, id, false);
                 self.budget.spend_on_handshake();
                 self.figures.admitted += 1;
                 self.read(now, id.slot(), LIVE_READ_BYTES);
