@@ -35,6 +35,8 @@ const REMEMBERED: u32 = 300;
 pub struct Signals {
     /// The queueing delay of the node's heartbeats.
     pub egress_delay: Duration,
+    /// The node is out of touch with its peers, so that delay is unknown.
+    pub is_stalled: bool,
     /// The mean time for which the node's thread has lately waited for a processor.
     pub run_queue_wait: Duration,
     /// All that the gateways' budgets have ever spent.
@@ -90,6 +92,10 @@ impl Controller {
         self.last = Some((now, signals.spent));
         let rate = (signals.spent - before) as f64 / (now - then).as_secs_f64();
         self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
+        // A link that is too full for heartbeats must not look like an idle one.
+        if signals.is_stalled && signals.egress_delay < CROWDED {
+            return self.limit;
+        }
         self.clear = self.clear.map(|reviews| reviews + 1).filter(|reviews| *reviews < REMEMBERED);
 
         let has_queue = signals.egress_delay >= CROWDED;
@@ -197,7 +203,13 @@ mod tests {
             (0..100).zip(delays_ms.into_iter().cycle()).filter_map(|(review, delay_ms)| {
                 let (egress_delay, spent) =
                     (Duration::from_millis(delay_ms), 2000 * u64::from(review));
-                let signals = Signals { egress_delay, run_queue_wait, spent, connections: 5000 };
+                let signals = Signals {
+                    egress_delay,
+                    run_queue_wait,
+                    spent,
+                    connections: 5000,
+                    is_stalled: false,
+                };
                 controller.review(start + REVIEW * review, signals, TcpCounters::default)
             });
         limits.reduce(f64::min)
@@ -213,6 +225,18 @@ mod tests {
     #[test]
     fn delay_without_loss_does_not_take_the_limit_below_the_floor() {
         assert_eq!(least_limit(Duration::ZERO, [80; 5]), Some(FLOOR.1));
+    }
+
+    #[test]
+    fn the_limit_does_not_grow_while_no_peer_is_heard() {
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let limits = Vec::from_iter((0..900).map(|review| {
+            let (is_stalled, spent) = (review >= 10, 2000 * u64::from(review));
+            let egress_delay = if is_stalled { Duration::ZERO } else { CROWDED };
+            let signals = Signals { egress_delay, is_stalled, spent, ..Signals::default() };
+            controller.review(start + REVIEW * review, signals, TcpCounters::default)
+        }));
+        assert!(limits[9].is_some() && limits[9] == limits[899]);
     }
 
     #[test]

@@ -96,7 +96,9 @@ pub(super) fn run(
         let connections = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let delay = node.cluster().egress_delay();
         let run_queue_wait = starvation.usual_wait(began);
-        let signals = Signals { egress_delay: delay, run_queue_wait, spent, connections };
+        let is_stalled = node.cluster().stall().is_some();
+        let signals =
+            Signals { is_stalled, egress_delay: delay, run_queue_wait, spent, connections };
         shared.set_write_limit(controller.review(began, signals, tcp_counters));
         if let Some(limit) = balanced {
             let lag = shared.take_worst_lag() + delay;
