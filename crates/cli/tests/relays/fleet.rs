@@ -143,19 +143,24 @@ impl Fleet {
             .unwrap()
     }
 
+    /// Runs `hawser admin`, which would otherwise wait for ever for a change that cannot finish.
+    fn run_admin(&self, args: &[&str]) -> Output {
+        let mut command = Command::new("timeout");
+        command.args([&(3 * PATIENCE).as_secs().to_string(), HAWSER, "admin"]).args(args);
+        command.env_remove("HAWSER_FEDERATION").current_dir(&self.dir).output().unwrap()
+    }
+
     /// What a `hawser admin` that must succeed prints.
     #[track_caller]
     pub(crate) fn admin(&self, args: &[&str]) -> String {
-        let mut command = Command::new("timeout");
-        command.args([&(3 * PATIENCE).as_secs().to_string(), HAWSER, "admin"]).args(args);
-        let output = command.current_dir(&self.dir).output().unwrap();
+        let output = self.run_admin(args);
         assert!(output.status.success(), "{args:?}: {output:?}");
         String::from_utf8(output.stdout).unwrap()
     }
 
     #[track_caller]
     pub(crate) fn admin_refuses(&self, args: &[&str], saying: &str) {
-        let output = self.hawser(&[&["admin"], args].concat());
+        let output = self.run_admin(args);
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(saying), "{args:?}: {output:?}");
     }

@@ -38,7 +38,17 @@ impl Tight {
         said.chunks(5).for_each(|some| ana.say(some));
         await_archived(&fleet, 0..7);
         let share_bytes = fleet.metric(6, "archive_share_bytes");
-        volumes.iter().for_each(|it| it.leave_free(share_bytes * 6 / 10 + (RESERVE_MIB << 20)));
+        let free_bytes = share_bytes * 6 / 10 + (RESERVE_MIB << 20);
+        volumes.iter().for_each(|it| it.leave_free(free_bytes));
+        // Nodes measure their disks once a second, and a forecast goes by what they last reported.
+        let has_shrunk = |node: &Value| {
+            node["disk"]["free_bytes"].as_u64().is_some_and(|it| it < 2 * free_bytes)
+        };
+        for node in 0..7 {
+            let is_known =
+                || fleet.status(node)["nodes"].as_array().unwrap().iter().all(has_shrunk);
+            eventually("every disk to shrink", || is_known().then_some(()));
+        }
         Some(Self { fleet, volumes, ana, ben, said, share_bytes })
     }
 
