@@ -118,6 +118,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Costly work is rationed by the person, and refused rather than queued](work-is-rationed-by-the-person.md)
 - [What is scarce is shared by giving each taker half of what is left](half-of-what-is-left.md)
 - [A relay times its own way out, and writes no faster than that carries](govern-the-way-out.md)
+- [Handshakes are paced, and a device that waits is told so](handshakes-are-paced.md)
 - [Greetings are kept out of the write limit](greetings-are-not-governed.md)
 - [A slow or full relay refers its devices to a better one](slow-relays-refer-devices.md)
 - [A node judges overload by how long its rounds take](overload-is-judged-by-time.md), replaced by the next

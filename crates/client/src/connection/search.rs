@@ -95,10 +95,6 @@ impl Search {
         let many_lost = calm && self.unanswered.is_none() && self.tried.len() > 2 && extra == 0;
         let gap_ms = match (self.searched_ms / fraction).clamp(gap_ms, gap_ms << doublings) {
             _ if urgent && pending && many_lost => conditions.least_gap_ms(),
-            // Silence may also be a link that a crowd's dials have filled.
-            gap_ms if pending && !urgent => {
-                gap_ms.max(IDLE_GAP_MS + self.searched_ms / 2).min(SILENT_GAP_MS)
-            }
             gap_ms if pending => gap_ms.min(SILENT_GAP_MS),
             gap_ms if self.unanswered != Some(0) => {
                 gap_ms.min(CLOSED_GAP_MS.max(self.searched_ms / CLOSED_FRACTION))

@@ -90,7 +90,7 @@ fn a_device_whose_shift_never_comes_is_still_owed_its_messages() {
     let options = "--scale 100 --shift 1 --set warmup_s=1 --set duration_s=5 --set drain_s=1 \
         --set cluster.rtt_ms=[0,0,0] --set churn.online_s=10";
     let merged = play_in_parts("workloads/machines/random-faults.toml", options, "").exited_with(1);
-    assert!(merged.said().contains("P9") && merged.figure("/owed_at_end") > 0.0);
+    assert!(merged.said().contains("P12 (behind)") && merged.figure("/owed_at_end") > 0.0);
 }
 
 #[test]
