@@ -187,10 +187,9 @@ mod tests {
         for capacity in [2000.0, 8000.0, 50_000.0, 1_000_000.0] {
             let played = play(capacity, |review| capacity * if review < 400 { 5.0 } else { 0.2 });
             let settled = &played[40..400];
-            let mean = |of: &dyn Fn(&(Option<f64>, f64)) -> f64| {
-                settled.iter().map(of).sum::<f64>() / 360.0
-            };
-            let (goodput, loss) = (mean(&|it| it.0.unwrap().min(capacity)), mean(&|it| it.1));
+            let goodput =
+                settled.iter().map(|(it, _)| it.unwrap().min(capacity)).sum::<f64>() / 360.0;
+            let loss = settled.iter().map(|(_, lost)| lost).sum::<f64>() / 360.0;
             assert!(goodput > 0.85 * capacity && loss < 0.01, "{capacity}: {goodput}, {loss}");
             assert_eq!(played[899].0, None);
         }
