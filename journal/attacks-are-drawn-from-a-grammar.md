@@ -46,6 +46,8 @@ missed two of the four, which end when the attacker stops. For the same reason t
 
 The last three runs were stopped with one or two batches of up to 120 seeds unfinished, so their counts are lower bounds. The first is a thin margin:
 any change to the traces can move that seed beyond the 2,000 that `make mutants` runs.
+The traces had changed by `d29d7f2`, and none of the eight seeds that we replayed still caught its patch. In short runs from seed 0 there, `unchecked-proposals` was
+caught by seed 24 and `unpaced-commits` by seed 223. We did not search again for `padded-removals` or `unbounded-strangers`.
 
 ## New faults
 
@@ -75,6 +77,7 @@ at least in part because of the endless runs below; 7 of the 45 are theirs. Of t
 95% had no wait over 2 s in the group under attack, and 97% none in the honest group.
 
 The last two fixes above came afterwards. On `8b3c684` we replayed only those 45, and 18 still fail. A seed may also pass just because its trace has changed.
+Of 1,200 new seeds from 900000000 on that commit, one failed: 900000806, by a wait of over 5 s in an honest group.
 
 | Failure | On `44950bd` | On `8b3c684` | A seed |
 |---|---|---|---|
