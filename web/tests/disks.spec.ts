@@ -28,7 +28,8 @@ test("full relays refuse a file, then hold a message back, and say so", async ({
   await ada.say("Texts still go");
   await ada.reads(["The manifest", "Texts still go"]);
 
-  await harbor.reserve(diskMib);
+  // Messages stop inside the reserve. Far inside it, a restarted relay could not even catch up.
+  await harbor.reserve(1.5 * freeMib);
   await ada.say("This one waits");
   await ada.sees(/The servers are full/);
   expect(await barriers(ada)).toEqual([]);

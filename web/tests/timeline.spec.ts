@@ -13,6 +13,11 @@ test("50,000 messages are caught up on with progress, kept, searched and scrolle
   const ada = await (await phone()).join(await harbor.invite("ada"));
   const { page } = ada;
   await dockers[0](["create", GROUP, "ada", ...names.slice(1)]);
+  // A stranger's group would pause long before 50,000 messages.
+  await ada.visit(GROUP);
+  await ada.tap("Accept");
+  await expect(page.getByRole("button", { name: "Accept" })).toHaveCount(0);
+  await page.getByRole("link", { name: "Back" }).click();
   await ada.sees(GROUP);
   await page.context().setOffline(true);
   await ada.sees(/^\s*Offline/);
