@@ -31,11 +31,13 @@ the leaf has it already, and that pays for the account's id and the term.
 
 `cargo bench -p hawser-client --bench tree`, for a full tree of 8,000:
 
-| Bytes in each handle | Bytes in the tree |
-|---|---|
-| 5 | 3,775,903 |
-| 14 | 3,847,903 |
-| 24 | 3,927,903 |
+| Bytes in each handle | Bytes in the tree, at `e5c4575` | Now |
+|---|---|---|
+| 5 | 3,823,903 | 3,775,903 |
+| 14 | 3,903,903 | 3,847,903 |
+| 24 | 3,983,903 | 3,927,903 |
+
+Checking the tree took 454 to 657 ms before, and 457 to 658 ms now, in 18 alternating measurements of each on two idle VMs whose speed varied that much.
 
 A handle may have 64 bytes. The tree passes 4,000,000 bytes only if the *mean* handle is longer than 33, and is 4.25 MB at the very worst.
 
@@ -72,6 +74,11 @@ into every group would remove that trust, at the price of one commit for each se
 - **Recovery.** A recovery key is a listed device that never connects, with a long term. It can link and revoke under the present rules, and there is no chain to run out.
 - **A witness.** `Account::head` is one hash for everything about an account. A Merkle map from handles to heads, cosigned by a witness, would close most of what
   [SECURITY.md](../SECURITY.md#accounts) lists as not prevented.
+
+## Testing the table
+
+`no_dead_credential_has_any_power_in_any_history` passed 1,000 seeds, and failed when each of four checks was taken out in turn. It still missed a hole that a
+second reader found: its accomplice always removes the dead first, so it never cited a dead admin's proposal in a turn that began before the revocation.
 
 ## Wrong guesses
 
