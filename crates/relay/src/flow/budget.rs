@@ -38,7 +38,7 @@ impl Class {
     /// Live traffic needs less than its priority suggests, as its writes grow while they wait.
     /// A handshake cannot be batched, and its device can neither send nor receive meanwhile.
     fn weight(self) -> f64 {
-        [0.4, 0.1, 0.15, 0.35][self as usize]
+        [0.3, 0.1, 0.2, 0.4][self as usize]
     }
 }
 
@@ -125,11 +125,11 @@ mod tests {
     }
 
     #[test]
-    fn live_traffic_has_the_largest_share_and_nothing_starves_or_is_wasted() {
+    fn classes_share_by_weight_and_nothing_starves_or_is_wasted() {
         for limit in [100.0, 20_000.0] {
-            assert_eq!(shares(limit, Class::ALL), [40, 10, 15, 35]);
-            assert_eq!(shares(limit, [Live, History]), [73, 27]);
-            assert_eq!(shares(limit, [History, Handshake]), [30, 70]);
+            assert_eq!(shares(limit, Class::ALL), [30, 10, 20, 40]);
+            assert_eq!(shares(limit, [Live, History]), [60, 40]);
+            assert_eq!(shares(limit, [History, Handshake]), [33, 67]);
             assert_eq!(shares(limit, [Handshake]), [100]);
         }
     }
