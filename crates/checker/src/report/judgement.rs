@@ -33,7 +33,12 @@ pub(super) fn judge(summary: &Summary) -> (Violations, u64) {
             violations = findings.violations.clone();
             violations.flag(Promise::Partitions, what);
         }
-        Some(_) if is_behind => violations.merge(overtime.violations.clone()),
+        Some((later, _)) if is_behind => {
+            violations.merge(overtime.violations.clone());
+            if !later.is_empty() {
+                violations.flag(Promise::Partitions, "the books did not balance after overtime");
+            }
+        }
         Some((later, _)) => violations.merge(later),
         None => {}
     }
