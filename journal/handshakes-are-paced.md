@@ -39,18 +39,40 @@ We rejected two cheaper ways of saying "busy" without building them. A refusal a
 | About 13,000 † | Before | 41.4 s | 48.8 s | Behind, and still collapsed |
 | About 13,000 † | Weights of 50, 10, 20 and 20 for live, bulk, history and handshakes | 2.87 s | 12.6 s | Every promise held |
 | 20,000 † | 40, 10, 15 and 35 | 565 ms | 9.0 s | Every promise held |
-| 20,000 | And no time limit in the queue ‡ | **449 ms** | **8.3 s** | Every promise held |
+| 20,000 | And no time limit in the queue ‡ | 449 ms | 8.3 s | Every promise held |
 | 7,000 † | 40, 10, 15 and 35 | 33.8 s | 51.4 s | Behind |
-| 7,000 | And no time limit in the queue ‡ | **34.1 s** | 50.6 s | Every promise held |
+| 7,000 | And no time limit in the queue ‡ | 34.1 s | 50.6 s | Every promise held |
+| 7,000 | And no growth of the limit while stalled | **95.9 s** | 131.6 s | Every promise held |
 
 † The drain was cut from 150 s to 60 s. The first two rows were meant to have 20,000, but the shaper's burst was too small for these VMs' timers.
 ‡ These also had the idle backoff below, which was then removed.
 
-At 20,000 the goals are 1 s and 45 s, and at most 1% of deliveries late from 100 s on. They are met.
+On one 32-core machine, through `scripts/thin-links 20000` or its equivalent, the first version had a p99 of 184 s. Phones were 1 ms late at p99 in these runs.
 
-**At 7,000 the goal of 5 s is missed.** Before the stampede that link has a p99 of 0.5 to 0.7 s. The tail is the returning devices' wait to connect and catch up. Each relay has 2,170 of them, at about 29 packets each with their history, and about 4,000
+| Weights | Seed | Delivery p99 | Catch-up p99 | Late from 100 s on |
+|---|---|---|---|---|
+| Goal | | 1 s | 45 s | 1% |
+| 40, 10, 15 and 35, with two browser tests running for part of the time | 31 | **1.05 s** | 9.7 s | Under 1% |
+| **30, 10, 20 and 40** | 31 | 528 ms | 6.9 s | 0.05% |
+| **30, 10, 20 and 40** | 8812 | 418 ms | 5.9 s | 0.02% |
+
+Every promise held in all three. The tail is returning devices that have not caught up within 5 s, so we took the second weights. They leave live traffic 60% of a full link while devices catch up, where it
+had 85%. That has not been tried at the peak, nor at 7,000.
+
+**What it costs elsewhere.** Nothing that we could measure, at `--scale 4` on eight-core VMs, where no link fills. Delivery p99, before and after:
+
+| Workload | Before | After |
+|---|---|---|
+| `harbor-day.toml`, on two VMs of different speeds | 236 ms; 207 ms | 235 and 233 ms; 203 and 207 ms |
+| `failover.toml` | 2.08 and 2.02 s | 2.09 s |
+| `minority.toml` | 1.26 and 1.26 s | 1.15, 1.14 and 1.26 s |
+
+An earlier pair of `harbor-day.toml` gave 208 ms and then 244 ms, but the second was built without link-time optimisation and its phones were 58 ms late. Two further runs of the old code gave no report.
+
+**At 7,000 the goal of 5 s is missed, at 34 to 96 s.** Before the stampede that link has a p99 of 0.5 to 0.7 s. The tail is the returning devices' wait to connect and catch up. Each relay has 2,170 of them, at about 29 packets each with their history, and about 4,000
 packets a second to spare: 16 s even if nothing were wasted. It took about 30 s. The first 7 packets of a dial cannot be paced, so they overflowed the link for 8 s, in which the one-byte answers were lost too and devices dialled twice as often as they needed to.
-When the drain brought 3,500 devices to each relay at once, relays lost touch with each other, and the last device caught up over two minutes later. Meeting the goal needs fewer packets for each connection, as with QUIC or TLS resumption.
+When the drain brought 3,500 devices to each relay at once, relays lost touch with each other, and the last device caught up over two minutes later. The worst run shows another fault: relays that stalled turned their queues away, so three others got 5,000 each while six stood empty, and the devices' patience kept them there.
+Meeting the goal needs fewer packets for each connection, as with QUIC or TLS resumption.
 
 ## Wrong guesses
 
