@@ -143,3 +143,4 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Find flaky tests by starving them, and run the suites side by side](starve-the-tests.md)
 - [The audit's last read raced a key rotation that it had set off itself](the-audit-raced-a-rotation.md)
 - [Real relays go through 35 days by steps of an hour, and their costs level off](thirty-five-days-on-real-relays.md)
+- [Checking the promises again, after accounts, full disks and flow control](checking-the-promises-again.md)
