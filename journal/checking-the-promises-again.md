@@ -34,4 +34,4 @@ P17; most of P15 and P16; `replace`, `call-off` and the month in P18; rollbacks;
 - **The `month` benchmark** replaces one shard where it had replaced several, which [lowers its memory ratio](a-month-of-churn.md#wrong-guesses) by about 0.04.
 - **The archive's table of losses** stops trimming its log before it reads the number of spare nodes. What the nodes report while trimming goes on is no longer checked there.
 - **The checker** calls a run *behind* if any device is unsettled. A loss or a fork up to the drain's limit still fails it. But if a run in parts balances at the limit and is still unsettled after its overtime,
-  the overtime's books are not audited.
+  the overtime's books were not audited. Such a run now fails too.
