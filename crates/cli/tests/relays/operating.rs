@@ -26,7 +26,7 @@ fn a_config_is_checked_beside_the_running_relay() {
         ("relay.toml", &host, "192.0.2.1", 1, "`listen.devices`"),
         ("relay.toml", "\"data\"", "\"node.crt/data\"", 1, "`data_dir`"),
         ("relay.toml", "\"node.key\"", "\"../../operator/operator.key\"", 1, "operator.key"),
-        ("federation.toml", "r0", "renamed", 1, "the data directory cannot be used"),
+        ("federation.toml", "\"r0\"", "\"renamed\"", 1, "the data directory cannot be used"),
         ("relay.toml", "# [web]", "[web]\nroot = \"nowhere\" #", 1, "nowhere"),
     ] {
         let (path, sound) = (fleet.path(0, file), fs::read_to_string(fleet.path(0, file)).unwrap());
