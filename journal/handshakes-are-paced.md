@@ -57,7 +57,9 @@ On one 32-core machine, through `scripts/thin-links 20000` or its equivalent, th
 | **30, 10, 20 and 40** | 8812 | 418 ms | 5.9 s | 0.02% |
 
 Every promise held in all three. The tail is returning devices that have not caught up within 5 s, so we took the second weights. They leave live traffic 60% of a full link while devices catch up, where it
-had 85%. That has not been tried at the peak, nor at 7,000.
+had 85%. That has not been tried at the peak.
+
+At 7,000 on that machine, with these weights, delivery p99 was 14.4 s and catch-up p99 24 s, and every promise held. The first version had acknowledged 6% of its sends there.
 
 **What it costs elsewhere.** Nothing that we could measure, at `--scale 4` on eight-core VMs, where no link fills. Delivery p99, before and after:
 
@@ -69,7 +71,7 @@ had 85%. That has not been tried at the peak, nor at 7,000.
 
 An earlier pair of `harbor-day.toml` gave 208 ms and then 244 ms, but the second was built without link-time optimisation and its phones were 58 ms late. Two further runs of the old code gave no report.
 
-**At 7,000 the goal of 5 s is missed, at 34 to 96 s.** Before the stampede that link has a p99 of 0.5 to 0.7 s. The tail is the returning devices' wait to connect and catch up. Each relay has 2,170 of them, at about 29 packets each with their history, and about 4,000
+**At 7,000 the goal of 5 s is missed: 14 s on one machine, and 34 to 96 s on VMs with the earlier weights.** The rest of this describes the VMs. Before the stampede that link has a p99 of 0.5 to 0.7 s. The tail is the returning devices' wait to connect and catch up. Each relay has 2,170 of them, at about 29 packets each with their history, and about 4,000
 packets a second to spare: 16 s even if nothing were wasted. It took about 30 s. The first 7 packets of a dial cannot be paced, so they overflowed the link for 8 s, in which the one-byte answers were lost too and devices dialled twice as often as they needed to.
 When the drain brought 3,500 devices to each relay at once, relays lost touch with each other, and the last device caught up over two minutes later. The worst run shows another fault: relays that stalled turned their queues away, so three others got 5,000 each while six stood empty, and the devices' patience kept them there.
 Meeting the goal needs fewer packets for each connection, as with QUIC or TLS resumption.
