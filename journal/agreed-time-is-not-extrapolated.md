@@ -54,3 +54,12 @@ claiming that its clock had been steady for a minute. Together with the last rea
 very case above as the flaw of another option, and had not looked for it in our own.
 
 After that, 5,000 more seeds passed. So did `clocks.toml` with 5,000 devices and 2,000 messages a second on eight cores, where no leap stalled a send for more than 401 ms.
+
+## What a later soak found
+
+On `88f2c6b`, 2 of 10,000 new seeds failed (2,000 from 555000000, and 8,000 from 556000000). Neither is fixed.
+
+- In 555001441 one node's monotonic clock leaps twice within 301 ms, and its time is then 274 ms ahead. That is within the 500 ms by which a monotonic clock may bridge two reports,
+  which is the only path that we see for it. So one node can still move its own time, and a leader the log's, by up to half a second.
+- In 556000580 a simulated disk fails six seconds after the faults were meant to end. Its node leaves the cluster, and the final check then cannot read from that node.
+  It looks like a fault of the simulator, but we have only read its log.
