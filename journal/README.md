@@ -149,3 +149,4 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 
 One entry for each bug: how it showed, its cause, its fix and the test that shows it.
 
+- [N1: Files were never stored over slow links between relays](n1-files-never-arrived-over-slow-links.md)

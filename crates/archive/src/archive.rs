@@ -280,7 +280,9 @@ impl Archive {
                 }
                 None => self.holder.serve(from, piece, context),
             },
-            Message::Got(piece) => context.transfers.got(&piece, payload, &mut context.outbox),
+            Message::Got(piece) => {
+                context.transfers.got(from, &piece, payload, &mut context.outbox)
+            }
             Message::Absent(piece) => context.transfers.refused(&piece, Miss::Absent),
             Message::Unreadable(piece) => context.transfers.refused(&piece, Miss::Unknown),
             Message::Hold { fragment, supplied, asked } => {

@@ -63,7 +63,9 @@ impl Holder {
         } else if supplied {
             let range = 0..fragment.width() as u32;
             let is_repair = context.own_fragment(fragment.segment) == Some(fragment);
-            let bulk = (is_repair || fragment.generation > 1) && range.end > PIECE_BYTES;
+            let is_deposit = !is_repair && fragment.generation == 1;
+            // A leader may be storing any number of blobs, so even small ones can fill its link.
+            let bulk = is_deposit || range.end > PIECE_BYTES;
             let patience = if bulk { BULK_PATIENCE } else { PATIENCE };
             let request = Request { node: leader.0, fragment, range, patience, bulk };
             self.pulls.insert(context.transfers.start(request, &mut context.outbox), fragment);

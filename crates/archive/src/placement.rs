@@ -29,8 +29,8 @@ pub(crate) const RETRY: Duration = Duration::from_secs(2);
 /// With enough answers, the wait for the rest, which are slack.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// A placement that has taken this long begins again, with the nodes that answer. A repair or a
-/// recoding may be large, so it has this long from when its nodes last made progress.
+/// A placement that has taken this long begins again, with the nodes that answer. Unless it is a
+/// seal it may be in a long queue, so it has this long from when its nodes last made progress.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -182,13 +182,24 @@ impl Placement {
         }
     }
 
-    /// Takes the answer to a request that was made at this time.
-    pub(crate) fn held(&mut self, node: NodeId, fragment: &Fragment, asked: Duration) {
-        if matches!(self.stage, Stage::Asking { since, .. } if since <= asked)
-            && self.manifest.fragment_of(self.segment, node) == Some(*fragment)
-        {
-            self.held.insert(node, asked);
+    /// When it began to ask, if it is a deposit.
+    pub(crate) fn deposit_since(&self) -> Option<Duration> {
+        self.prospect().filter(|_| self.purpose == Purpose::Deposit).map(|it| it.since)
+    }
+
+    /// A node has finished a deposit that began at `since`. Those that began no sooner were queued
+    /// behind it. Later ones do not count, so files that keep coming cannot put off a replan for ever.
+    pub(crate) fn note_deposit(&mut self, node: NodeId, since: Duration, now: Duration) {
+        if self.deposit_since() >= Some(since) && !self.held.contains_key(&node) {
+            self.progressed = now;
         }
+    }
+
+    /// Takes the answer to a request that was made at this time. Returns whether it is news.
+    pub(crate) fn held(&mut self, node: NodeId, fragment: &Fragment, asked: Duration) -> bool {
+        matches!(self.stage, Stage::Asking { since, .. } if since <= asked)
+            && self.manifest.fragment_of(self.segment, node) == Some(*fragment)
+            && self.held.insert(node, asked).is_none()
     }
 
     /// The manifest that this may yet put in the log, if it has begun to ask for answers.

@@ -2,6 +2,9 @@
 //!
 //! The receiver pulls, a few pieces at a time, so a large range never floods a link that the log
 //! shares. Every transfer ends: with all its pieces, or when the node lacks them or stays silent.
+//!
+//! A node answers roughly in the order asked. So a transfer counts no time while pieces of earlier ones
+//! are arriving from its node: it is queued behind them, and asking again would lengthen the queue.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -60,6 +63,8 @@ pub(crate) struct Transfers {
     timeout: Duration,
     next_id: u64,
     active: BTreeMap<u64, Transfer>,
+    /// The earliest transfer, active or not, for which each node has sent a piece since the last tick.
+    arriving: BTreeMap<NodeId, u64>,
     ended: VecDeque<(u64, Result<Vec<Bytes>, Miss>)>,
 }
 
@@ -92,7 +97,13 @@ impl Transfer {
 impl Transfers {
     pub(crate) fn new(timeout: Duration, seed: u64) -> Self {
         let next_id = u64::from(seed as u32);
-        Self { timeout, next_id, active: BTreeMap::new(), ended: VecDeque::new() }
+        Self {
+            timeout,
+            next_id,
+            active: BTreeMap::new(),
+            arriving: BTreeMap::new(),
+            ended: VecDeque::new(),
+        }
     }
 
     /// Begins a transfer of a range that is not empty, and returns its id.
@@ -108,8 +119,12 @@ impl Transfers {
         self.active.remove(&id);
     }
 
-    pub(crate) fn got(&mut self, piece: &Piece, payload: Bytes, outbox: &mut Outbox) {
+    pub(crate) fn got(&mut self, from: NodeId, piece: &Piece, payload: Bytes, outbox: &mut Outbox) {
         let id = piece.transfer;
+        self.arriving
+            .entry(from)
+            .and_modify(|earliest| *earliest = id.min(*earliest))
+            .or_insert(id);
         let Some(transfer) = self.active.get_mut(&id) else { return };
         let whole = payload.len() == piece.length as usize;
         let Some(index) = transfer.awaited(piece).filter(|_| whole) else { return };
@@ -136,7 +151,11 @@ impl Transfers {
     }
 
     pub(crate) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
+        let arriving = std::mem::take(&mut self.arriving);
         self.active.retain(|&id, transfer| {
+            if arriving.get(&transfer.request.node).is_some_and(|earliest| *earliest < id) {
+                transfer.deadline = None;
+            }
             let timeout = self.timeout * if transfer.request.bulk { BULK_WAIT } else { 1 };
             if now < *transfer.deadline.get_or_insert(now + timeout) {
                 return true;
@@ -157,5 +176,34 @@ impl Transfers {
     /// A transfer that has ended, with its pieces in order if it succeeded.
     pub(crate) fn poll(&mut self) -> Option<(u64, Result<Vec<Bytes>, Miss>)> {
         self.ended.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        fragment::Content,
+        ids::{SegmentId, ShardId},
+    };
+
+    #[test]
+    fn a_transfer_that_is_queued_behind_others_waits_and_one_that_is_passed_over_fails() {
+        let (node, timeout) = (NodeId(1), Duration::from_millis(500));
+        let (mut transfers, mut outbox) = (Transfers::new(timeout, 0), Outbox::new(NodeId(0)));
+        let segment = SegmentId { shard: ShardId(0), number: 0 };
+        let fragment = Fragment::kept(segment, Content { length: 1, checksum: 0 });
+        let request = || Request { node, fragment, range: 0..1, patience: 2, bulk: false };
+        let ids = Vec::from_iter((0..100).map(|_| transfers.start(request(), &mut outbox)));
+
+        // One answer comes every 100 ms, for ten seconds, and the first is lost.
+        for (&transfer, step) in ids.iter().zip(0..).skip(1) {
+            let piece = Piece { transfer, fragment, offset: 0, length: 1 };
+            transfers.got(node, &piece, Bytes::from_static(&[0]), &mut outbox);
+            transfers.tick(timeout * step / 5, &mut outbox);
+        }
+        let ended = Vec::from_iter(std::iter::from_fn(|| transfers.poll()));
+        let failed = ended.iter().filter(|(_, pieces)| pieces.is_err()).map(|(id, _)| *id);
+        assert_eq!((ended.len(), Vec::from_iter(failed)), (100, vec![ids[0]]));
     }
 }

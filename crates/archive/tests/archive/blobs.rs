@@ -109,3 +109,31 @@ fn a_blob_that_is_stored_again_outlasts_its_first_time_and_then_leaves_nothing()
     world.cluster.run_for(seconds(1));
     assert_eq!((disk_bytes(&world), world.total(|stats| stats.blobs)), (0, 0));
 }
+
+#[test]
+fn blobs_are_stored_over_links_whose_queues_outlast_a_timeout() {
+    const BYTES_PER_S: u64 = 50_000;
+    // With three nodes a fragment is several pieces, and with fifteen it is less than one.
+    for (nodes, blobs) in [(3, 4), (15, 24)] {
+        let mut world = World::new(nodes, 1, uncached(), 1);
+        let (leader, start) = (world.cluster.leaders[0].unwrap(), world.cluster.now);
+        let followers = world.cluster.nodes().into_iter().filter(|node| *node != leader);
+        world.cluster.links.extend(followers.map(|node| (node, (BYTES_PER_S, start))));
+        let sent_before = world.cluster.sent_bytes;
+        world.run_until("the blobs are stored", |world| {
+            let archive = world.cluster.archive(leader);
+            let mut is_done = true;
+            for name in 0..blobs {
+                if archive.blobs(SHARD, [name; 32]).next().is_none() {
+                    let blob = Blob { name: [name; 32], time_ms: 1000, mark: 7 };
+                    archive.put_blob(SHARD, blob, 1000, content(name));
+                    is_done = false;
+                }
+            }
+            is_done
+        });
+        world.run_until("it is settled", |world| world.is_settled());
+        let (sent, stored) = (world.cluster.sent_bytes - sent_before, disk_bytes(&world));
+        assert!(sent < 2 * stored, "{sent} bytes were sent to store {stored} on {nodes} nodes");
+    }
+}
