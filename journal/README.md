@@ -150,3 +150,4 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 One entry for each bug: how it showed, its cause, its fix and the test that shows it.
 
 - [N1: Files were never stored over slow links between relays](n1-files-never-arrived-over-slow-links.md)
+- [N2: A lost Create was put off for ever](n2-a-creation-was-never-repeated.md)

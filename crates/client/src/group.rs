@@ -267,13 +267,12 @@ impl Group {
             self.unseat(epoch + 1, None, cx);
         }
         let enter = match (&self.standing, self.seats.first_key_value()) {
-            (Standing::Member(member), _) if member.footing.creating && !self.knocked => {
-                self.knocked = true;
-                cx.device.outlet.request(member.creation(group).into());
-                return self.feed.advance(cx);
-            }
             (Standing::Member(member), _) if member.footing.creating => {
-                self.feed.advance(cx);
+                if !std::mem::replace(&mut self.knocked, true) {
+                    cx.device.outlet.request(member.creation(group).into());
+                }
+                // Only the group's first record stops the timer. A Head answers the Follow alone.
+                self.feed.send_cursor(cx);
                 return cx.device.arm(&mut self.feed.repeat);
             }
             (Standing::Member(_) | Standing::Watching { .. }, _) => return self.feed.advance(cx),

@@ -54,11 +54,16 @@ impl Feed {
     }
 
     /// Sends the cursor if the relay lacks it.
-    pub(super) fn advance(&mut self, cx: &mut Scope) {
+    pub(super) fn send_cursor(&mut self, cx: &mut Scope) {
         if !self.following {
             let follow = self.follow(cx);
             cx.device.outlet.request(follow.into());
         }
+    }
+
+    /// Sends the cursor if the relay lacks it, and runs the repeat timer until that is answered.
+    pub(super) fn advance(&mut self, cx: &mut Scope) {
+        self.send_cursor(cx);
         if !self.refused && self.head.is_none() {
             cx.device.arm(&mut self.repeat);
         } else {
