@@ -26,6 +26,8 @@ const FLIGHT_LETTERS: usize = 128;
 const FLIGHT_BYTES: usize = 512 << 10;
 /// The most in flight just after a relay has said that it is overloaded. Each record adds one.
 const CAUTIOUS_LETTERS: usize = 16;
+/// After this many tries in a halted group, which take about a second, only one letter is repeated.
+const HALTED_TRIES: u8 = 4;
 /// How far out of order a sender's keys may be used. A letter that is encrypted again comes after
 /// later ones that already were: at most a flight on either side of it, and a blank for each.
 pub(super) const REORDERING: u32 = 4 * FLIGHT_LETTERS as u32;
@@ -294,6 +296,12 @@ impl Outbox {
             }
             // One message is enough to find out when there is room.
             Reason::Full => {
+                self.restraint = FLIGHT_LETTERS - 1;
+                cx.device.put_off(refusal, &mut self.repeat);
+            }
+            // Refusals of a whole flight, repeated, can use up the credit that the records which end
+            // the halt need.
+            Reason::Halted if self.repeat.tries() >= HALTED_TRIES => {
                 self.restraint = FLIGHT_LETTERS - 1;
                 cx.device.put_off(refusal, &mut self.repeat);
             }

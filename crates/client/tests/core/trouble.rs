@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use hawser_client::{Event, GroupEvent, Trouble, Wish};
+use hawser_client::{Event, GroupEvent, Status, Trouble, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{
-    Notice, Policy, Reason, Record, Subject, Warrants, notice::Kind, record::Body,
+    Notice, Policy, Reason, Record, Refusal, Request, Subject, Warrants, notice::Kind, record::Body,
 };
 
 use crate::world::World;
@@ -223,4 +223,62 @@ fn a_user_need_not_wait_out_the_backoff() {
     scene.world.phones[1].device.retry_group(scene.bad, scene.world.now_ms).unwrap();
     scene.world.run(1000);
     assert_eq!(scene.trouble(), None);
+}
+
+/// Phone 0 creates a group, and the relay gives this answer to its first Create.
+fn create_after(answer: fn(&Request) -> Vec<Notice>) -> (World, GroupId) {
+    let (mut world, _) = World::with_group(2);
+    let mut is_first = true;
+    world.intercept = Box::new(move |request| {
+        let is_create = request.about().subject == Subject::Create;
+        (is_create && std::mem::take(&mut is_first)).then(|| answer(request))
+    });
+    let now_ms = world.now_ms;
+    let group = world.phones[0].device.create_group("new", Policy::default(), now_ms).unwrap();
+    (world, group)
+}
+
+#[test]
+fn a_lost_creation_is_repeated_however_often_the_device_is_woken() {
+    let (mut world, group) = create_after(|_| Vec::new());
+    for _ in 0..10 {
+        world.run(300);
+        world.phones[0].device.handle_timeout(world.now_ms);
+    }
+    assert_ne!(world.view(0, group).status(), Status::Creating);
+}
+
+#[test]
+fn a_refused_creation_is_repeated_at_the_time_that_the_relay_names() {
+    let (mut world, group) = create_after(|request| {
+        let refusal = request.about().refusal(Reason::Overloaded.because("later"));
+        vec![Refusal { retry_after_ms: 4000, ..refusal }.into()]
+    });
+    world.run(3900);
+    assert_eq!(world.view(0, group).status(), Status::Creating);
+    world.run(2600);
+    assert_ne!(world.view(0, group).status(), Status::Creating);
+}
+
+/// Each repeat is refused, and refusals use up the credit that the group's records need.
+#[test]
+fn only_one_message_is_repeated_in_a_group_that_stays_halted() {
+    let (mut world, group) = World::with_group(2);
+    let posts = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&posts);
+    world.intercept = Box::new(move |request| {
+        (request.about().subject == Subject::Post).then(|| {
+            counted.set(counted.get() + 1);
+            vec![request.about().refusal(Reason::Halted.because("a departure waits")).into()]
+        })
+    });
+    (0..90).for_each(|n| _ = world.send(0, group, &n.to_string()));
+    world.run(5000);
+    posts.set(0);
+    world.run(5000);
+    assert!((1..90).contains(&posts.get()), "{} posts in five seconds", posts.get());
+
+    world.intercept = Box::new(|_| None);
+    world.verify(group);
+    assert_eq!(world.phones[1].heard(group).len(), 90);
 }
