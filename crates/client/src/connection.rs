@@ -210,6 +210,7 @@ impl Connection {
     /// The current link has answered the Hello.
     pub(crate) fn accepted(&mut self, chance: &mut Chance, now_ms: u64) {
         self.ready = true;
+        self.current.iter().for_each(|link| self.routes.clear_failure(link.relay));
         self.heard(now_ms);
         let relays = &self.federation.relays;
         let abroad = self.current.is_some_and(|link| !self.routes.is_home(&relays[link.relay]));

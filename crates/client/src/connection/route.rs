@@ -33,6 +33,11 @@ impl Routes {
         self.failed.push((relay, now_ms));
     }
 
+    /// The relay has accepted the device, so its earlier failure no longer counts.
+    pub(super) fn clear_failure(&mut self, relay: usize) {
+        self.failed.retain(|&(other, _)| other != relay);
+    }
+
     pub(super) fn is_shunned(&self, relay: usize, now_ms: u64) -> bool {
         self.failed.iter().any(|&(other, at_ms)| other == relay && now_ms < at_ms + SHUN_MS)
     }

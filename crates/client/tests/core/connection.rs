@@ -464,3 +464,22 @@ fn a_dial_that_is_queued_at_a_running_relay_is_rarely_raced() {
     assert!(dials_into_queues(false, true) <= 2 && dials_into_queues(true, true) <= 4);
     assert!(dials_into_queues(false, false) > 8 && dials_into_queues(true, false) > 16);
 }
+
+#[test]
+fn a_device_that_wakes_after_an_outage_first_dials_the_relay_that_last_took_it() {
+    for seed in 0..8 {
+        let (mut world, group) = pair(seed, 0);
+        (0..9).for_each(|node| world.set_health(node, Health::Dead));
+        world.send(0, group, "hello");
+        // Long enough for it to have failed with every relay.
+        world.run(15_000);
+        (0..9).for_each(|node| world.set_health(node, Health::Up));
+        world.settle();
+        let last = world.phones[0].device.relay().unwrap();
+        world.go_offline(0);
+        (0..9).filter(|it| *it != last).for_each(|node| world.set_health(node, Health::Silent));
+        world.go_online(0);
+        world.run(1_000);
+        assert_eq!(world.phones[0].device.relay(), Some(last), "seed {seed}");
+    }
+}
