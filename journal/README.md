@@ -153,3 +153,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N2: A lost Create was put off for ever](n2-a-creation-was-never-repeated.md)
 - [N3: Refusals of repeated messages kept a halted group's records from a device](n3-refusals-kept-records-out.md)
 - [N4: A device tried dead relays before the one that had last accepted it](n4-a-working-relay-was-tried-last.md)
+- [N5: The leader gave a removal's turns to devices that could not or would not commit it](n5-removals-went-to-members-that-could-not-commit.md)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use hawser_protocol::DeviceId;
 
 use crate::owner::{Candidate, Owner};
@@ -10,8 +10,11 @@ use crate::owner::{Candidate, Owner};
 #[derive(Default)]
 pub(super) struct Attempts {
     count: u32,
+    /// Whether one of them could carry more than removals.
+    had_full_turn: bool,
     /// Those who have had a turn, and go behind everybody who has not.
     owners: HashSet<Owner>,
+    turns_by_owner: HashMap<Owner, u32>,
     devices: BTreeMap<DeviceId, Tried>,
 }
 
@@ -24,9 +27,12 @@ pub(crate) struct Tried {
 }
 
 impl Attempts {
-    pub(super) fn note(&mut self, holder: Candidate) {
+    pub(super) fn note(&mut self, holder: Candidate, removals_only: bool) {
+        self.had_full_turn |= !removals_only;
         self.count = self.count.saturating_add(1);
         self.owners.insert(holder.owner);
+        let turns = self.turns_by_owner.entry(holder.owner).or_default();
+        *turns = turns.saturating_add(1);
         let tried = self.devices.entry(holder.device()).or_default();
         tried.turns = tried.turns.saturating_add(1);
     }
@@ -46,6 +52,10 @@ impl Attempts {
         self.count
     }
 
+    pub(super) fn had_full_turn(&self) -> bool {
+        self.had_full_turn
+    }
+
     pub(super) fn includes(&self, owner: Owner) -> bool {
         self.owners.contains(&owner)
     }
@@ -54,7 +64,9 @@ impl Attempts {
         self.devices.iter().map(|(device, tried)| (*device, tried))
     }
 
-    pub(super) fn turns_of(&self, device: DeviceId) -> u32 {
-        self.devices.get(&device).map_or(0, |tried| tried.turns)
+    /// How many turns a member's owner has had, and how many of them went to this device.
+    pub(super) fn turns_of(&self, member: Candidate) -> (u32, u32) {
+        let by_owner = self.turns_by_owner.get(&member.owner).copied().unwrap_or(0);
+        (by_owner, self.devices.get(&member.device()).map_or(0, |tried| tried.turns))
     }
 }

@@ -245,7 +245,9 @@ impl Desk {
             Task::Change | Task::Add | Task::Own => {
                 let batch = self.removals.batch(&self.tip);
                 if !batch.devices.is_empty() {
-                    let is_retry = self.turns.attempts().count() > 0;
+                    // One turn in an epoch may carry more. Whoever wastes turns must not use it up.
+                    let is_retry = self.turns.attempts().had_full_turn()
+                        || self.turns.is_benched(member.owner, now.instant);
                     grant.restricted = self.check_may_commit(member.owner, state, now).is_err();
                     turn.removals_only = grant.restricted || batch.is_partial || is_retry;
                 }
@@ -311,8 +313,15 @@ impl Desk {
         staying.sort_by_key(|it| {
             (suspended.contains(&it.owner), self.turns.suspicion(*it, now.instant))
         });
-        for member in staying.into_iter().take(VOLUNTEERS) {
-            self.volunteer(member, state, now.wall_ms);
+        // A device is taken with all its links, since only one of them may be alive.
+        let mut chosen = Vec::with_capacity(VOLUNTEERS);
+        for member in staying {
+            if chosen.len() < VOLUNTEERS && !chosen.contains(&member.device()) {
+                chosen.push(member.device());
+            }
+            if chosen.contains(&member.device()) {
+                self.volunteer(member, state, now.wall_ms);
+            }
         }
     }
 

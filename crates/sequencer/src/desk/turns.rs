@@ -4,8 +4,8 @@
 //! short, leased turn. Removals ride on whichever turn is next. When a crowd is waiting, the
 //! epoch is first held for one round trip to collect their proposals, which the holder folds in.
 //!
-//! If a turn with removals comes to nothing, the later ones of that epoch carry nothing else. They
-//! go first to the removals' askers, then to people who have not tried, at shorter and shorter
+//! Of an epoch's turns with removals, only one may carry anything else. If the first comes to
+//! nothing, they go to the removals' askers, then to people who have not tried, at shorter and shorter
 //! intervals. So neither others' proposals nor any number of stalling devices hold a removal up.
 //!
 //! A lease decides only when somebody else is invited too. The gate alone picks an epoch's commit.
@@ -127,6 +127,9 @@ impl Turns {
     /// Notes what a device needs. It keeps its place in the queue if it has one.
     pub(crate) fn ask(&mut self, member: Candidate, need: Need, now: Instant) {
         self.queue.ask(member, need, now);
+        if need == Need::Rejoin {
+            self.volunteers.retain(|volunteer| volunteer.device() != member.device());
+        }
     }
 
     /// Keeps a device's valid proposals for the current epoch, or says why not.
@@ -146,7 +149,11 @@ impl Turns {
         self.bench.send(owner, now);
     }
 
+    /// Notes a device that could commit a removal, unless it has said that it has no keys.
     pub(super) fn volunteer(&mut self, member: Candidate) {
+        if self.queue.iter().any(|it| it.member.device() == member.device() && it.is_rejoining()) {
+            return;
+        }
         let oldest = self.other_sessions(member.origin).rev().nth(SESSIONS - 1);
         self.volunteers.retain(|it| it.origin != member.origin && Some(it.origin) != oldest);
         self.volunteers.push(member);
@@ -212,8 +219,8 @@ impl Turns {
     }
 
     /// Sorts first those who are most likely to commit a removal.
-    pub(super) fn suspicion(&self, member: Candidate, now: Instant) -> (bool, u32) {
-        (!self.is_fresh(member, now), self.attempts.turns_of(member.device()))
+    pub(super) fn suspicion(&self, member: Candidate, now: Instant) -> (bool, (u32, u32)) {
+        (!self.is_fresh(member, now), self.attempts.turns_of(member))
     }
 
     /// The wait for what is under way, if anything is. It is `urgent` if a removal is waiting.
@@ -293,7 +300,7 @@ impl Turns {
         self.phase = Phase::Leased { holder, due, until: now + lease };
         self.leased_at = now;
         if !grant.remove.is_empty() {
-            self.attempts.note(holder);
+            self.attempts.note(holder, grant.removals_only);
         }
         if grant.removals_only {
             self.queue.take_back_proposals();

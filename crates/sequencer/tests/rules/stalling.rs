@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_protocol::wire::{Ask, Commit, Need, Reason, Stock, Who, notice::Kind};
+use hawser_sequencer::sim::Errand;
 use hawser_sequencer::{Job, Origin, Output};
 
 use crate::commits::external_commit;
@@ -178,4 +179,75 @@ fn a_commit_that_leaves_a_departure_behind_may_change_nothing_else() {
     assert_eq!((refusal.reason(), turn.removals_only), (Reason::Halted, true));
     dock.take((0, turn.clone()));
     assert_eq!(dock.members(), [0, 1]);
+}
+
+#[test]
+fn a_member_whose_dead_links_are_named_first_is_invited_on_its_live_one() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let stallers = dock.add_siblings(2..3, 36);
+    let link = |phone, session| Origin { node: 0, session, device: dock.id(phone), near: true };
+    let live = link(0, 9);
+    let present = stallers.map(|phone| link(phone, 1)).chain((6..=9).map(|it| link(0, it)));
+    let present = Vec::from_iter(present);
+    dock.ask_to_remove(1, 1);
+    let host = &mut dock.node.host;
+    for _ in 0..200 {
+        host.now.instant += STEP;
+        host.sequencer.handle_timeout(host.now);
+        while let Some(errand) = host.poll() {
+            match errand {
+                Errand::Canvass(_) => host.sequencer.handle_present(host.now, GROUP, &present),
+                Errand::Notify(to, notice) if to == live => {
+                    return assert!(matches!(notice.kind, Some(Kind::Turn(_))));
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the only member that would commit had no turn in 2 s");
+}
+
+#[test]
+fn a_member_that_missed_a_turn_does_not_wait_behind_every_device_of_another_person() {
+    let mut dock = Dock::new(3, Who::Admins);
+    let stallers = dock.add_siblings(2..3, 60);
+    dock.node.online = stallers.chain([0]).map(|it| dock.id(it)).collect();
+    dock.ask_to_remove(1, 1);
+    let mut turns = 0;
+    for _ in 0..300 {
+        dock.node.wait(STEP);
+        turns += dock.turns().iter().filter(|it| it.0 == 0).count();
+    }
+    assert!(turns >= 3, "{turns} turns in 3 s");
+}
+
+#[test]
+fn a_member_that_wastes_turns_does_not_keep_others_changes_out_of_a_removals_commit() {
+    let mut dock = Dock::new(3, Who::Admins);
+    dock.ask(2, Need::Turn);
+    dock.node.wait(50 * STEP);
+    dock.turns();
+    dock.ask_to_remove(1, 1);
+    dock.ask(2, Need::Turn);
+    assert!(dock.turns().iter().any(|(phone, turn)| *phone == 2 && !turn.remove.is_empty()));
+    dock.ask(0, Need::Turn);
+    let (phone, turn) = dock.turns().pop().unwrap();
+    assert_eq!((phone, turn.remove.len(), turn.removals_only), (0, 1, false));
+}
+
+#[test]
+fn a_device_that_waits_to_rejoin_is_not_asked_to_commit_a_removal() {
+    let mut dock = Dock::new(4, Who::Admins);
+    dock.node.online = [0, 3].map(|it| dock.id(it)).into();
+    dock.ask(2, Need::Turn);
+    dock.ask(3, Need::Rejoin);
+    dock.ask_to_remove(1, 1);
+    let mut removers = Vec::new();
+    for _ in 0..200 {
+        dock.node.wait(STEP);
+        let turns = dock.turns().into_iter();
+        removers.extend(turns.filter(|it| !it.1.remove.is_empty()).map(|it| it.0));
+        dock.ask(3, Need::Rejoin);
+    }
+    assert!(removers.contains(&0) && !removers.contains(&3), "{removers:?}");
 }
