@@ -154,3 +154,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N3: Refusals of repeated messages kept a halted group's records from a device](n3-refusals-kept-records-out.md)
 - [N4: A device tried dead relays before the one that had last accepted it](n4-a-working-relay-was-tried-last.md)
 - [N5: The leader gave a removal's turns to devices that could not or would not commit it](n5-removals-went-to-members-that-could-not-commit.md)
+- [N6: The first node of a region to recover was given all of the region's shards](n6-one-node-took-a-whole-regions-shards.md)

@@ -158,6 +158,15 @@ impl Context {
         2 * settled.count() < live.count()
     }
 
+    /// Whether at least half of the live nodes in a node's region have been fit for a while.
+    pub(crate) fn is_region_settled(&self, node: NodeId) -> bool {
+        let region = |node| self.roster.nodes.get(&node).map(|(node, _)| &node.region);
+        let live = self.peers.iter().filter(|(id, peer)| peer.live && region(**id) == region(node));
+        let settled = live.clone().filter(|(_, it)| it.is_settled(self.now, &self.config.timing));
+        let own = usize::from(region(self.config.id) == region(node));
+        2 * (own + settled.count()) >= own + live.count()
+    }
+
     /// The nodes on the list, whatever their standing, and those that only the configuration has.
     pub(crate) fn known_nodes(&self) -> impl Iterator<Item = &Node> {
         let configured =

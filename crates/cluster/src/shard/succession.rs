@@ -118,7 +118,10 @@ impl Shard {
         };
         candidates.iter().find_map(|node| {
             let (follower, peer) = (followers.get(node)?, context.peers.get(node)?);
-            let settled = peer.is_settled(context.now, &context.config.timing);
+            // The first node of a region to come back must not be given all of the region's shards.
+            let is_first = context.placement.order(self.shard).first() == Some(node);
+            let settled = peer.is_settled(context.now, &context.config.timing)
+                && (is_first || context.is_region_settled(*node));
             let able = follower.keeping_up && self.membership.voters.contains(&follower.id);
             (able && (outgoing || settled || must_go && peer.is_fit())).then_some(follower.id)
         })
