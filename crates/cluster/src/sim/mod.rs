@@ -232,6 +232,11 @@ impl Hardware {
         self.machines.get(&node).is_some_and(|machine| machine.frozen_until > Some(self.now))
     }
 
+    /// Whether a disk has failed a job, and its node has yet to be told.
+    pub fn has_unreported_failure(&self) -> bool {
+        self.agenda.values().any(|(.., kind)| matches!(kind, Kind::Done(Done::Failed(_))))
+    }
+
     /// Silently loses what one node sends to another.
     pub fn cut(&mut self, from: NodeId, to: NodeId) {
         self.cuts.insert((from, to));
