@@ -1,4 +1,4 @@
-.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit
+.PHONY: demo web test-web test-alerts bench-web pictures setup wasm-check test lint soak mutants bench month fuzz deny audit promises
 
 # Where scripts/setup puts Node.js, promtool and Rust, if it has to.
 export PATH := $(CURDIR)/target/tools/node_modules/.bin:$(CURDIR)/target/tools/bin:$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -99,6 +99,11 @@ pictures: web
 audit: $(if $(BIN),,setup)
 	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
 	python3 audit/run.py $(or $(BIN),$(or $(CARGO_TARGET_DIR),target)/release) $(if $(SEED),--seed $(SEED))
+
+## promises: the scripts behind audit/promise-list.md, as root, in about 20 minutes (BIN=DIR as above)
+promises: $(if $(BIN),,setup)
+	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
+	audit/promises/all.sh $(or $(BIN),$(or $(CARGO_TARGET_DIR),target)/release)
 
 SEEDS ?= 10000
 # Optimised, but with every assertion and overflow check on.
