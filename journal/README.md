@@ -156,3 +156,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N5: The leader gave a removal's turns to devices that could not or would not commit it](n5-removals-went-to-members-that-could-not-commit.md)
 - [N6: The first node of a region to recover was given all of the region's shards](n6-one-node-took-a-whole-regions-shards.md)
 - [N7: The simulator failed two kinds of sound run](n7-the-simulator-raised-two-false-alarms.md)
+- [Restocking dropped secrets that a Welcome still needed](m5-restocking-dropped-secrets-that-were-needed.md)

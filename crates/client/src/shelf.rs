@@ -26,7 +26,8 @@ const ONE_TIME_MS: u64 = 60 * DAY_MS;
 const LAST_RESORT_MS: u64 = 365 * DAY_MS;
 /// Everything is replaced at this age, before the relay stops handing it out.
 const RESTOCK_MS: u64 = 20 * DAY_MS;
-/// Hostile claims can force restocking, so beyond this the oldest secrets are dropped.
+/// Hostile claims can force restocking, and a Welcome may be waiting for any secret. So with this
+/// many, no more one-time packages are made, and the device is added by its last resort.
 const KEPT: usize = 10 * STOCK_PACKAGES;
 
 struct Package {
@@ -106,6 +107,7 @@ impl Shelf {
         let Some(wanted) = cx.config.key_packages.filter(|_| !self.refused) else { return };
         if self.stock.is_none() {
             let wanted = wanted.min(STOCK_PACKAGES as u32);
+            let wanted = if self.packages.len() + wanted as usize > KEPT { 0 } else { wanted };
             // A batch that this device never sent means a restored backup, which lacks its secrets.
             let renew = !self.stocked.last_resort
                 || self.stocked.batch > self.ledger.batch
@@ -158,15 +160,7 @@ impl Shelf {
 
     fn make_stock(&mut self, one_time: u32, renew: bool, cx: &mut Context) -> Stock {
         let horizon_ms = cx.retention.horizon_ms(cx.log_ms());
-        let mut excess = self.packages.len().saturating_sub(KEPT);
-        let mut is_over = |_: &u64, package: &mut Package| {
-            let crowded_out = excess > 0 && !package.last_resort;
-            excess -= usize::from(crowded_out);
-            crowded_out || package.usable_until_ms < horizon_ms
-        };
-        for (number, _) in self.packages.extract_if(.., &mut is_over) {
-            cx.outlet.touch(Key::Package(number));
-        }
+        self.erase(|package| package.usable_until_ms < horizon_ms, cx);
         // A node that is behind shows an old batch, and the relay ignores a number that it has had.
         self.ledger.batch = self.stocked.batch.max(self.ledger.batch).saturating_add(1);
         if renew {
@@ -178,6 +172,12 @@ impl Shelf {
             batch: self.ledger.batch,
             one_time: (0..one_time).map(|_| self.make_package(false, cx)).collect(),
             last_resort: if renew { self.make_package(true, cx) } else { Bytes::new() },
+        }
+    }
+
+    fn erase(&mut self, is_over: impl Fn(&Package) -> bool, cx: &mut Context) {
+        for (number, _) in self.packages.extract_if(.., |_, package| is_over(package)) {
+            cx.outlet.touch(Key::Package(number));
         }
     }
 
