@@ -100,6 +100,9 @@ pub const KEY_PACKAGE_LIFETIME_S: u64 = 730 * DAY_MS / 1000;
 
 /// The most one-time key packages in a Stock.
 pub const STOCK_PACKAGES: usize = 100;
+/// A key package is used within this long of its Claim, or else another is claimed. Its owner
+/// relies on that in deciding when to erase the secret.
+pub const CLAIM_USE_MS: u64 = 60 * 60 * 1000;
 
 /// The most proposals in a Propose.
 pub const DEVICE_PROPOSALS: usize = 256;

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::KeyPackage;
-use hawser_protocol::limits::ASK_ADDITIONS;
+use hawser_protocol::limits::{ASK_ADDITIONS, CLAIM_USE_MS};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Addition, Claim, Lookup};
 use hawser_protocol::{Denial, DeviceId};
@@ -34,6 +34,8 @@ pub(super) struct Claims {
     /// By the id of its request.
     open: BTreeMap<u64, Question>,
     packages: BTreeMap<DeviceId, KeyPackage>,
+    /// When each package that is held or awaited was first claimed, by the log's time.
+    claimed_ms: BTreeMap<DeviceId, u64>,
     /// Devices of which an expired package has come.
     excused: BTreeSet<DeviceId>,
     /// The first few claims' ids, and whether the relay has their Additions.
@@ -53,6 +55,11 @@ impl Claims {
         }
         // The device may have been away for months since it claimed these.
         self.packages.retain(|_, package| !has_expired(package, cx));
+        let is_stale = |_: &_, at_ms: &mut u64| cx.device.log_ms().abs_diff(*at_ms) >= CLAIM_USE_MS;
+        for (device, _) in self.claimed_ms.extract_if(.., is_stale) {
+            self.packages.remove(&device);
+            self.open.retain(|_, question| *question != Question::Package(device));
+        }
         if self.repeat.is_barred() {
             return;
         }
@@ -70,6 +77,9 @@ impl Claims {
         for question in fresh {
             let id = cx.device.chance.number();
             put(id, &question, cx);
+            if let Question::Package(device) = question {
+                self.claimed_ms.insert(device, cx.device.log_ms());
+            }
             if let Question::Package(device) = question
                 && (self.standing.len() < ASK_ADDITIONS || self.standing.contains_key(&device))
             {
@@ -151,6 +161,7 @@ impl Claims {
         self.open.retain(|_, it| !matches!(it, Question::Package(of) if devices.contains(of)));
         for device in devices {
             self.packages.remove(device);
+            self.claimed_ms.remove(device);
             self.standing.remove(device);
             self.denied.remove(device);
         }
