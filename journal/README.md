@@ -158,3 +158,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N7: The simulator failed two kinds of sound run](n7-the-simulator-raised-two-false-alarms.md)
 - [Restocking dropped secrets that a Welcome still needed](m5-restocking-dropped-secrets-that-were-needed.md)
 - [A claimed key package outlived its secret](m11-a-claimed-key-package-outlived-its-secret.md)
+- [Any member could spend a newcomer's key package](m4-any-member-could-spend-a-key-package.md)

@@ -352,6 +352,7 @@ impl Device {
             }
             self.repeat_by(self.isolation.deadline());
             self.ask_for_offers();
+            self.check_for_welcomes();
             self.shelf.advance(&mut self.cx);
             self.account.advance(&mut self.cx);
             self.directory.advance(&mut self.cx);

@@ -16,6 +16,8 @@ use crate::peer::Peer;
 
 /// The relay is asked for the offers that it held back at most this often.
 const ASKING_MS: u64 = 1000;
+/// A device checks at most this often on one connection whether any Welcome is waiting.
+const CHECKING_MS: u64 = 10 * 60 * 1000;
 
 type Groups = BTreeMap<GroupId, Box<Group>>;
 
@@ -38,6 +40,10 @@ pub(crate) struct Backlog {
     exists: bool,
     has_room: bool,
     not_before_ms: u64,
+    /// The id of the latest request for offers, if that checks whether any Welcome is waiting. It
+    /// is the log's time at which it was sent.
+    check: Option<u64>,
+    next_check_ms: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -191,6 +197,28 @@ impl Backlog {
 
     /// The relay has been asked, by a Hello or otherwise.
     pub(crate) fn note_asked(&mut self, now_ms: u64) {
-        *self = Self { not_before_ms: now_ms + ASKING_MS, ..Self::default() };
+        (self.exists, self.has_room, self.check) = (false, false, None);
+        self.not_before_ms = now_ms + ASKING_MS;
+    }
+
+    /// A Hello has asked, on a new connection.
+    pub(crate) fn note_greeted(&mut self, now_ms: u64) {
+        *self = Self::default();
+        self.note_asked(now_ms);
+    }
+
+    /// The earliest time for the next check.
+    pub(crate) fn next_check_ms(&self) -> u64 {
+        self.next_check_ms
+    }
+
+    /// A check has come due. It was sent with this id, or was not worth sending.
+    pub(crate) fn note_check(&mut self, id: Option<u64>, now_ms: u64) {
+        (self.check, self.next_check_ms) = (id, now_ms + CHECKING_MS);
+    }
+
+    /// Whether this ends the answer to the latest check, and no offer was held back or dropped.
+    pub(crate) fn is_complete(&self, id: u64) -> bool {
+        self.check == Some(id) && !self.exists
     }
 }

@@ -1,13 +1,16 @@
 //! The device's key packages: their secrets here, and their public halves on the relay.
 //!
-//! A secret is kept until its package is used, or until no Welcome made with it can still be
-//! fetched. Restocking does not end it, as somebody may have claimed it just before.
+//! A secret is kept until no honest Welcome can need it. Restocking does not end it, as somebody
+//! may have claimed it just before. Nor does opening a Welcome, as any member that has seen the
+//! package can make one. That only shows that the package was claimed, and so when the honest
+//! Welcome must have been made by. The secret goes once the device has dealt with every seat from
+//! before then, or once such a Welcome would have expired.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_mls::{KeyPackageSecrets, Lifetime};
-use hawser_protocol::limits::STOCK_PACKAGES;
+use hawser_protocol::limits::{CLAIM_USE_MS, STOCK_PACKAGES};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{self, Refusal, Stock};
 use serde::{Deserialize, Serialize};
@@ -26,6 +29,9 @@ const ONE_TIME_MS: u64 = 60 * DAY_MS;
 const LAST_RESORT_MS: u64 = 365 * DAY_MS;
 /// Everything is replaced at this age, before the relay stops handing it out.
 const RESTOCK_MS: u64 = 20 * DAY_MS;
+/// How long after any Welcome the honest one for its package may still be made. Besides the
+/// claimer's time, it allows for a relay that finishes an Addition, and for a node that is behind.
+const SPENT_MS: u64 = 2 * CLAIM_USE_MS;
 /// Hostile claims can force restocking, and a Welcome may be waiting for any secret. So with this
 /// many, no more one-time packages are made, and the device is added by its last resort.
 const KEPT: usize = 10 * STOCK_PACKAGES;
@@ -33,7 +39,7 @@ const KEPT: usize = 10 * STOCK_PACKAGES;
 struct Package {
     secrets: KeyPackageSecrets,
     last_resort: bool,
-    /// No Welcome is made with it after this. It is kept until such a Welcome has expired.
+    /// No honest Welcome is made with it after this.
     usable_until_ms: u64,
 }
 
@@ -52,6 +58,7 @@ pub(crate) struct Ledger {
 /// What is to be said against a leaf key.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Pedigree {
+    /// It is a last resort's, or has been used before as if it were.
     pub(crate) last_resort: bool,
     /// Another copy of the device may have it.
     pub(crate) copied: bool,
@@ -127,17 +134,31 @@ impl Shelf {
         self.packages.iter().rev().map(|(number, package)| (*number, &package.secrets))
     }
 
-    /// A group has been joined with this package.
-    pub(crate) fn spend(&mut self, number: u64, cx: &mut Context) -> Pedigree {
-        let last_resort = self.packages.get(&number).is_some_and(|package| package.last_resort);
-        if last_resort {
+    /// A group has been joined with this package, by a Welcome of this time.
+    pub(crate) fn spend(&mut self, number: u64, time_ms: u64, cx: &mut Context) -> Pedigree {
+        let copied = number <= self.ledger.copied_through;
+        let Some(package) = self.packages.get_mut(&number).filter(|it| !it.last_resort) else {
             self.stocked.one_time = 0;
-        } else {
-            self.stocked.one_time = self.stocked.one_time.saturating_sub(1);
-            self.packages.remove(&number);
-            cx.outlet.touch(Key::Package(number));
-        }
-        Pedigree { last_resort, copied: number <= self.ledger.copied_through }
+            return Pedigree { last_resort: true, copied };
+        };
+        let ends = package.secrets.key_package().lifetime().map(|lifetime| lifetime.not_after);
+        let is_reused = ends != Some(unix_time(package.usable_until_ms));
+        self.stocked.one_time = self.stocked.one_time.saturating_sub(u32::from(!is_reused));
+        package.usable_until_ms = package.usable_until_ms.min(time_ms.saturating_add(SPENT_MS));
+        cx.outlet.touch(Key::Package(number));
+        Pedigree { last_resort: is_reused, copied }
+    }
+
+    /// The earliest time for which [`Self::erase_spent`] would erase something.
+    pub(crate) fn first_spent_ms(&self) -> Option<u64> {
+        let one_time = self.packages.values().filter(|package| !package.last_resort);
+        one_time.map(|package| package.usable_until_ms).min()
+    }
+
+    /// The device has entered or declined every seat that it was given before this time. A last
+    /// resort stays, as a reseat's Welcome comes with no seat.
+    pub(crate) fn erase_spent(&mut self, time_ms: u64, cx: &mut Context) {
+        self.erase(|package| !package.last_resort && package.usable_until_ms <= time_ms, cx);
     }
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Context) {

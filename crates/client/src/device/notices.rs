@@ -87,6 +87,7 @@ impl Device {
             Kind::Head(head) => self.tell(head.group, |group, _| group.handle_head(&head)),
             Kind::Gap(gap) => self.tell(gap.group, |group, cx| group.handle_gap(&gap, cx)),
             Kind::Seat(seat) => self.handle_seat(seat),
+            Kind::Offered(offered) => self.handle_offered(offered),
             Kind::Entry(entry) => self.handle_entry(&entry),
             Kind::Collect(call) => {
                 self.tell(call.group, |group, _| group.handle_collect(call.epoch))

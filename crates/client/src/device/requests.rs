@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Entry, Follow, Offers, Seat};
+use hawser_protocol::wire::{Entry, Follow, Offered, Offers, Seat};
 
 use super::Device;
 use crate::consent::Consent;
@@ -119,7 +119,7 @@ impl Device {
     /// Restarts every group for a new connection. Accepted groups come first, as a relay follows
     /// only so many.
     pub(super) fn greet_groups(&mut self) -> Cursors {
-        self.inbox.backlog.note_asked(self.cx.now_ms);
+        self.inbox.backlog.note_greeted(self.cx.now_ms);
         let mut groups = Vec::from_iter(&mut self.groups);
         groups.sort_by_key(|(_, group)| !group.consent.is_given());
         let (mut followed, mut accepted, mut unfollowed) = (Vec::new(), 0, Vec::new());
@@ -148,6 +148,33 @@ impl Device {
         if self.cx.now_ms < due_ms {
             return self.repeat_by(Some(due_ms));
         }
+        self.request_offers(0);
+    }
+
+    /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.
+    pub(super) fn check_for_welcomes(&mut self) {
+        let Some(spent_ms) = self.shelf.first_spent_ms() else { return };
+        let (now_ms, log_ms) = (self.cx.now_ms, self.cx.log_ms());
+        let due_ms = now_ms.saturating_add(spent_ms.saturating_sub(log_ms));
+        if now_ms >= due_ms.max(self.inbox.backlog.next_check_ms()) {
+            let id = (!self.has_seats()).then_some(log_ms);
+            id.into_iter().for_each(|id| self.request_offers(id));
+            self.inbox.backlog.note_check(id, now_ms);
+        }
+        self.repeat_by(Some(due_ms.max(self.inbox.backlog.next_check_ms())));
+    }
+
+    pub(super) fn handle_offered(&mut self, Offered { id }: Offered) {
+        if self.inbox.backlog.is_complete(id) && !self.has_seats() {
+            self.shelf.erase_spent(id, &mut self.cx);
+        }
+    }
+
+    fn has_seats(&self) -> bool {
+        self.groups.values().any(|group| group.has_seats())
+    }
+
+    fn request_offers(&mut self, id: u64) {
         let mut cursors = Vec::new();
         for (id, group) in &self.groups {
             let accepted = group.consent.is_given() && !group.is_over();
@@ -158,7 +185,7 @@ impl Device {
         cursors.truncate(FOLLOWED + LISTED);
         let accepted = cursors.partition_point(|(Reverse((accepted, _)), _)| *accepted) as u32;
         let cursors = cursors.into_iter().map(|(_, cursor)| cursor).collect();
-        self.cx.outlet.request(Offers { cursors, accepted }.into());
+        self.cx.outlet.request(Offers { cursors, accepted, id }.into());
         self.inbox.backlog.note_asked(self.cx.now_ms);
     }
 }

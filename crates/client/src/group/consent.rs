@@ -78,6 +78,11 @@ impl Group {
             || (record == 0 && self.roster().is_some())
     }
 
+    /// Whether it has been offered a membership that it has not entered.
+    pub(crate) fn has_seats(&self) -> bool {
+        !self.seats.is_empty()
+    }
+
     /// Whether a request has so many memberships to work through that the next can be left for later.
     pub(crate) fn has_seats_enough(&self) -> bool {
         matches!(self.consent, Consent::Pending(_)) && self.seats.len() >= QUEUED_SEATS

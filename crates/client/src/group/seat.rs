@@ -261,7 +261,7 @@ pub(super) fn open_welcome(
             hawser_mls::Group::join(&welcome, package, key.clone(), tree, &[], &cx.device.trust);
         Some((number, joined.ok()?))
     })?;
-    let pedigree = shelf.spend(number, cx.device);
+    let pedigree = shelf.spend(number, time_ms, cx.device);
     let member = Member::new(keys, roster.clone(), time_ms, pedigree, cx);
     Some((member, info.extensions))
 }

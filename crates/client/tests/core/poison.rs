@@ -257,6 +257,8 @@ fn the_relay_refuses_a_reseat_by_other_packages_than_it_offered() {
 fn a_reseat_by_a_package_whose_secret_is_gone_is_no_ground_for_another() {
     let (mut world, group) = World::with_group(4);
     (1..4).for_each(|phone| _ = world.grant(phone, group, Wish::Rotate));
+    // The secrets of the packages by which they were added are kept for two hours.
+    world.skip_days(1);
     poison_unreported(&mut world, 1, group);
     let (epoch, reseat) = (world.view(1, group).epoch().unwrap(), spent_packages(&world, 1));
     world.tell(1, Turn { group, epoch, reseat, ..Turn::default() });

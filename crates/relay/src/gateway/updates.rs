@@ -194,7 +194,7 @@ impl Gateway {
         let cursors = [&hello.cursors[..], &hello.unfollowed].concat();
         let accepted = hello.accepted.min(hello.cursors.len() as u32);
         self.follow(now, caller.session, hello.cursors);
-        self.commands.push_back(Command::Offers(caller, Offers { cursors, accepted }));
+        self.commands.push_back(Command::Offers(caller, Offers { cursors, accepted, id: 0 }));
 
         // Only an accepted session displaces another.
         let others = self.sessions_of(caller.device);

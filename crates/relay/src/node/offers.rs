@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::Offers;
-use hawser_sequencer::OfferScan;
+use hawser_protocol::wire::{Notice, Offers};
+use hawser_sequencer::{OfferScan, Sequencer};
 
 use super::Node;
 use crate::link::Caller;
@@ -74,18 +74,24 @@ impl<Scan> OfferQueue<Scan> {
 impl Node {
     pub(super) fn offer_seats(&mut self, caller: Caller, asked: &Offers) {
         let mut scan = OfferScan::new(caller.device, asked);
-        match self.sequencer.continue_offers(&mut scan) {
-            Some(seats) => seats.into_iter().for_each(|seat| self.tell(caller, seat.into())),
+        match answer(&self.sequencer, &mut scan) {
+            Some(notices) => notices.into_iter().for_each(|notice| self.tell(caller, notice)),
             None => self.offers.push(caller, scan),
         }
     }
 
     pub(super) fn continue_offers(&mut self) {
-        let slice = |scan: &mut _| self.sequencer.continue_offers(scan);
-        if let Some((caller, seats)) = self.offers.serve(self.now.instant, slice) {
-            seats.into_iter().for_each(|seat| self.tell(caller, seat.into()));
+        let slice = |scan: &mut _| answer(&self.sequencer, scan);
+        if let Some((caller, notices)) = self.offers.serve(self.now.instant, slice) {
+            notices.into_iter().for_each(|notice| self.tell(caller, notice));
         }
     }
+}
+
+/// Does one slice of a scan, and returns the whole answer if that was the last.
+fn answer(sequencer: &Sequencer, scan: &mut OfferScan) -> Option<Vec<Notice>> {
+    let seats = sequencer.continue_offers(scan)?.into_iter().map(Notice::from);
+    Some(seats.chain(scan.ending().map(Notice::from)).collect())
 }
 
 #[cfg(test)]

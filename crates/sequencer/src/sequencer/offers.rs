@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use hawser_protocol::limits::{
     OFFERS, OFFERS_FROM_STRANGERS, OFFERS_PER_CONTACT, OFFERS_PER_STRANGER,
 };
-use hawser_protocol::wire::{Offers, Seat};
+use hawser_protocol::wire::{Offered, Offers, Seat};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::Sequencer;
@@ -44,6 +44,7 @@ impl Source {
 /// A choice of offers that is under way. See [`Sequencer::continue_offers`].
 pub struct OfferScan {
     device: DeviceId,
+    id: u64,
     /// In order.
     accepted: Vec<GroupId>,
     cursors: BTreeMap<GroupId, u64>,
@@ -68,7 +69,23 @@ impl OfferScan {
         accepted.sort_unstable();
         let cursors = asked.cursors.iter().map(|it| (it.group, it.next)).collect();
         let (next, sources, counts, known, unknown, more) = Default::default();
-        Self { device, accepted, cursors, next, sources, counts, known, unknown, more }
+        Self {
+            device,
+            id: asked.id,
+            accepted,
+            cursors,
+            next,
+            sources,
+            counts,
+            known,
+            unknown,
+            more,
+        }
+    }
+
+    /// What to send after the Seats, if the device wants to know where they end.
+    pub fn ending(&self) -> Option<Offered> {
+        (self.id != 0).then_some(Offered { id: self.id })
     }
 
     fn is_covered(&self, span: Span) -> bool {

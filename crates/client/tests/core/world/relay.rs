@@ -133,7 +133,7 @@ impl Relay {
         session.ready = true;
         let Hello { cursors, accepted, unfollowed, .. } = std::mem::take(&mut session.hello);
         cursors.iter().for_each(|follow| self.follow(id, *follow));
-        self.offer(id, &Offers { cursors: [cursors, unfollowed].concat(), accepted });
+        self.offer(id, &Offers { cursors: [cursors, unfollowed].concat(), accepted, id: 0 });
     }
 
     fn offer(&mut self, id: u64, asked: &Offers) {
@@ -142,6 +142,7 @@ impl Relay {
         for seat in slices.flatten().next().unwrap() {
             self.tell(id, seat);
         }
+        scan.ending().into_iter().for_each(|ending| self.tell(id, ending));
     }
 
     fn settle(&mut self) {
