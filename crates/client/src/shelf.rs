@@ -32,6 +32,9 @@ const RESTOCK_MS: u64 = 20 * DAY_MS;
 /// How long after any Welcome the honest one for its package may still be made. Besides the
 /// claimer's time, it allows for a relay that finishes an Addition, and for a node that is behind.
 const SPENT_MS: u64 = 2 * CLAIM_USE_MS;
+/// A relay can skip batch numbers for a device, so they are believed only up to this much more
+/// than its clock. That leaves room for ever, and a restored backup believes all that its original did.
+const BATCH_LEAD: u64 = 1 << 32;
 /// Hostile claims can force restocking, and a Welcome may be waiting for any secret. So with this
 /// many, no more one-time packages are made, and the device is added by its last resort.
 const KEPT: usize = 10 * STOCK_PACKAGES;
@@ -83,6 +86,9 @@ impl Shelf {
     }
 
     pub(crate) fn handle_shelf(&mut self, shelf: wire::Shelf, cx: &mut Context) {
+        if shelf.batch > self.ledger.batch.max(cx.now_ms.saturating_add(BATCH_LEAD)) {
+            return;
+        }
         if let Some((stock, _)) = self.stock.take_if(|(stock, _)| stock.batch <= shelf.batch) {
             self.repeat.reset();
             if !stock.last_resort.is_empty() {
