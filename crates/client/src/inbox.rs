@@ -16,6 +16,8 @@ use crate::peer::Peer;
 
 /// The relay is asked for the offers that it held back at most this often.
 const ASKING_MS: u64 = 1000;
+/// That doubles up to this many times while a declined seat does not end.
+const MOST_DOUBLINGS: u32 = 9;
 /// A device checks at most this often on one connection whether any Welcome is waiting.
 const CHECKING_MS: u64 = 10 * 60 * 1000;
 
@@ -44,6 +46,9 @@ pub(crate) struct Backlog {
     /// is the log's time at which it was sent.
     check: Option<u64>,
     next_check_ms: u64,
+    /// When to ask again because a declined seat has not ended, and how often that has been so.
+    declined_ms: Option<u64>,
+    doublings: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -192,13 +197,26 @@ impl Backlog {
 
     /// When to ask for more offers.
     pub(crate) fn deadline(&self) -> Option<u64> {
-        (self.exists && self.has_room).then_some(self.not_before_ms)
+        (self.exists && self.has_room).then_some(self.not_before_ms).or(self.declined_ms)
+    }
+
+    /// The user has declined a seat, and only an offer of it shows whether the relay has heard.
+    pub(crate) fn note_declined(&mut self, now_ms: u64) {
+        (self.declined_ms, self.doublings) = (Some(now_ms + ASKING_MS), 0);
+    }
+
+    /// A declined seat has been offered. Until it ends, it takes the place of another.
+    pub(crate) fn note_unended(&mut self, now_ms: u64) {
+        if self.declined_ms.is_none() {
+            self.declined_ms = Some(now_ms + (ASKING_MS << self.doublings));
+            self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+        }
     }
 
     /// The relay has been asked, by a Hello or otherwise.
     pub(crate) fn note_asked(&mut self, now_ms: u64) {
         (self.exists, self.has_room, self.check) = (false, false, None);
-        self.not_before_ms = now_ms + ASKING_MS;
+        (self.not_before_ms, self.declined_ms) = (now_ms + ASKING_MS, None);
     }
 
     /// A Hello has asked, on a new connection.

@@ -41,7 +41,10 @@ impl Device {
         self.command(group, now_ms, |group, cx| {
             group.decline(cx);
             Ok(())
-        })
+        })?;
+        self.inbox.backlog.note_declined(self.cx.now_ms);
+        self.settle();
+        Ok(())
     }
 
     pub(super) fn give_consent(&mut self, id: GroupId) {
@@ -80,6 +83,8 @@ impl Device {
         if group.handle_declined_seat(&seat, &mut self.cx.scope(id)) {
             if seat.ended {
                 self.inbox.backlog.note_room();
+            } else {
+                self.inbox.backlog.note_unended(self.cx.now_ms);
             }
             return;
         }

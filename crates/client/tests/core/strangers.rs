@@ -334,3 +334,17 @@ fn being_added_again_does_not_pass_over_a_membership_that_was_held_back() {
     world.settle();
     assert_eq!(world.phones[VICTIM].heard(group), ["first", "second"]);
 }
+
+#[test]
+fn a_decline_that_is_lost_is_repeated_on_the_same_connection() {
+    let (mut world, group) = World::with_group(2);
+    let (declining, dials, mut lost) = (world.id(1), world.phones[1].dials, 0);
+    world.intercept = Box::new(move |request| {
+        lost += usize::from(request.about().subject == Subject::Ask);
+        (request.about().subject == Subject::Ask && lost <= 3).then(Vec::new)
+    });
+    world.phones[1].device.decline(group, world.now_ms).unwrap();
+    world.run(30_000);
+    assert!(world.view(0, group).member(declining).is_none());
+    assert_eq!(world.phones[1].dials, dials);
+}
