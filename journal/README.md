@@ -161,3 +161,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Any member could spend a newcomer's key package](m4-any-member-could-spend-a-key-package.md)
 - [One false batch number spoilt every later Welcome](m12-a-false-batch-number-spoilt-every-welcome.md)
 - [A decline was not followed up until the next connection](m16-a-decline-was-not-followed-up.md)
+- [A device could be stranded for good](m9-a-device-could-be-stranded-for-good.md)

@@ -27,6 +27,10 @@ pub struct Config {
     pub rotate_every_ms: Option<u64>,
     /// What groups that the user has not accepted may cost. `None` accepts every group at once.
     pub unaccepted: Option<Quota>,
+    /// Whether a dial may be answered by any relay of the federation, such as one that has taken
+    /// over the address. The driver must then see to it that a Challenge names the relay at the
+    /// other end, or that relay could pose as the device at another.
+    pub any_relay: bool,
     /// Public work that is shared with other devices in this process.
     pub shared: Option<Arc<Shared>>,
     /// What to spoil in each commit that it makes to one group.
@@ -52,6 +56,7 @@ impl Default for Config {
             key_packages: Some(16),
             rotate_every_ms: Some(7 * DAY_MS),
             unaccepted: Some(Quota::default()),
+            any_relay: false,
             shared: None,
             #[cfg(feature = "dealer")]
             poison: None,

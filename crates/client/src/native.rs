@@ -46,6 +46,7 @@ mod seal;
 mod state;
 mod store;
 mod tenure;
+mod tls;
 
 pub use alerts::Alerts;
 pub use client::{Client, Ticket};

@@ -1,7 +1,7 @@
 //! Keeping a device's list of relays up to date.
 //!
 //! The list comes from a relay, which may lie. So a relay that it leaves out is only retired, and
-//! is still tried last: a captured relay cannot make a device forget the honest ones.
+//! is still tried when others fail: a captured relay cannot make a device forget the honest ones.
 
 use crate::limits::RELAYS;
 use crate::wire::{Federation, Relay};

@@ -160,7 +160,8 @@ impl Core {
 }
 
 fn config(region: u32) -> Config {
-    Config::watchful(region)
+    // A browser checks the host in a relay's address, and cannot learn the relay's name.
+    Config { any_relay: true, ..Config::watchful(region) }
 }
 
 fn bytes(bytes: &[u8]) -> JsValue {

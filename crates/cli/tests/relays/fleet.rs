@@ -88,12 +88,18 @@ impl Fleet {
 
     /// Certifies the next relay and starts it, but does not add it.
     pub(crate) fn spare(&mut self) {
+        self.spare_at(self.processes.len());
+    }
+
+    /// The same, at the addresses of the node numbered `place`.
+    pub(crate) fn spare_at(&mut self, place: usize) {
         let node = self.processes.len();
-        self.admin(&["certify", &spec(node, self.federation.regions.len(), &self.host)]);
+        let spec = spec(node, self.federation.regions.len(), &self.host);
+        self.admin(&["certify", &spec.replace(&self.address(node), &self.address(place))]);
         self.federation = Federation::load(&self.dir.path().join("federation.toml")).unwrap();
         self.configure(node);
         self.launch(node);
-        eventually("the new relay", || self.get(node, "/healthz"));
+        eventually("the new relay", || self.get(place, "/healthz"));
     }
 
     /// Has the processes that start from now on follow [`Self::skip_to`], by the harness's shim.

@@ -3,6 +3,9 @@
 //! The device's own region comes first, then each other region, then its own again; a relay that
 //! failed lately comes after all that did not, and a retired one after all that are in service.
 //! Once all have been tried they come round again in the same order, so none is long passed over.
+//!
+//! The list of those in service may be false and long, so a search that goes on gives every few
+//! dials to a retired relay that it has not tried.
 
 use hawser_protocol::wire::Relay;
 
@@ -10,6 +13,8 @@ use crate::chance::Chance;
 
 /// How long a failure counts against a relay.
 const SHUN_MS: u64 = 30_000;
+/// An untried retired relay comes first after this many dials in a row to relays in service.
+const IN_SERVICE_RUN: usize = 4;
 
 /// A device's opinion of the relays.
 #[derive(Debug)]
@@ -51,13 +56,16 @@ impl Routes {
         chance: &mut Chance,
         now_ms: u64,
     ) -> Option<usize> {
+        let run = tried.iter().rev().take_while(|&&other| !relays[other].retired).count();
+        let wants_retired = run >= IN_SERVICE_RUN;
         candidates.min_by_key(|&index| {
             let relay = &relays[index];
             let in_region = tried.iter().filter(|&&other| relays[other].region == relay.region);
             // Home gets two tries before the first abroad: one failure is only a node's.
             let rank = 2 * in_region.count() + if self.is_home(relay) { 0 } else { 3 };
             let last_try = tried.iter().rposition(|&other| other == index);
-            (last_try, self.is_shunned(index, now_ms), relay.retired, rank, chance.number())
+            let is_put_back = relay.retired != wants_retired;
+            (last_try, self.is_shunned(index, now_ms), is_put_back, rank, chance.number())
         })
     }
 }

@@ -23,8 +23,9 @@ const URGENT_FRACTION: u64 = 8;
 const IDLE_FRACTION: u64 = 3;
 /// A device that has not dialled for this long has been asleep, and the outage may be long over.
 const ASLEEP_MS: u64 = 60_000;
-/// Only this many dials are remembered in choosing the next.
-const REMEMBERED: usize = 64;
+/// This many dials are remembered in choosing the next. With fewer than a list can hold, some relay
+/// in service would always look untried, and no retired one would be reached.
+const REMEMBERED: usize = hawser_protocol::limits::RELAYS;
 
 /// What the pace of a search depends on, besides its own past.
 #[derive(Debug, Clone, Copy)]

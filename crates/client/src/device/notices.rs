@@ -170,7 +170,7 @@ impl Device {
     fn handle_challenge(&mut self, link: LinkId, challenge: &Challenge) {
         let Some(relay) = self.connection.dialling(link) else { return };
         // A proof for another node's name would let this one pose as the device there.
-        if challenge.node != self.federation.relays[relay].name {
+        if !self.cx.config.any_relay && challenge.node != self.federation.relays[relay].name {
             return self.connection.abandon(link, 0, &mut self.cx.chance, self.cx.now_ms);
         }
         self.connection.challenged(link, self.cx.now_ms);

@@ -1,4 +1,4 @@
-//! The device's links: a task for each WebSocket, which carries frames and knows nothing of them.
+//! The device's links: a task for each WebSocket, which carries frames and reads only the Challenge.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,10 +18,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use super::tls;
 use crate::{Action, LinkId};
 
 /// What a frame is charged besides its length, so that empty ones are bounded too.
@@ -64,15 +64,7 @@ impl Drop for Link {
 
 impl Links {
     pub(super) fn new(federation: &Federation, runtime: Handle, bell: Bell) -> Self {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates([federation.tls_root.to_vec().into()]);
-        let config = ClientConfig::builder_with_provider(
-            rustls::crypto::aws_lc_rs::default_provider().into(),
-        )
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("the provider has TLS 1.3")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+        let config = tls::config(federation);
         let (tls, (reports, news)) = (Arc::new(config).into(), mpsc::unbounded_channel());
         Self { runtime, tls, open: BTreeMap::new(), reports, news, bell }
     }
@@ -137,6 +129,8 @@ async fn carry(
     tcp.set_nodelay(true)?;
     let watched = Watched { tcp, moved, blocked: false };
     let stream = tls.connect(relay.name.clone().try_into()?, watched).await?;
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    let (certificate, mut challenged) = (chain.first().ok_or("no certificate")?.clone(), false);
     let limit = Some(FRAME_BYTES);
     let config = WebSocketConfig::default().max_frame_size(limit).max_message_size(limit);
     let url = format!("wss://{}{PATH}", relay.address);
@@ -154,6 +148,8 @@ async fn carry(
     let reading = async {
         while let Some(message) = source.next().await {
             if let Message::Binary(frame) = message? {
+                // The device answers only the first Challenge.
+                challenged = challenged || tls::check_challenges(&frame, &certificate)?;
                 let cost = u32::try_from(frame.len() + FRAME_OVERHEAD)?;
                 report(News::Frame(frame, Arc::clone(&room).acquire_many_owned(cost).await?));
             }

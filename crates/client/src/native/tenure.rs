@@ -67,7 +67,8 @@ impl Tenure {
     pub(super) fn begin(store: &Store, runtime: Handle, bell: Bell) -> Result<Self, Error> {
         let region = store.note(REGION)?.and_then(|it| it.try_into().ok()).unwrap_or_default();
         let load = if store.is_latest()? { Device::resume } else { Device::load };
-        let device = load(store.pairs()?, Config::watchful(region), random())?;
+        let config = Config { any_relay: true, ..Config::watchful(region) };
+        let device = load(store.pairs()?, config, random())?;
         let mut tenure = Self {
             scribe: Scribe::new(&device),
             links: Links::new(device.federation(), runtime, bell),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use hawser_client::{CommandError, GroupEvent, Limit, Quota, Status, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::{OFFERS_FROM_STRANGERS, OFFERS_PER_STRANGER};
-use hawser_protocol::wire::{Message, Policy, notice, request};
+use hawser_protocol::wire::{Message, Policy, Subject, notice, request};
 
 use crate::world::{DAY_MS, World};
 

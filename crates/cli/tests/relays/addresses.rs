@@ -1,0 +1,90 @@
+//! Who may answer at an address that a device knows.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use hawser_protocol::VERSION;
+use hawser_protocol::wire::{Challenge, Message, RelayFrame};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+
+use crate::fleet::Fleet;
+use crate::member::Member;
+
+/// A node's certificate and key.
+fn pair(fleet: &Fleet, node: usize) -> [PathBuf; 2] {
+    ["node.crt", "node.key"].map(|name| fleet.path(node, name))
+}
+
+#[test]
+fn a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew() {
+    let mut fleet = Fleet::start(1, "");
+    let [ada, sleeper] = ["ada", "sleeper"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "sleeper"]);
+    sleeper.ok(&["accept", "Quay"]);
+    fleet.spare();
+    fleet.admin(&["add", "n1"]);
+    ada.ok(&["send", "Quay", "one"]);
+    fleet.admin(&["remove", "n0"]);
+    fleet.end(0, "KILL");
+    ada.ok(&["send", "Quay", "two"]);
+    sleeper.fails(&["people", "--timeout=1s"], 5, "no relay answered");
+
+    // The heir also has a certificate for browsers, from another authority.
+    let public = Fleet::init(1, "");
+    let [certificate, key] = pair(&public, 0);
+    fleet.spare_at(0);
+    fleet.end(2, "KILL");
+    let mut config = fs::File::options().append(true).open(fleet.path(2, "relay.toml")).unwrap();
+    writeln!(config, "[web]\ncertificate = {certificate:?}\nkey = {key:?}").unwrap();
+    fleet.launch(2);
+    crate::fleet::eventually("the heir", || fleet.get(0, "/healthz"));
+    fleet.admin(&["add", "n2"]);
+    sleeper.ok(&["send", "Quay", "back"]);
+    sleeper.expect("Quay", &["ada: one", "ada: two", "sleeper: back"]);
+}
+
+/// Whether a device that dials n0 gives its proof to whoever has these credentials, and says that
+/// it is `node`.
+fn is_given_a_proof(fleet: &Fleet, [certificate, key]: [PathBuf; 2], node: &str) -> bool {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let person = format!("p{}", listener.local_addr().unwrap().port());
+    let mut invitation = fleet.invite(&[&person]);
+    invitation.federation.relays.truncate(1);
+    invitation.federation.relays[0].address = listener.local_addr().unwrap().to_string();
+    let _device =
+        Member::at(fleet, &person).spawn(&["enrol", &invitation.to_code(), "--region=r0"]);
+
+    let chain = vec![CertificateDer::from_pem_file(certificate).unwrap()];
+    let config =
+        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = config.with_single_cert(chain, PrivateKeyDer::from_pem_file(key).unwrap());
+    let config = Arc::new(config.unwrap());
+    let challenge = Challenge { version: VERSION, node: node.into(), nonce: vec![7; 32].into() };
+    let frame = RelayFrame { notices: vec![challenge.into()] }.encode_to_vec();
+    // A device's first connection may only time the relays.
+    listener.incoming().take(4).any(|tcp| {
+        let tls = StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), tcp.unwrap());
+        tungstenite::accept(tls).is_ok_and(|mut socket| {
+            socket.send(frame.clone().into()).is_ok()
+                && socket.read().is_ok_and(|it| it.is_binary())
+        })
+    })
+}
+
+#[test]
+fn a_proof_is_given_only_to_the_relay_that_it_is_good_at() {
+    let (fleet, foreign) = (Fleet::start(2, ""), Fleet::init(1, ""));
+    let operator =
+        ["crt", "key"].map(|it| fleet.dir.path().join(format!("operator/operator.{it}")));
+    assert!(is_given_a_proof(&fleet, pair(&fleet, 1), "n1"));
+    assert!(!is_given_a_proof(&fleet, pair(&fleet, 1), "n0"));
+    assert!(!is_given_a_proof(&fleet, pair(&fleet, 0), "n1"));
+    assert!(!is_given_a_proof(&fleet, pair(&foreign, 0), "n0"));
+    assert!(!is_given_a_proof(&fleet, operator, "operator.invalid"));
+}
