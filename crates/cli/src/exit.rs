@@ -43,6 +43,11 @@ pub(crate) fn usage(problem: impl Into<String>) -> anyhow::Error {
     Stop::Usage(problem.into()).into()
 }
 
+/// Whether this only says that the work is queued.
+pub(crate) fn is_queued(error: &anyhow::Error) -> bool {
+    judge(error).0 == 4
+}
+
 pub(crate) fn report(error: &anyhow::Error, json: bool) -> ExitCode {
     // Whoever was reading has seen enough, as with `hawser read | head`.
     if error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe) {

@@ -11,7 +11,7 @@ use serde_json::json;
 use super::json as shape;
 use super::session::{Session, queued};
 use super::text::{count, line, short, table, time};
-use crate::exit::usage;
+use crate::exit::{Stop, is_queued, usage};
 
 /// After this, a revoked device's removal is left to whoever sends next.
 const SEEING_OUT: Duration = Duration::from_secs(10);
@@ -160,17 +160,13 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
         groups.map(|group| group.id()).collect()
     };
     let groups = client.inspect(lacking).await?;
-    for group in &groups {
-        for tries_left in (0..TRIES).rev() {
-            let ticket = client.wish(*group, Wish::Add(vec![device])).await?;
-            match session.finish(client.outcome(ticket)).await {
-                Ok(_) => break,
-                Err(error) if tries_left == 0 || error.is::<crate::exit::Stop>() => {
-                    return Err(error);
-                }
-                Err(_) => tokio::time::sleep(GLANCE).await,
-            }
+    let mut left = groups.clone();
+    for tries_left in (0..TRIES).rev() {
+        let Err(error) = add_to_all(device, &mut left, session).await else { break };
+        if tries_left == 0 || error.is::<Stop>() {
+            return Err(error);
         }
+        tokio::time::sleep(GLANCE).await;
     }
     let ids: Vec<_> = groups.iter().map(GroupId::to_string).collect();
     let text = format!(
@@ -179,6 +175,33 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
         count(ids.len(), "group")
     );
     session.say(json!({ "device": device.to_string(), "groups": ids }), text)
+}
+
+/// Adds a device to these groups, and leaves in the list those that refused. All the additions are
+/// queued before any is waited for, and this fails as queued only if none was refused.
+async fn add_to_all(device: DeviceId, groups: &mut Vec<GroupId>, session: &Session) -> Result<()> {
+    let (mut tickets, mut refusal, mut queued) = (Vec::new(), None, None);
+    for group in std::mem::take(groups) {
+        tickets.push((group, session.client.wish(group, Wish::Add(vec![device])).await));
+    }
+    for (group, ticket) in tickets {
+        let outcome = match ticket {
+            Ok(_) if queued.is_some() => continue,
+            Ok(ticket) => session.finish(session.client.outcome(ticket)).await.map(drop),
+            Err(error) => Err(error.into()),
+        };
+        match outcome {
+            Ok(()) => {}
+            Err(error) if is_queued(&error) => queued = Some(error),
+            Err(error) if error.is::<Stop>() => return Err(error),
+            Err(error) => {
+                groups.push(group);
+                refusal.get_or_insert(error);
+            }
+        }
+    }
+    let context = || format!("the device was not added to {}", count(groups.len(), "group"));
+    refusal.map(|error| error.context(context())).or(queued).map_or(Ok(()), Err)
 }
 
 /// Search the federation's directory

@@ -14,6 +14,7 @@ use super::groups::Which;
 use super::habits::lifetime_s;
 use super::session::Session;
 use super::text::{count, line};
+use crate::exit::is_queued;
 
 /// Lines that are ready together share one synced write, up to this many.
 const BATCH: usize = 256;
@@ -78,11 +79,14 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         let key = |number| args.manner.once.as_ref().map(|key| format!("{key}/{number}"));
         let numbered = (tickets.len() + 1..).zip(batch.drain(..));
         let queueing = async {
-            let messages = numbered.map(|(number, body)| Ok((key(number), payload(body?))));
-            for ticket in client.send_all(group, messages.collect::<Result<_>>()?).await? {
+            let mut messages = Vec::new();
+            let reading = numbered.into_iter().try_for_each(|(number, body)| {
+                body.map(|body| messages.push((key(number), payload(body))))
+            });
+            for ticket in client.send_all(group, messages).await? {
                 tickets.push(ticket?);
             }
-            anyhow::Ok(())
+            anyhow::Ok(reading?)
         };
         failure = queueing.await.err().map(|error| match tickets.len() {
             0 => error,
@@ -94,10 +98,18 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         session.explain_hold(*first).await?;
     }
     // Each message has its own fate: one may be refused, and the next saved.
-    let several = tickets.len() > 1;
+    let (total, several) = (tickets.len(), tickets.len() > 1);
     for (number, ticket) in (1..).zip(tickets) {
         let Err(error) = args.manner.see_off(ticket, session).await else { continue };
-        let Some(Error::Refused(reason)) = error.downcast_ref() else { return Err(error) };
+        let Some(Error::Refused(reason)) = error.downcast_ref() else {
+            // Exit code 4 would say that every line is queued.
+            let Some(failure) = failure.filter(|_| is_queued(&error)) else { return Err(error) };
+            for _ in number..=total {
+                session.say(json!({ "group": group.to_string(), "queued": true }), "")?;
+            }
+            let waiting = count(total + 1 - number, "message");
+            return Err(failure.context(format!("{waiting} will go out later, but not the rest")));
+        };
         let text = several.then(|| format!("Message {number} was refused: {}", line(reason)));
         let group = group.to_string();
         session.say(json!({ "group": group, "refused": reason }), text.unwrap_or_default())?;

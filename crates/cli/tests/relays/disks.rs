@@ -49,7 +49,7 @@ impl Volume {
         junk.write_all(&vec![7; free.saturating_sub(bytes) as usize]).unwrap();
     }
 
-    fn clear(&self) {
+    pub(crate) fn clear(&self) {
         fs::remove_file(self.junk()).unwrap();
     }
 

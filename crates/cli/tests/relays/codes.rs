@@ -1,0 +1,53 @@
+//! What a script may conclude from an exit code.
+
+use std::fs::{self, File};
+use std::io::BufRead;
+
+use serde_json::Value;
+
+use crate::disks::{await_status, volumes};
+use crate::fleet::{Fleet, eventually};
+use crate::member::{Member, text};
+
+#[test]
+fn send_does_not_say_that_all_is_queued_when_a_line_was_turned_down() {
+    let mut fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    fleet.end(0, "TERM");
+    let (long, garbled) = (vec![b'x'; 140_000], b"caf\xe9".to_vec());
+    for (first, bad, code) in [("one", long, 3), ("two", garbled, 1)] {
+        let path = fleet.dir.path().join("lines");
+        fs::write(&path, [first.as_bytes(), &bad, b"never"].join(&b'\n')).unwrap();
+        let mut send = ada.command(&["send", "Quay", "--timeout=1s"]);
+        let output = send.stdin(File::open(path).unwrap()).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+        let answer = |line: std::io::Result<String>| line.unwrap().parse::<Value>().unwrap();
+        let queued = output.stdout.lines().map(|line| answer(line)["queued"].take());
+        assert_eq!(Vec::from_iter(queued), [true]);
+    }
+    fleet.launch(0);
+    ada.expect("Quay", &["ada: one", "ada: two"]);
+}
+
+#[test]
+fn sharing_that_is_said_to_be_queued_is_queued_for_every_group() {
+    let fleet = Fleet::init(1, "");
+    let Some(volumes) = volumes(&fleet, 48) else { return };
+    let fleet = fleet.launched();
+    let (ada, tablet) = (Member::enrol(&fleet, "ada", 0), Member::at(&fleet, "tablet"));
+    ["one", "two", "three"].into_iter().for_each(|name| drop(ada.ok(&["create", name])));
+    let code = ada.ok(&["devices", "link", "--no-wait"]).remove(0);
+    let enrolled = tablet.ok(&["enrol", text(&code["code"]), "--region=r0"]).remove(0);
+
+    // That is within the reserve, so the relay puts off every addition.
+    volumes[0].leave_free(5 << 20);
+    await_status(&fleet, "disks are full");
+    let share = ["devices", "share", text(&enrolled["device"]), "--timeout=3s"];
+    // On a busy machine it may not even connect in that time, and then it has queued nothing.
+    let code = || ada.command(&share).output().unwrap().status.code().filter(|code| *code != 5);
+    assert_eq!(eventually("a connection", code), 4);
+    volumes[0].clear();
+    eventually("the queue to empty", || (ada.ok(&["status"])[0]["queued"] == 0).then_some(()));
+    assert_eq!(tablet.ok(&["groups"]).len(), 3);
+}
