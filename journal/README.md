@@ -163,3 +163,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A decline was not followed up until the next connection](m16-a-decline-was-not-followed-up.md)
 - [A device could be stranded for good](m9-a-device-could-be-stranded-for-good.md)
 - [Exit code 4 covered work that was never queued](a10-exit-code-4-covered-work-that-was-never-queued.md)
+- [Newcomers counted as one author](a12-newcomers-counted-as-one-author.md)

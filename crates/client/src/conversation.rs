@@ -175,7 +175,7 @@ impl Conversation {
                 _ => {}
             },
             payload::Kind::Edit(edit) => match self.text_in(edit.record) {
-                Some(said) if said.sender.account == by.account => {
+                Some(said) if said.is_by(by) => {
                     said.words = Words::Text(edit.body);
                     said.sources.push(source);
                 }
@@ -187,7 +187,7 @@ impl Conversation {
     }
 
     fn delete(&mut self, record: u64, by: &Peer) {
-        let Some(said) = self.text_in(record).filter(|it| it.sender.account == by.account) else {
+        let Some(said) = self.text_in(record).filter(|it| it.is_by(by)) else {
             return;
         };
         let (first, edits) = (said.sources[0], said.sources.split_off(1));

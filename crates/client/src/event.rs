@@ -205,6 +205,8 @@ pub struct Received {
     pub time_ms: u64,
     /// Who sent it.
     pub sender: DeviceId,
+    /// Whose that device is, by the certificate in the leaf that signed the message.
+    pub author: Peer,
     /// Counts the messages of the sender's seat from 1.
     pub sequence: u64,
     /// The epoch that it was encrypted for.

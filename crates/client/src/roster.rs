@@ -160,7 +160,7 @@ impl Roster {
     }
 }
 
-fn peer(member: &Member) -> Peer {
+pub(crate) fn peer(member: &Member) -> Peer {
     let Grant { account, handle, .. } = Certificate::of(member).grant;
     Peer { device: member.id().into(), account, person: handle }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hawser_protocol::AccountId;
 use hawser_protocol::wire::Attachment;
 
 use crate::event::Peer;
@@ -64,6 +65,12 @@ impl Said {
             expires_ms: None,
             sources: vec![source],
         }
+    }
+
+    /// Whether it is this person's. The default account stands for any that is not known, so it
+    /// owns nothing.
+    pub(super) fn is_by(&self, peer: &Peer) -> bool {
+        self.sender.account == peer.account && peer.account != AccountId::default()
     }
 
     /// Its words, if it has any.

@@ -60,6 +60,20 @@ fn only_its_sender_edits_or_deletes_a_message() {
 }
 
 #[test]
+fn senders_whose_accounts_are_unknown_do_not_count_as_one() {
+    let mut entries = timeline([
+        ("ada", Payload::text("berth 4")),
+        ("bram", Payload::edit(1, "go home")),
+        ("bram", Payload::deletion(1)),
+    ]);
+    for entry in &mut entries {
+        let Kind::Message(message) = &mut entry.kind else { unreachable!() };
+        message.sender.account = AccountId::default();
+    }
+    assert_eq!(words(&read(&mut entries, 0)), [Some("berth 4")]);
+}
+
+#[test]
 fn a_deleted_message_leaves_none_of_its_words() {
     let mut entries = timeline([
         ("ada", Text { body: "secret one".into(), reply_to: 0, lifetime_s: 1, file: None }.into()),

@@ -17,8 +17,8 @@ use super::reseat::Evidence;
 use super::senders::Senders;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
-use crate::event::{GapCause, GroupEvent, Lie, Received, Via};
-use crate::roster::Verdict;
+use crate::event::{GapCause, GroupEvent, Lie, Peer, Received, Via};
+use crate::roster::{Verdict, peer};
 use crate::shelf::Shelf;
 use crate::store::Part;
 
@@ -72,7 +72,8 @@ impl Group {
                 }
                 _ => {}
             }
-            content.filter(|content| matches!(content, Content::Name(_)))
+            let me = || cx.device.identity.certificate().clone().into();
+            content.filter(|content| matches!(content, Content::Name(_))).map(|it| (me(), it))
         } else if let Standing::Member(member) = &mut self.standing {
             let content = member.read(record, message, &mut self.senders, cx);
             content.inspect(|_| self.weigh_message(message.sender, cx))
@@ -81,18 +82,19 @@ impl Group {
         };
         let MessageBody { sender, sequence, epoch, .. } = *message;
         match content {
-            Some(Content::Payload(_)) if planted("loss") && record.number == 20 => {}
-            Some(Content::Payload(payload)) => {
+            Some((_, Content::Payload(_))) if planted("loss") && record.number == 20 => {}
+            Some((author, Content::Payload(payload))) => {
                 self.accept_if_own(sender, cx);
                 let Record { number: record, time_ms, .. } = *record;
-                let received = Received { record, time_ms, sender, sequence, epoch, payload };
+                let received =
+                    Received { record, time_ms, sender, author, sequence, epoch, payload };
                 if planted("duplicate") && record == 20 {
                     cx.event(GroupEvent::Received(received.clone()));
                 }
                 cx.event(GroupEvent::Received(received));
             }
-            Some(Content::Revocation(revocation)) => self.hear_of(&[*revocation], cx),
-            Some(Content::Name(name)) if self.may_rename(sender) => {
+            Some((_, Content::Revocation(revocation))) => self.hear_of(&[*revocation], cx),
+            Some((_, Content::Name(name))) if self.may_rename(sender) => {
                 cx.event(GroupEvent::Renamed { by: sender, name: name.text.clone() });
                 self.name = Name::verified(name);
             }
@@ -268,7 +270,7 @@ impl Member {
         message: &MessageBody,
         senders: &mut Senders,
         cx: &mut Scope,
-    ) -> Option<Content> {
+    ) -> Option<(Peer, Content)> {
         let MessageBody { sender, sequence, epoch, .. } = *message;
         // Only a message that raced this device's entry can be from before it.
         if epoch < self.footing.since
@@ -298,7 +300,7 @@ impl Member {
         if let Some(lie) = senders.hear(sender, sequence, cx) {
             cx.alarm(record.number, lie);
         }
-        Some(Content::from_plaintext(opened.plaintext.into()))
+        Some((peer(&opened.sender), Content::from_plaintext(opened.plaintext.into())))
     }
 
     fn find_fault(&self, message: &MessageBody, opened: &Decrypted) -> Option<Lie> {

@@ -60,14 +60,15 @@ impl Scribe {
         let kind = match event {
             &GroupEvent::Received(Received {
                 record,
-                sender,
+                ref author,
                 epoch,
                 ref payload,
                 time_ms: at,
                 ..
             }) => {
                 time_ms = at;
-                let (sender, payload) = (self.peer(sender), payload.clone());
+                self.people.entry(author.device).or_insert_with(|| author.clone());
+                let (sender, payload) = (author.clone(), payload.clone());
                 Kind::Message(Message { sender, record: Some(record), epoch: Some(epoch), payload })
             }
             &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
@@ -134,7 +135,13 @@ impl Scribe {
 
     fn cause(&mut self, via: &Via, record: u64, device: &Device, group: GroupId) -> Cause {
         let cause = match via {
-            Via::Commit(change) => return self.commit(group, change),
+            Via::Commit(change) => {
+                // A reseat may end a gap, in which members came unannounced.
+                if !change.reseated.is_empty() {
+                    self.meet(device.group(group));
+                }
+                return self.commit(group, change);
+            }
             Via::Founding => Cause::Founded,
             Via::Welcome => Cause::Added,
             Via::Rejoining(_) => Cause::Rejoined { record },
