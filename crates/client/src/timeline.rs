@@ -148,7 +148,7 @@ pub enum Cause {
         added: Vec<Peer>,
         /// Devices whose seat it ended.
         removed: Vec<Peer>,
-        /// The owners of those devices who are members both before and after, by another.
+        /// The owners of those devices who are members both before and after.
         staying: Vec<String>,
         /// The new policy, if it set one.
         policy: Option<Policy>,

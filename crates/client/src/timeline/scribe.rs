@@ -158,7 +158,12 @@ impl Scribe {
         for peer in moved() {
             seats.entry(peer.person.clone()).or_default().retain(|device| *device != peer.device);
         }
-        let staying = moved().map(|peer| &peer.person).filter(|person| !seats[*person].is_empty());
+        let [going, coming] = [&removed, &change.newcomers]
+            .map(|peers| BTreeSet::from_iter(peers.iter().map(|peer| &peer.person)));
+        // One who has no other seat stays too, if the commit both ends one of hers and begins one.
+        let staying = moved().map(|peer| &peer.person).filter(|person| {
+            !seats[*person].is_empty() || (going.contains(person) && coming.contains(person))
+        });
         let staying = Vec::from_iter(staying.cloned().collect::<BTreeSet<_>>());
         for peer in &change.newcomers {
             seats.entry(peer.person.clone()).or_default().push(peer.device);
@@ -191,5 +196,38 @@ impl Scribe {
     fn peer(&self, device: DeviceId) -> Peer {
         let unknown = || Peer { device, account: AccountId::default(), person: device.to_string() };
         self.people.get(&device).cloned().unwrap_or_else(unknown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn someone_whose_only_device_is_swapped_in_one_commit_stays() {
+        let peer = |person: &str, device: u8| Peer {
+            device: DeviceId::from_bytes([device; 16]),
+            account: AccountId::from_seed(person, &[]),
+            person: person.into(),
+        };
+        let [phone, tablet, leaver] = [peer("dana", 1), peer("dana", 2), peer("emre", 3)];
+        let people = [&phone, &leaver].map(|it| (it.device, it.clone())).into();
+        let mut scribe = Scribe { people, seats: BTreeMap::new(), unsent: BTreeMap::new() };
+        let newcomers = vec![tablet, peer("femi", 4)];
+        let change = Change {
+            committer: DeviceId::default(),
+            added: newcomers.iter().map(|it| it.device).collect(),
+            newcomers,
+            removed: vec![phone.device, leaver.device],
+            reseated: Vec::new(),
+            updated: Vec::new(),
+            policy: None,
+            members: 3,
+            encryptions: 0,
+            bytes: 0,
+            repair: false,
+        };
+        let cause = scribe.commit(GroupId::default(), &change);
+        assert!(matches!(cause, Cause::Commit { staying, .. } if staying == ["dana"]));
     }
 }
