@@ -164,3 +164,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A device could be stranded for good](m9-a-device-could-be-stranded-for-good.md)
 - [Exit code 4 covered work that was never queued](a10-exit-code-4-covered-work-that-was-never-queued.md)
 - [Newcomers counted as one author](a12-newcomers-counted-as-one-author.md)
+- [Declining erased an earlier membership](m6-declining-erased-an-earlier-membership.md)

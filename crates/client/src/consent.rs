@@ -69,7 +69,7 @@ pub(crate) enum Consent {
     Pending(Box<Pending>),
     /// The user has left without waiting for the log.
     Withdrawn {
-        /// Whether it was a request, of which nothing is to be shown any more.
+        /// Whether it was only ever a request, of which nothing is to be shown any more.
         hidden: bool,
         /// Whether the relay has said that the membership is over.
         confirmed: bool,
@@ -87,6 +87,15 @@ pub(crate) struct Pending {
     /// What the user was last told of [`GroupRequest::paused`].
     #[serde(skip)]
     pub(crate) paused: Option<bool>,
+}
+
+/// The memberships that have ended, each by the epoch of its `Removed` event.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Past {
+    /// The latest whose history has not been erased.
+    pub(crate) ended: Option<u64>,
+    /// The latest that was more than a request. Declining erases nothing from before its end.
+    pub(crate) kept: Option<u64>,
 }
 
 impl Consent {

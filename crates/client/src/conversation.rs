@@ -62,8 +62,8 @@ impl Conversation {
         let source = Source { position, time_ms: entry.time_ms, ends: entry.ends };
         let body = match entry.kind {
             Kind::Message(message) => Body::Said(self.hear(source, message)?),
-            Kind::Declined => {
-                self.erase_all();
+            Kind::Declined { kept } => {
+                self.erase_request(kept);
                 return None;
             }
             kind if is_bookkeeping(&kind) => return None,
@@ -205,11 +205,17 @@ impl Conversation {
         edits.into_iter().for_each(|edit| self.erase(edit, BLANK));
     }
 
-    fn erase_all(&mut self) {
-        (self.by_record, self.expiries) = Default::default();
-        for Item { position, time_ms, body } in std::mem::take(&mut self.items) {
+    fn erase_request(&mut self, kept: Option<u64>) {
+        let end = kept.map(|epoch| Body::Notice(Kind::Removed { epoch }));
+        // A reader that began after that removal has seen only the request.
+        let last = self.items.iter().rposition(|item| Some(&item.body) == end.as_ref());
+        for Item { position, time_ms, body } in self.items.split_off(last.map_or(0, |it| it + 1)) {
             match body {
-                Body::Said(said) => said.sources.into_iter().for_each(|it| self.erase(it, BLANK)),
+                Body::Said(said) => {
+                    said.record.and_then(|record| self.by_record.remove(&record));
+                    said.expires_ms.map(|time_ms| self.expiries.remove(&(time_ms, position)));
+                    said.sources.into_iter().for_each(|it| self.erase(it, BLANK));
+                }
                 // It says how something that the user asked for ended, which may be waited for.
                 Body::Notice(Kind::Failed { .. }) => {}
                 Body::Notice(_) => self.erase(Source { position, time_ms, ends: None }, BLANK),

@@ -175,8 +175,12 @@ pub enum GroupEvent {
     /// A stranger has added the device, or that request has paused or resumed. It comes again after
     /// each restart, until the user answers.
     Requested(GroupRequest),
-    /// The user has declined a request. Whatever was kept of the group should be erased.
-    Declined,
+    /// The user has declined a request. What was fetched for it should be erased.
+    Declined {
+        /// The epoch of the [`GroupEvent::Removed`] that ended an earlier membership, if the user
+        /// had one that was not a request. All until then is to be kept.
+        kept: Option<u64>,
+    },
     /// The device is making no progress in this group. The user should be told.
     Troubled(Trouble),
     /// That has passed.

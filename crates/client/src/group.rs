@@ -36,7 +36,7 @@ use hawser_mls::Write;
 use hawser_protocol::wire::{Enter, Follow};
 use hawser_protocol::{Denial, DeviceId};
 
-use crate::consent::Consent;
+use crate::consent::{Consent, Past};
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{GroupEvent, MessageId};
@@ -66,6 +66,7 @@ const NO_EPOCH: u64 = u64::MAX;
 pub(crate) struct Group {
     name: Name,
     pub(crate) consent: Consent,
+    past: Past,
     standing: Standing,
     feed: Feed,
     /// The time of the last record that was read.

@@ -111,8 +111,11 @@ pub enum Kind {
         /// The members that the device did not know there.
         strangers: Vec<Peer>,
     },
-    /// The user declined the group, which was a request. Every entry before this is to be erased.
-    Declined,
+    /// The user declined the group, which was a request. That request's entries are to be erased.
+    Declined {
+        /// They are those after the [`Kind::Removed`] with this epoch, or else all before this one.
+        kept: Option<u64>,
+    },
 }
 
 /// A message that the log holds.

@@ -114,7 +114,7 @@ fn notice(kind: &Kind) -> Value {
         Kind::Gap { reason, .. } => json!({ "kind": "gap", "reason": reason }),
         Kind::Unconfirmed { .. } => json!({ "kind": "unconfirmed" }),
         Kind::Alarm { reason, .. } => json!({ "kind": "alarm", "reason": reason }),
-        Kind::Message(_) | Kind::Done { .. } | Kind::Declined => {
+        Kind::Message(_) | Kind::Done { .. } | Kind::Declined { .. } => {
             unreachable!("a conversation has no such notice")
         }
     }

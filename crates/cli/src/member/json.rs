@@ -62,7 +62,7 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             (object["epoch"], object["agreement"]) = (json!(epoch), json!(hex(agreement)));
             object
         }
-        Kind::Declined => json!({ "kind": "declined" }),
+        Kind::Declined { .. } => json!({ "kind": "declined" }),
         Kind::Removed { epoch } => json!({ "kind": "removed", "epoch": epoch }),
         Kind::Renamed { by, name } => {
             let Label { name, topic } = Label::parse(name);

@@ -98,7 +98,7 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
         }
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
         Kind::Done { .. } => return None,
-        Kind::Declined => return None,
+        Kind::Declined { .. } => return None,
         Kind::Removed { .. } => {
             (ALERT, "* You are no longer in this group, and cannot read what follows".into())
         }

@@ -10,7 +10,6 @@ use crate::consent::Consent;
 use crate::error::CommandError;
 use crate::inbox::Inbox;
 use crate::peer::Peer;
-use crate::store::Part;
 
 /// The most cursors that a Hello follows, and that it only lists. Together they fit the frame
 /// that a relay takes from a device which it has yet to accept. Any other group follows later.
@@ -36,7 +35,8 @@ impl Device {
 
     /// Leaves a group at once, without reading on or waiting for any other member, as
     /// [`Wish::Leave`](crate::Wish::Leave) does. What is queued there fails. A
-    /// [request](crate::GroupRequest) is also forgotten, which makes room for another.
+    /// [request](crate::GroupRequest) is also forgotten, which makes room for another. What the
+    /// device has from an earlier membership, which was not a request, is kept.
     pub fn decline(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.command(group, now_ms, |group, cx| {
             group.decline(cx);
@@ -60,10 +60,7 @@ impl Device {
             let Some(request) = self.groups[&id].consent.request() else { continue };
             let consent = Inbox::classify(id, request.adder, false, &self.groups, &self.cx);
             if !matches!(consent, Consent::Pending(_)) {
-                self.tell(id, |group, cx| {
-                    group.consent = consent;
-                    cx.touch(Part::Header);
-                });
+                self.tell(id, |group, cx| group.set_consent(consent, cx));
             }
         }
     }

@@ -102,10 +102,24 @@ impl Group {
     pub(crate) fn accept(&mut self, cx: &mut Scope) -> bool {
         let is_open = matches!(self.consent, Consent::Implied(_) | Consent::Pending(_));
         if is_open {
-            self.consent = Consent::Given;
-            cx.touch(Part::Header);
+            self.set_consent(Consent::Given, cx);
         }
         is_open
+    }
+
+    /// The group is no longer a request, so all that has been read in it is the user's to keep.
+    pub(crate) fn set_consent(&mut self, consent: Consent, cx: &mut Scope) {
+        (self.consent, self.past.kept) = (consent, self.past.ended);
+        cx.touch(Part::Header);
+    }
+
+    /// Tells the user that the seat has ended.
+    pub(super) fn note_removal(&mut self, epoch: u64, by: Option<DeviceId>, cx: &mut Scope) {
+        self.past.ended = Some(epoch);
+        if !matches!(self.consent, Consent::Pending(_)) {
+            self.past.kept = self.past.ended;
+        }
+        cx.event(GroupEvent::Removed { epoch, by });
     }
 
     /// The user has written here on another device, which is as good as accepting on this one.
@@ -121,7 +135,7 @@ impl Group {
     /// Leaves at once. Nothing is read any more, so the log cannot confirm that: instead the device
     /// repeats its Removal whenever the relay still [offers](Self::handle_declined_seat) the seat.
     pub(crate) fn decline(&mut self, cx: &mut Scope) {
-        let hidden = match self.consent {
+        let is_request = match self.consent {
             Consent::Withdrawn { .. } => return,
             Consent::Pending(_) => true,
             Consent::Given | Consent::Implied(_) => false,
@@ -134,11 +148,13 @@ impl Group {
         self.feed.cursor = self.feed.cursor.max(offered.map_or(0, |it| it.0).saturating_add(1));
         self.seats.clear();
         let next_epoch = epoch.map_or(0, |epoch| epoch.saturating_add(1));
-        if hidden {
-            cx.event(GroupEvent::Declined);
+        if is_request {
+            self.past.ended = self.past.kept;
+            cx.event(GroupEvent::Declined { kept: self.past.kept });
         } else if !self.is_over() {
-            cx.event(GroupEvent::Removed { epoch: next_epoch, by: None });
+            self.note_removal(next_epoch, None, cx);
         }
+        let hidden = is_request && self.past.kept.is_none();
         self.close(next_epoch, &Failure::Unknown, cx);
         (self.breaker, self.read_ms) = (<_>::default(), cx.device.log_ms());
         self.consent = Consent::Withdrawn { hidden, confirmed: false };

@@ -15,7 +15,7 @@ use super::offers::Offers;
 use super::outbox::Counters;
 use super::reseat::Evidence;
 use super::{Group, Standing};
-use crate::consent::Consent;
+use crate::consent::{Consent, Past};
 use crate::context::Scope;
 use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
@@ -35,6 +35,7 @@ struct Header {
     evidence: Option<Evidence>,
     failures: Option<Box<Failures>>,
     consent: Consent,
+    past: Past,
     /// The offers that a device outside the group has yet to take up.
     seats: BTreeMap<u64, u64>,
     standing: SavedStanding,
@@ -96,11 +97,13 @@ impl Group {
             evidence,
             failures,
             consent,
+            past,
             seats,
             standing,
         } = decode(header)?;
         let mut group = Self {
             consent,
+            past,
             seats,
             name,
             feed: Feed::at(cursor),
@@ -167,6 +170,7 @@ impl Group {
             departing: self.departing.clone(),
             evidence: self.evidence,
             consent: self.consent.clone(),
+            past: self.past,
             seats: if self.roster().is_none() { self.seats.clone() } else { BTreeMap::new() },
             failures: self.breaker.failures.clone(),
             standing,

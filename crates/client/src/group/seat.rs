@@ -199,7 +199,7 @@ impl Group {
     /// The seat has ended. The cursor stays, so that the relay does not offer it again.
     pub(super) fn unseat(&mut self, epoch: u64, by: Option<DeviceId>, cx: &mut Scope) {
         let sent = if self.is_blind() { Failure::Unknown } else { Failure::Moot };
-        cx.event(GroupEvent::Removed { epoch, by });
+        self.note_removal(epoch, by, cx);
         self.close(epoch, &sent, cx);
     }
 

@@ -121,7 +121,7 @@ impl Scribe {
             GroupEvent::Unconfirmed(doubt) => {
                 Kind::Unconfirmed { strangers: doubt.strangers.clone() }
             }
-            GroupEvent::Declined => Kind::Declined,
+            &GroupEvent::Declined { kept } => Kind::Declined { kept },
             GroupEvent::Progress { .. }
             | GroupEvent::Requested(_)
             | GroupEvent::Held { .. }

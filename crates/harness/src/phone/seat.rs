@@ -222,7 +222,7 @@ impl Seat {
             | GroupEvent::Troubled(_)
             | GroupEvent::Recovered
             | GroupEvent::Requested(_)
-            | GroupEvent::Declined
+            | GroupEvent::Declined { .. }
             | GroupEvent::Renamed { .. }
             | GroupEvent::Progress { .. } => {}
         }

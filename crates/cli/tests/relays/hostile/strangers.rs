@@ -115,3 +115,22 @@ fn the_command_line_lists_accepts_and_declines_requests() {
         (eve.ok(&["show", fake])[0]["devices"] == 1).then_some(())
     });
 }
+
+#[test]
+fn declining_to_come_back_keeps_the_history_of_an_earlier_membership() {
+    let fleet = Fleet::start(3, "");
+    let [lena, max] = ["lena", "max"].map(|person| Member::enrol(&fleet, person, 0));
+    let group = max.ok(&["create", "Union", "lena"]);
+    let group = text(&group[0]["group"]);
+    max.ok(&["send", group, "a threat"]);
+    eventually("the request", || lena.ok(&["requests"]).pop());
+    lena.ok(&["send", group, "I am keeping this"]);
+    max.ok(&["remove", group, "lena"]);
+    eventually("the removal", || (lena.ok(&["groups"])[0]["status"] == "removed").then_some(()));
+    max.ok(&["add", group, "lena"]);
+    max.ok(&["send", group, "come back"]);
+    lena.expect(group, &["max: a threat", "lena: I am keeping this", "max: come back"]);
+
+    assert_eq!(lena.ok(&["decline", "--from=max"]).len(), 1);
+    lena.expect("Union", &["max: a threat", "lena: I am keeping this"]);
+}
