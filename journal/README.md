@@ -165,3 +165,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Exit code 4 covered work that was never queued](a10-exit-code-4-covered-work-that-was-never-queued.md)
 - [Newcomers counted as one author](a12-newcomers-counted-as-one-author.md)
 - [Declining erased an earlier membership](m6-declining-erased-an-earlier-membership.md)
+- [The browser evicted the device](m7-the-browser-evicted-the-device.md)

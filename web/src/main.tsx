@@ -2,6 +2,7 @@ import { createRoot } from "react-dom/client";
 import { App } from "./App";
 import { standing, start } from "./app/device";
 import { startNotifying } from "./app/notifications";
+import { startPersisting } from "./app/storage";
 import "./styles/base.css";
 import "./styles/screens.css";
 import "./styles/chat.css";
@@ -9,6 +10,7 @@ import "./styles/files.css";
 
 start();
 startNotifying();
+startPersisting();
 createRoot(document.getElementById("app")!).render(<App />);
 // Only once the worker has loaded, so that nothing is downloaded twice. Without it the app still
 // works, but needs a network to open.

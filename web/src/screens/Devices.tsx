@@ -3,6 +3,7 @@ import { type FormEvent, useEffect, useState } from "react";
 import { call, start, useQuery } from "../app/device";
 import { permission } from "../app/notifications";
 import { linkTo } from "../app/route";
+import { persist } from "../app/storage";
 import { count } from "../app/words";
 import type { Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
@@ -61,7 +62,7 @@ export function Devices({ me }: { me: Overview }) {
           }
           checked={allowed === "granted"}
           disabled={allowed !== "default"}
-          onChange={() => Notification.requestPermission().then(setAllowed)}
+          onChange={() => Notification.requestPermission().then(setAllowed).then(persist)}
         />
       </div>
       <div className="card">

@@ -1,6 +1,7 @@
 import {
   AtSign,
   BellOff,
+  HardDrive,
   SearchX,
   ShieldAlert,
   SquarePen,
@@ -11,12 +12,14 @@ import {
 import { useState } from "react";
 import { useQuery } from "../app/device";
 import { useArrival } from "../app/focus";
+import { persist, useEvictable } from "../app/storage";
 import { preview, title, when } from "../app/words";
 import type { Overview, Summary } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
 import { SearchBox } from "../parts/Page";
 import { Empty } from "../parts/Splash";
+import { toast } from "../parts/Toasts";
 
 interface Props {
   me: Overview;
@@ -39,6 +42,7 @@ export function Groups({ me, current, alone }: Props) {
         </a>
       </header>
       <Connection me={me} groups={me.groups} />
+      <Evictable />
       <SearchBox label="Search" value={words} onChange={setWords} />
       <div className="scroll">
         {words.trim() ? (
@@ -60,6 +64,24 @@ export function Groups({ me, current, alone }: Props) {
         )}
       </div>
     </nav>
+  );
+}
+
+function Evictable() {
+  const ask = async () => (await persist()) || toast("Your browser still refuses.");
+  return (
+    useEvictable() && (
+      <p className="banner">
+        <HardDrive size={18} />
+        <span>
+          If it runs short of room, your browser may delete your keys and messages. Install Hawser,
+          or allow its notifications, to prevent that.
+        </span>
+        <button className="quiet" onClick={ask}>
+          Ask it
+        </button>
+      </p>
+    )
   );
 }
 

@@ -54,8 +54,6 @@ function Invited({ code }: { code: string }) {
   }, []);
   if (!about) return <Splash busy title="Hawser" />;
   const join = async () => {
-    // Otherwise a browser that is short of room may throw the keys away.
-    void navigator.storage.persist?.();
     await attempt(call("enrol", { code, region }));
     invitation.set(null);
     go("");
