@@ -166,3 +166,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Newcomers counted as one author](a12-newcomers-counted-as-one-author.md)
 - [Declining erased an earlier membership](m6-declining-erased-an-earlier-membership.md)
 - [The browser evicted the device](m7-the-browser-evicted-the-device.md)
+- [A double tap erased the device](m8-a-double-tap-erased-the-device.md)

@@ -3,7 +3,7 @@ import { useState } from "react";
 import { call } from "../app/device";
 import { gist } from "../app/words";
 import type { Message } from "../model";
-import { Sheet } from "../parts/Sheet";
+import { Deliberate, Sheet } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 import type { Intent } from "./Composer";
 
@@ -65,16 +65,19 @@ export function Actions({ group, message, posting, onIntent, onClose }: Props) {
             <button className="item" onClick={closing(() => onIntent({ to: "edit", message }))}>
               <Pencil /> Edit
             </button>
-            <button
-              className="item danger"
-              onClick={
-                sure
-                  ? closing(() => attempt(call("delete", { group, record })))
-                  : () => setSure(true)
-              }
-            >
-              <Trash2 /> {sure ? "Yes, delete it" : "Delete for everyone"}
-            </button>
+            {sure ? (
+              <Deliberate
+                autoFocus
+                className="item danger"
+                onClick={closing(() => attempt(call("delete", { group, record })))}
+              >
+                <Trash2 /> Yes, delete it
+              </Deliberate>
+            ) : (
+              <button className="item danger" onClick={() => setSure(true)}>
+                <Trash2 /> Delete for everyone
+              </button>
+            )}
           </>
         )}
       </div>

@@ -1,6 +1,7 @@
 import { UserPlus } from "lucide-react";
 import { call } from "../app/device";
 import type { Group } from "../model";
+import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
 /** Asks whether the user wants a group that a stranger added them to. */
@@ -19,9 +20,9 @@ export function Request({ group: { id: group, request } }: { group: Group }) {
       <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
         Accept
       </button>
-      <button className="quiet" onClick={decline}>
+      <Deliberate className="quiet" onClick={decline}>
         Decline
-      </button>
+      </Deliberate>
     </section>
   );
 }

@@ -1,5 +1,5 @@
 import { X } from "lucide-react";
-import { type ReactNode, useEffect, useRef, useState } from "react";
+import { type ComponentProps, type ReactNode, useEffect, useRef, useState } from "react";
 import { createPortal } from "react-dom";
 
 /** A modal panel: at the foot of a phone's screen, and in the middle of a larger one. */
@@ -40,6 +40,31 @@ export function Sheet(props: {
   );
 }
 
+/** Longer than the gap in a double tap, which systems put at up to 500 ms. */
+const PAUSE_MS = 600;
+
+/**
+ * A button for what cannot be undone. It ignores the second half of a double tap that made it
+ * appear, and a key that is still held down.
+ */
+export function Deliberate({ onClick, ...button }: ComponentProps<"button">) {
+  const [ready, setReady] = useState(false);
+  useEffect(() => {
+    const timer = setTimeout(() => setReady(true), PAUSE_MS);
+    return () => clearTimeout(timer);
+  }, []);
+  return (
+    <button
+      type="button"
+      {...button}
+      // One that was really disabled could not hold the focus.
+      aria-disabled={!ready}
+      onClick={ready ? onClick : undefined}
+      onKeyDown={(event) => event.repeat && event.key === "Enter" && event.preventDefault()}
+    />
+  );
+}
+
 interface Question {
   title: string;
   text: string;
@@ -59,13 +84,9 @@ export function Confirm({ title, text, verb, onConfirm, ...button }: Question) {
       {asking && (
         <Sheet title={title} onClose={() => setAsking(false)}>
           <p>{text}</p>
-          <button
-            type="button"
-            className="primary danger"
-            onClick={() => (setAsking(false), onConfirm())}
-          >
+          <Deliberate className="primary danger" onClick={() => (setAsking(false), onConfirm())}>
             {verb}
-          </button>
+          </Deliberate>
         </Sheet>
       )}
     </>
