@@ -25,9 +25,22 @@ export function size(bytes: number): string {
 /** Whether its sender says that it is a kind of picture that may be shown. */
 export const isPhoto = (file: Enclosure) => /^image\/(jpeg|png|gif)$/.test(file.mediaType);
 
-/** A message's words, or else what it carries. */
+/** Laying out a run of marks takes time that grows as its square. UAX #15 also stops at 30. */
+export const tamed = (text: string) => text.replace(/([\p{M}\p{Cf}]{30})[\p{M}\p{Cf}]+/gu, "$1");
+
+/** As much of a text as is laid out at once: 2,000 characters, and 100 lines. */
+export function opening(text: string): string {
+  const start = text.slice(0, 2000).split("\n", 100).join("\n");
+  if (start.length === text.length) return text;
+  // It ends between words if it can, and never inside a character.
+  const space = Math.max(start.lastIndexOf(" "), start.lastIndexOf("\n"));
+  if (text[start.length] === "\n") return `${start}\n`;
+  return space > 1000 ? start.slice(0, space + 1) : start.replace(/[\ud800-\udbff]$/, "");
+}
+
+/** How a message's words begin, or else what it carries. */
 export const gist = ({ text, file }: Message) =>
-  text || (file && (isPhoto(file) ? "Photo" : file.name));
+  (text && tamed(opening(text))) || (file && (isPhoto(file) ? "Photo" : file.name));
 
 export const title = ({ name, unverifiedName }: Summary) =>
   name || (unverifiedName ? `Name not verified: ${unverifiedName}` : "New group");

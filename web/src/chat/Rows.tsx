@@ -3,7 +3,7 @@
 import { Check, Clock, Ellipsis, Timer, TriangleAlert, X } from "lucide-react";
 import { type MouseEvent, useId, useState } from "react";
 import { call } from "../app/device";
-import { count, notice as wording, time } from "../app/words";
+import { count, notice as wording, opening, tamed, time } from "../app/words";
 import { Attachment, Cover } from "../files/Attachment";
 import type { Message, Notice, Stretch } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
@@ -110,8 +110,38 @@ export function Bubble({ group, message, opens, posting, onChoose, onJump }: Pro
   );
 }
 
+/** A long text is shown piece by piece. Each is a block, so it costs no more than a short one. */
 function Words({ text }: { text: string }) {
+  const [wanted, setWanted] = useState(1);
   if (!text) return null;
+  const pieces: string[] = [];
+  let rest = text;
+  while (rest && pieces.length < wanted) {
+    pieces.push(opening(rest));
+    rest = rest.slice(pieces.at(-1)!.length);
+  }
+  return (
+    <>
+      <span className="words" dir="auto">
+        {pieces[0] === text
+          ? dressed(text)
+          : pieces.map((piece, index) => (
+              <span key={index} className="piece">
+                {dressed(piece)}
+              </span>
+            ))}
+      </span>
+      {rest && (
+        <button className="quiet" onClick={() => setWanted(2 * wanted)}>
+          Show more
+        </button>
+      )}
+    </>
+  );
+}
+
+function dressed(piece: string) {
+  const text = tamed(piece);
   const parts = text.split(SPECIAL);
   const dress = (part: string, index: number) => {
     if (index % 2 === 0) return part;
@@ -122,11 +152,7 @@ function Words({ text }: { text: string }) {
       </a>
     );
   };
-  return (
-    <span className="words" dir="auto">
-      {parts.length > 2 * SPECIALS ? text : parts.map(dress)}
-    </span>
-  );
+  return parts.length > 2 * SPECIALS ? text : parts.map(dress);
 }
 
 export function Remark({
