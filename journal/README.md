@@ -168,3 +168,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The browser evicted the device](m7-the-browser-evicted-the-device.md)
 - [A double tap erased the device](m8-a-double-tap-erased-the-device.md)
 - [Long messages froze the page](h15-long-messages-froze-the-page.md)
+- [Typed words were dropped](m10-typed-words-were-dropped.md)

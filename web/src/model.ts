@@ -194,6 +194,7 @@ export interface Commands {
       thumbnail?: Bytes;
     }>,
   ): void;
+  draft(_: In<{ text: string }>): void;
   cancel(_: In<{ id: number }>): void;
   fetch(_: In<{ position: number }>): void;
   cancelFetch(_: { position: number }): void;
@@ -243,7 +244,12 @@ export interface Answer {
   error?: string;
 }
 
-export type News = Alert | Answer | { news: "changed" } | { news: "standing"; standing: Standing };
+export type News =
+  | Alert
+  | Answer
+  | { news: "changed" }
+  | { news: "drafts"; drafts: Record<string, string> }
+  | { news: "standing"; standing: Standing };
 
 /** To wait for any other tab that has the device, to take it from one, or to take it and wipe it. */
 export type Start = "wait" | "steal" | "erase";

@@ -6,8 +6,12 @@ import { Signal } from "./signal";
 
 type Result<Name extends keyof Calls> = ReturnType<Calls[Name]>;
 
+const STOPPED = "the app has stopped";
+
 export const alerts = new Signal<Alert | null>(null);
 export const standing = new Signal<Standing>({ is: "starting" });
+/** By group, as the vault held them when the worker last started. */
+export const savedDrafts = new Signal<Record<string, string>>({});
 const changes = new Signal(0);
 const awaited = new Map<string, (answer: Partial<Answer>) => void>();
 let worker: Worker | undefined;
@@ -25,6 +29,7 @@ export function start(how: Start = "wait") {
     for (const news of data) {
       if (news.news === "answer") awaited.get(news.ticket)?.(news);
       if (news.news === "standing") stand(news.standing);
+      if (news.news === "drafts") savedDrafts.set(news.drafts);
       if (news.news === "message") alerts.set(news);
     }
     if (data.some(({ news }) => news === "changed")) changes.set(changes.get() + 1);
@@ -33,7 +38,7 @@ export function start(how: Start = "wait") {
 }
 
 function stand(now: Standing) {
-  if (now.is !== "running") awaited.forEach((end) => end({ error: "the app has stopped" }));
+  if (now.is !== "running") awaited.forEach((end) => end({ error: STOPPED }));
   standing.set(now);
 }
 
@@ -45,6 +50,10 @@ document.addEventListener("visibilitychange", () => {
 });
 
 export function call<Name extends keyof Calls>(name: Name, args: Args<Name>) {
+  // No worker would ever answer.
+  if (!["running", "empty"].includes(standing.get().is)) {
+    return Promise.reject<Result<Name>>(new Error(STOPPED));
+  }
   const ticket = String(++tickets);
   post({ order: "call", ticket, name, args });
   return new Promise<Result<Name>>((resolve, reject) => {

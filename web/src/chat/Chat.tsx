@@ -16,7 +16,7 @@ import { Avatar } from "../parts/Avatar";
 import { Connection } from "../parts/Connection";
 import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
-import { Composer, type Intent } from "./Composer";
+import { Composer, type Intent, Leftover } from "./Composer";
 import { Request } from "./Request";
 import { Timeline } from "./Timeline";
 
@@ -86,6 +86,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           </p>
         )
       )}
+      {!posting && <Leftover group={group.id} />}
       {chosen && (
         <Actions
           group={group.id}

@@ -1,12 +1,14 @@
 import { Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
-import { type KeyboardEvent, useEffect, useLayoutEffect, useRef, useState } from "react";
+import { type KeyboardEvent, useEffect, useLayoutEffect, useMemo, useReducer, useRef } from "react";
 import { call, useQuery } from "../app/device";
+import { draftOf, useTyped } from "../app/drafts";
 import { hasKeyboard } from "../app/focus";
 import { gist, LIFETIMES } from "../app/words";
 import type { Prepared } from "../files/prepare";
 import { Attach, Tray, useTray } from "../files/Tray";
 import type { Args, Group, Message } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { Deliberate } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
 /** What the next message does to an earlier one. */
@@ -23,32 +25,38 @@ interface Props {
 }
 
 const MENTION = /(?<=^|\s)@(\S*)$/;
-/** What was typed in each group and not sent, while the app is open. */
-const drafts = new Map<string, string>();
 let turn = Promise.resolve();
 
 export function Composer({ group, intent, onIntent, onSent }: Props) {
-  const [text, setText] = useState(drafts.get(group.id) ?? "");
+  const draft = draftOf(group.id);
+  const typed = useTyped(draft);
+  const editing = intent?.to === "edit";
+  // An edit has the box for a while, and leaves the draft as it is.
+  const edit = useMemo(() => ({ text: intent?.message.text ?? "" }), [intent]);
+  const [, redraw] = useReducer((count) => count + 1, 0);
+  const text = editing ? edit.text : typed;
+  const setText = (text: string) =>
+    editing ? ((edit.text = text), draft.hold(edit), redraw()) : draft.type(text);
   const box = useRef<HTMLTextAreaElement>(null);
   const tray = useTray();
-  const editing = intent?.to === "edit";
   useLayoutEffect(() => {
-    if (!editing) drafts.set(group.id, text);
     box.current!.style.height = "auto";
     box.current!.style.height = `${box.current!.scrollHeight}px`;
   }, [text]);
   useEffect(() => {
-    setText(editing ? (intent.message.text ?? "") : (drafts.get(group.id) ?? ""));
     if (intent || hasKeyboard) box.current!.focus();
+    return () => draft.giveBack(edit);
   }, [intent]);
+  const cancel = () => (draft.release(edit), onIntent(null));
 
   const files = editing ? [] : tray.files;
   const ready = Boolean(text.trim() || files.length > 0) && !tray.preparing;
   const send = async () => {
     if (!ready) return;
     const [words, record] = [{ group: group.id, text: text.trim() }, intent?.message.record];
-    if (!editing) (drafts.delete(group.id), tray.setFiles([]), onSent());
-    setText("");
+    draft.hold(words);
+    if (editing) draft.release(edit);
+    else (draft.type(""), tray.setFiles([]), onSent());
     onIntent(null);
     // What is sent next must not overtake a file that is still being read.
     await (turn = turn.then(async () => {
@@ -56,13 +64,13 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
       const sending = editing
         ? call("edit", { ...words, record: record! })
         : post({ ...words, replyTo: record }, left);
-      if (await attempt(sending)) return;
-      if (left.length === files.length) setText((since) => words.text + since);
-      tray.setFiles((since) => [...left, ...since]);
+      if ((await attempt(sending)) || left.length < files.length) draft.release(words);
+      else draft.giveBack(words);
+      if (left.length > 0) tray.setFiles((since) => [...left, ...since]);
     }));
   };
   const onKeyDown = (event: KeyboardEvent) => {
-    if (event.key === "Escape") onIntent(null);
+    if (event.key === "Escape") cancel();
     if (event.key === "Enter" && hasKeyboard && !event.shiftKey && !event.nativeEvent.isComposing) {
       event.preventDefault();
       void send();
@@ -84,7 +92,7 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
             <strong>{editing ? "Editing" : `Replying to ${intent.message.from}`}</strong>
             <small>{gist(intent.message)}</small>
           </span>
-          <button className="icon" aria-label="Cancel" onClick={() => onIntent(null)}>
+          <button className="icon" aria-label="Cancel" onClick={cancel}>
             <X size={18} />
           </button>
         </div>
@@ -116,6 +124,23 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
         >
           <SendHorizontal size={20} />
         </button>
+      </div>
+    </footer>
+  );
+}
+
+/** Stands for the box where the user may no longer write, if words were left in it. */
+export function Leftover({ group }: { group: string }) {
+  const draft = draftOf(group);
+  const typed = useTyped(draft);
+  if (!typed) return null;
+  return (
+    <footer className="composer">
+      <div className="entry">
+        <textarea readOnly autoComplete="off" dir="auto" aria-label="Not sent" value={typed} />
+        <Deliberate className="quiet" onClick={() => draft.type("")}>
+          Discard
+        </Deliberate>
       </div>
     </footer>
   );

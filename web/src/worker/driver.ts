@@ -6,6 +6,7 @@
 import { Core, describe } from "../../core/core";
 import type { Answer, Args, News, Order } from "../model";
 import { type Action, Links } from "./links";
+import { Displaced } from "./seeds";
 import type { Batch, Saved, Store } from "./store";
 
 /** The longest that a run of frames goes unsaved, and so the gap between signs of progress. */
@@ -52,7 +53,7 @@ export class Driver {
       this.core.set_online(this.online, now());
       saved = null;
     }
-    this.tell([this.standing()]);
+    this.tell([{ news: "drafts", drafts: await this.store.drafts() }, this.standing()]);
     try {
       for (;;) {
         await this.turn();
@@ -122,6 +123,11 @@ export class Driver {
         return [done, this.standing()];
       }
       if (!this.core) throw new Error("this browser has not joined yet");
+      if (name === "draft") {
+        const { group, text } = args as Args<"draft">;
+        await this.store.saveDraft(group, text);
+        return [done];
+      }
       if (name === "sendFile") {
         const { content, thumbnail, ...about } = args as Args<"sendFile">;
         this.core.send_file(JSON.stringify(about), content, thumbnail ?? new Uint8Array(), now());
@@ -133,8 +139,8 @@ export class Driver {
       return [];
     } catch (error) {
       // After a panic, nothing in memory can be trusted.
-      if (error instanceof WebAssembly.RuntimeError) throw error;
-      return [{ ...done, error: (error as Error).message }];
+      if (error instanceof WebAssembly.RuntimeError || error instanceof Displaced) throw error;
+      return [{ ...done, error: (error as Error).message || (error as Error).name }];
     }
   }
 

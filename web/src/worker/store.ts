@@ -1,4 +1,4 @@
-// A device's pairs, timeline, notes and files, as values in the vault.
+// A device's pairs, timeline, notes, drafts and files, as values in the vault.
 //
 // The vault costs far more for each value than for each byte, and a large group's tree is 16,000
 // pairs. So neighbours share a page: pairs whose keys differ only at the very end, and entries
@@ -11,6 +11,7 @@ const PAGE_PLACES = 32;
 /** A larger value has a page to itself, or each change of a neighbour would write it again. */
 const SHARED_BYTES = 16 << 10;
 const [PAIRS, LARGE, ENTRIES, NOTES, FILE] = ["pairs/", "large/", "entries/", "notes", "file/"];
+const DRAFT = "draft/";
 
 export type Batch = [
   changes: [key: Bytes, value: Bytes | null][],
@@ -74,6 +75,21 @@ export class Store {
     await this.vault.save(changes);
     this.notes = notes;
     if (pages.size > 0) this.recent = pages;
+  }
+
+  /** By group. */
+  async drafts(): Promise<Record<string, string>> {
+    const read = ([name, text]: [string, Bytes]) => [
+      name.slice(DRAFT.length),
+      new TextDecoder().decode(text),
+    ];
+    return Object.fromEntries((await this.vault.list(DRAFT)).map(read));
+  }
+
+  async saveDraft(group: string, text: string): Promise<void> {
+    const name = DRAFT + group;
+    if (!text && !this.vault.has(name)) return;
+    await this.vault.save(new Map([[name, text ? new TextEncoder().encode(text) : null]]));
   }
 
   /** The file of the message at a position, if it is here. */
