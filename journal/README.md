@@ -169,3 +169,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A double tap erased the device](m8-a-double-tap-erased-the-device.md)
 - [Long messages froze the page](h15-long-messages-froze-the-page.md)
 - [Typed words were dropped](m10-typed-words-were-dropped.md)
+- [The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)

@@ -1,7 +1,7 @@
 import { MessagesSquare } from "lucide-react";
-import { useEffect } from "react";
+import { Component, type ReactNode, useEffect } from "react";
 import { call, start, useQuery, useStanding } from "./app/device";
-import { invitation, useInvitation, useRoute } from "./app/route";
+import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { sentence } from "./app/words";
 import { Chat } from "./chat/Chat";
 import type { Overview } from "./model";
@@ -19,11 +19,29 @@ import { Welcome } from "./screens/Welcome";
 
 export function App() {
   return (
-    <>
+    <Boundary>
       <Gate />
       <Toasts />
-    </>
+    </Boundary>
   );
+}
+
+/** Without this, an error in any screen would leave the page blank. */
+class Boundary extends Component<{ children: ReactNode }> {
+  state = { failed: false };
+
+  static getDerivedStateFromError = () => ({ failed: true });
+
+  render() {
+    if (!this.state.failed) return this.props.children;
+    return (
+      <Splash title="This screen could not be shown" text="Nothing has been deleted.">
+        <button className="primary" onClick={() => (go(""), location.reload())}>
+          See your groups
+        </button>
+      </Splash>
+    );
+  }
 }
 
 function Gate() {

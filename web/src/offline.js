@@ -8,7 +8,17 @@ addEventListener("install", (event) => {
   // An asset's name has its hash in it, so a copy that the page has just fetched will do.
   const freshness = (file) => (file.startsWith("assets/") ? "force-cache" : "no-cache");
   const requests = files.map((file) => new Request(file, { cache: freshness(file) }));
-  event.waitUntil(caches.open(CACHE).then((cache) => cache.addAll(requests)));
+  const fill = async () => {
+    const cache = await caches.open(CACHE);
+    await cache.addAll(requests);
+    // A host may still have the last build's page. Failing has the browser try again later.
+    const page = await (await cache.match("./")).text();
+    const named = page.match(/(?<="\.\/)assets\/[^"]+/g) ?? [];
+    if (named.length === 0 || !named.every((file) => BUILD.files.includes(file))) {
+      throw new Error("the host's page is not this build's");
+    }
+  };
+  event.waitUntil(fill());
 });
 
 addEventListener("activate", (event) => {

@@ -1,5 +1,6 @@
 // A person with a browser, who goes only by what the page shows.
 
+import { readFileSync } from "node:fs";
 import {
   test as base,
   type BrowserContext,
@@ -34,6 +35,14 @@ export class Phone {
     await this.visit(group);
     await this.follow(this.page.getByTitle("Group details"));
     for (const name of links) await this.follow(this.page.getByRole("link", { name }));
+  }
+
+  /** Runs a script first in each worker from now on. Service workers must be blocked. */
+  prefaceWorker(script: string) {
+    return this.page.route("**/assets/main-*.js", (route) => {
+      const own = readFileSync(`dist${new URL(route.request().url()).pathname}`, "utf8");
+      return route.fulfill({ contentType: "text/javascript", body: `${script};${own}` });
+    });
   }
 
   follow(link: Locator) {

@@ -19,7 +19,7 @@ export function attempt(command: Promise<unknown>): Promise<boolean> {
 }
 
 /** Only a popover shows above an open dialog. */
-const raise = (toast: HTMLElement | null) => toast?.showPopover();
+const raise = (toast: HTMLElement | null) => toast?.showPopover?.();
 
 export function Toasts() {
   const text = useSyncExternalStore(current.subscribe, current.get);

@@ -112,8 +112,12 @@ export class Driver {
 
   private async call({ ticket, name, args }: Call): Promise<News[]> {
     const done: Answer = { news: "answer", ticket };
-    if (name === "copy")
-      return [{ ...done, value: await this.store.file((args as Args<"copy">).position) }];
+    if (name === "copy") {
+      const { position } = args as Args<"copy">;
+      if (this.store.takeFailure(position))
+        return [{ ...done, error: "this device has no room for it" }];
+      return [{ ...done, value: await this.store.file(position) }];
+    }
     try {
       const { code, region } = args as Args<"enrol">;
       if (name === "describe") return [{ ...done, value: JSON.parse(describe(code)) }];

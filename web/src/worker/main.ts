@@ -25,6 +25,9 @@ async function start(how: Start) {
   const waiting = setTimeout(() => stand({ is: "elsewhere" }), PATIENCE_MS);
   try {
     if (!isSecureContext) throw new Error("it must be opened at an https:// address");
+    if (!navigator.locks || !navigator.storage?.getDirectory) {
+      throw new Error("this browser cannot store keys safely, so try a newer one");
+    }
     const loading = init();
     await navigator.locks.request(LOCK, { steal: how !== "wait" }, async () => {
       clearTimeout(waiting);
@@ -38,7 +41,8 @@ async function start(how: Start) {
     // A stolen lock and an aborted transaction have one name, but only the first leaves a holder.
     const taken = async () => (await navigator.locks.query()).held?.some((it) => it.name === LOCK);
     const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
-    stand(displaced ? { is: "elsewhere" } : { is: "broken", why: message || name });
+    const full = name === "QuotaExceededError" && "this device is out of room, so free some";
+    stand(displaced ? { is: "elsewhere" } : { is: "broken", why: full || message || name });
     close();
   }
 }

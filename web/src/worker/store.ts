@@ -5,6 +5,7 @@
 // whose positions do.
 
 import type { Bytes } from "../model";
+import { Displaced } from "./seeds";
 import type { Vault } from "./vault";
 
 const PAGE_PLACES = 32;
@@ -35,6 +36,7 @@ export class Store {
   private notes = "";
   /** The pages that the last batch changed, as the next is likely to change them too. */
   private recent = new Map<string, Page>();
+  private unkept = new Set<number>();
 
   constructor(private vault: Vault) {}
 
@@ -70,12 +72,26 @@ export class Store {
       else pages.get(name)?.delete(place);
     }
     const changes = new Map(names.map((name) => [name, encode(pages.get(name)!)]));
-    files.forEach(([position, file]) => changes.set(numbered(FILE, position), file));
+    const copies = [...new Map(files)];
+    for (const [position, file] of copies) if (!file) changes.set(numbered(FILE, position), null);
     if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
     await this.vault.save(changes);
     this.notes = notes;
     if (pages.size > 0) this.recent = pages;
+    for (const [position, file] of copies) if (file) await this.keep(position, file);
   }
+
+  /** The device can do without a copy, so one that does not fit fails alone. */
+  private async keep(position: number, file: Bytes) {
+    this.unkept.delete(position);
+    await this.vault.save(new Map([[numbered(FILE, position), file]])).catch((error) => {
+      if (error instanceof Displaced) throw error;
+      this.unkept.add(position);
+    });
+  }
+
+  /** Whether the latest copy for this position could not be saved. It says so once. */
+  takeFailure = (position: number) => this.unkept.delete(position);
 
   /** By group. */
   async drafts(): Promise<Record<string, string>> {
