@@ -170,3 +170,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Long messages froze the page](h15-long-messages-froze-the-page.md)
 - [Typed words were dropped](m10-typed-words-were-dropped.md)
 - [The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)
+- [Deleted words stayed in the browser](a21-deleted-words-stayed-in-the-browser.md)

@@ -13,6 +13,8 @@ export interface Overview {
   rejection: string | null;
   /** Whether something is waiting for room on the relays' disks. */
   relaysFull: boolean;
+  /** Goes up whenever words are erased. Any that the page has kept must then be checked. */
+  erasures: number;
   displayName: string;
   /** The person's valid devices, each with the invitation that it used. */
   devices: { device: string; invitation: string }[];
@@ -232,9 +234,7 @@ export type Standing =
 export interface Alert {
   news: "message";
   group: string;
-  name: string;
-  from: string;
-  text: string;
+  mention: boolean;
 }
 
 export interface Answer {

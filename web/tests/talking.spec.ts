@@ -198,12 +198,12 @@ test("people are added and removed from a file, and a muted group tells only of 
   `);
   await ada.manage(GROUP);
   await chidi(["send", GROUP, "Loud"]);
-  await expect.poll(() => told).toEqual(["chidi: Loud"]);
+  await expect.poll(() => told).toEqual(["You have a new message"]);
   await ada.page.getByRole("switch", { name: "Mute" }).click();
   await expect(ada.page.getByRole("switch", { name: "Mute" })).toBeChecked();
   await ada.visit();
   await chidi(["send", GROUP, "Quiet"]);
   await ada.sees("chidi: Quiet");
   await chidi(["send", GROUP, "Over here, @ada"]);
-  await expect.poll(() => told).toEqual(["chidi: Loud", "chidi: Over here, @ada"]);
+  await expect.poll(() => told).toEqual(["You have a new message", "You were mentioned"]);
 });

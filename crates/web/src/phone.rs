@@ -26,6 +26,8 @@ pub(crate) struct Phone {
     pub(crate) rejection: Option<String>,
     /// Whether something is waiting for room on the relays' disks.
     pub(crate) relays_full: bool,
+    /// How many entries have been erased since the start.
+    pub(crate) erasures: usize,
     pub(crate) files: Files,
     pub(crate) scribe: Scribe,
     newest: Position,
@@ -56,6 +58,7 @@ impl Phone {
             backlogs: BTreeMap::new(),
             rejection: None,
             relays_full: false,
+            erasures: 0,
             files: Files::default(),
             newest: 0,
             saved_notes: String::new(),
@@ -109,6 +112,7 @@ impl Phone {
             conversation.expire(now_ms);
             entries.extend(conversation.take_erasures());
         }
+        self.erasures += entries.len() - added;
         self.alert(told);
         let mut files = std::mem::take(&mut self.files.copies);
         files.extend(entries[added..].iter().map(|(position, _)| (*position, None)));
@@ -157,9 +161,7 @@ impl Phone {
                 let news = json!({
                     "news": "message",
                     "group": id.to_string(),
-                    "name": group.name(),
-                    "from": alert.from,
-                    "text": alert.text,
+                    "mention": alert.mention,
                 });
                 self.alerts.insert(id, news);
             }

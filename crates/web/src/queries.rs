@@ -32,6 +32,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "enrolled": phone.notes.enrolled || !groups.is_empty(),
         "rejection": phone.rejection,
         "relaysFull": phone.relays_full,
+        "erasures": phone.erasures,
         "displayName": device.device_list().display_name(),
         "devices": device.device_list().valid_devices().map(rows::device).collect::<Value>(),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),

@@ -7,11 +7,13 @@ export const permission = () => ("Notification" in window ? Notification.permiss
 
 export function startNotifying() {
   alerts.subscribe(async () => {
-    const { group, name, from, text } = alerts.get()!;
+    const { group, mention } = alerts.get()!;
     if (permission() !== "granted" || (document.hasFocus() && isViewing(group))) return;
     // Phones show a notification only for a service worker.
     const worker = await navigator.serviceWorker.ready;
-    await worker.showNotification(name, { body: `${from}: ${text}`, tag: group, icon: "icon.png" });
+    // A browser keeps a notification in the clear for as long as it likes, so it names nothing.
+    const body = mention ? "You were mentioned" : "You have a new message";
+    await worker.showNotification("Hawser", { body, tag: group, icon: "icon.png" });
   });
   navigator.serviceWorker?.addEventListener("message", ({ data }) => go(`group/${data.open}`));
 }

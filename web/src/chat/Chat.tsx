@@ -6,7 +6,7 @@ import {
   TriangleAlert,
   UserX,
 } from "lucide-react";
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import { hasKeyboard, useArrival } from "../app/focus";
 import { isIn, may } from "../app/rights";
@@ -34,6 +34,18 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
   const [intent, setIntent] = useState<Intent | null>(null);
   const [sent, setSent] = useState(0);
   const posting = may(me, group, "post") && !me.rejection;
+  // These are copies, which must go when their messages do.
+  useEffect(() => {
+    const check = async ({ position }: Message) => {
+      const { rows } = await call("timeline", { group: group.id, around: position });
+      if (rows.some((it) => it.position === position && it.kind === "message" && !it.deleted))
+        return;
+      setChosen((now) => (now?.position === position ? null : now));
+      setIntent((now) => (now?.message.position === position ? null : now));
+    };
+    for (const message of [chosen, intent?.message])
+      if (message) check(message).catch(console.warn);
+  }, [me.erasures, chosen, intent]);
   return (
     <>
       <header className="bar">

@@ -108,6 +108,8 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
         <textarea
           ref={box}
           rows={1}
+          // Otherwise the browser saves what is typed with the tab's state, in the clear.
+          autoComplete="off"
           dir="auto"
           aria-label="Message"
           placeholder={files.length > 0 ? "Add a caption" : "Message"}

@@ -34,6 +34,7 @@ export function SearchBox(props: { label: string; value: string; onChange: (to: 
       <input
         type="search"
         autoCapitalize="none"
+        autoComplete="off"
         aria-label={props.label}
         placeholder={props.label}
         value={props.value}

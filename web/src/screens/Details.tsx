@@ -121,6 +121,7 @@ function Relabel({ group, onClose }: { group: Group; onClose: () => void }) {
           Name
           <input
             required
+            autoComplete="off"
             maxLength={60}
             value={name}
             onChange={({ target }) => setName(target.value)}
@@ -128,7 +129,12 @@ function Relabel({ group, onClose }: { group: Group; onClose: () => void }) {
         </label>
         <label className="field">
           Topic
-          <input maxLength={190} value={topic} onChange={({ target }) => setTopic(target.value)} />
+          <input
+            autoComplete="off"
+            maxLength={190}
+            value={topic}
+            onChange={({ target }) => setTopic(target.value)}
+          />
         </label>
         <small>The relays can see neither.</small>
         <button className="primary">Save</button>

@@ -91,7 +91,12 @@ function DisplayName({ saved }: { saved: string }) {
     <form onSubmit={save}>
       <label className="field">
         Your name in the directory
-        <input maxLength={40} value={name} onChange={({ target }) => setName(target.value)} />
+        <input
+          autoComplete="off"
+          maxLength={40}
+          value={name}
+          onChange={({ target }) => setName(target.value)}
+        />
       </label>
       {name.trim() !== saved && <button className="primary">Save</button>}
     </form>

@@ -125,7 +125,7 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
 
 function Results({ me, words }: { me: Overview; words: string }) {
   // Asking again at every change would read all of history each time that a message comes.
-  const hits = useQuery("search", { words }, "once");
+  const hits = useQuery("search", { words }, me.erasures);
   const groups = me.groups.filter(({ name }) => name.toLowerCase().includes(words.toLowerCase()));
   if (hits?.length === 0 && groups.length === 0) {
     return (

@@ -27,6 +27,7 @@ export function NewGroup({ me }: { me: Overview }) {
       <label className="field">
         Name
         <input
+          autoComplete="off"
           maxLength={60}
           placeholder="Berth 4, night shift"
           value={name}
