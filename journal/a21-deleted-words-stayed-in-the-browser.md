@@ -16,5 +16,6 @@ The invitation is not fixed. A browser records an address before any script runs
 
 **Cost.** A notification says only that there is a message, or a mention.
 
-**Tests.** All of `web/tests/traces.spec.ts`. "a profile does not hold an invitation that was opened and not used" is expected to fail. The test of mutes in
+**Tests.** All of `web/tests/traces.spec.ts`. "a profile does not hold an invitation that was opened and not used" is expected to fail. The test of a notified message now waits for
+`showNotification` to return, and no longer polls `getNotifications`. The test of mutes in
 `web/tests/talking.spec.ts` expected words in notifications, and now expects the two fixed texts, which still tell a mention from a muted message.
