@@ -171,3 +171,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Typed words were dropped](m10-typed-words-were-dropped.md)
 - [The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)
 - [Deleted words stayed in the browser](a21-deleted-words-stayed-in-the-browser.md)
+- [A long history stops the web app](h16-a-long-history-stops-the-web-app.md)
