@@ -172,3 +172,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)
 - [Deleted words stayed in the browser](a21-deleted-words-stayed-in-the-browser.md)
 - [A long history stops the web app](h16-a-long-history-stops-the-web-app.md)
+- [A read that raced a purge was taken for damage](r13-a-read-raced-a-purge.md)
