@@ -173,3 +173,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Deleted words stayed in the browser](a21-deleted-words-stayed-in-the-browser.md)
 - [A long history stops the web app](h16-a-long-history-stops-the-web-app.md)
 - [A read that raced a purge was taken for damage](r13-a-read-raced-a-purge.md)
+- [One node's small leaps added up in the log's time](r7-small-leaps-added-up.md)

@@ -25,6 +25,8 @@ Only the last was built.
 
 ## The choice
 
+This was the first version. Its allowance of 500 ms has [since been removed](r7-small-leaps-added-up.md).
+
 A reading counts for what it said plus its age while that age is at most 500 ms, and otherwise for just what it said. The agreed time *is* one of
 the readings, so the allowance is not applied again at each review. The floor is the logs' latest time as it stands. A node that has no agreed time
 reports zero, and never its own clock. Gateways are given the node's time four times a second.
@@ -57,7 +59,7 @@ After that, 5,000 more seeds passed. So did `clocks.toml` with 5,000 devices and
 
 ## What a later soak found
 
-On `88f2c6b`, 2 of 10,000 new seeds failed (2,000 from 555000000, and 8,000 from 556000000). Neither is fixed.
+On `88f2c6b`, 2 of 10,000 new seeds failed (2,000 from 555000000, and 8,000 from 556000000). The first is [now fixed](r7-small-leaps-added-up.md).
 
 - In 555001441 one node's monotonic clock leaps twice within 301 ms, and its time is then 274 ms ahead. That is within the 500 ms by which a monotonic clock may bridge two reports,
   which is the only path that we see for it. So one node can still move its own time, and a leader the log's, by up to half a second.

@@ -5,9 +5,9 @@
 //! Readings that are merely recent will not do, as clocks may go wrong in turn. So each comes with
 //! a span throughout which its clock is known to have run steadily, and the spans must overlap.
 //!
-//! The agreed time is always a value that some wall clock reported. This node's monotonic clock may
-//! leap too, so it only bridges the gap between two reports, and never adds more than
-//! [`EXTRAPOLATION_MAX`]. While no majority can be found, the agreed time stands still.
+//! The agreed time is always a value that some wall clock reported. Nothing is added for the age of
+//! a report, because this machine's clocks may leap too, singly or together. So the agreed time
+//! advances in steps as beacons arrive, and stands still while no majority can be found.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -16,9 +16,8 @@ use crate::ids::NodeId;
 
 /// A clock that strays this far from its course has been set.
 const STEP: Duration = Duration::from_secs(1);
-/// A reading is extrapolated by the monotonic clock only while it is no older than this. An older
-/// one counts for just what it said, so a longer leap of that clock adds nothing at all.
-const EXTRAPOLATION_MAX: Duration = Duration::from_millis(500);
+/// A node reads its clock more often than this, so a longer gap is a pause or a leap.
+const GAP_MAX: Duration = Duration::from_millis(500);
 /// More than sound clocks differ by.
 const FAR: Duration = Duration::from_secs(60);
 /// No reading is used for so long that it matters whether its clock was steady before this.
@@ -37,11 +36,11 @@ pub(crate) struct Telling {
 /// What is known of one node's clock.
 #[derive(Clone, Debug)]
 pub(crate) struct Reading {
-    time: Time,
+    time: Duration,
     steady: RangeInclusive<Instant>,
 }
 
-/// What a wall clock showed, and when this node learned of it.
+/// What this machine's monotonic and wall clocks showed together.
 #[derive(Clone, Copy, Debug)]
 struct Time(Instant, Duration);
 
@@ -50,7 +49,8 @@ struct Time(Instant, Duration);
 pub(crate) struct Clock {
     /// The first and the latest reading since it was last set.
     own: Option<(Time, Time)>,
-    agreed: Option<Time>,
+    /// Zero until a time has been agreed.
+    agreed: Duration,
     /// Whether the last review found a majority.
     pub(crate) confirmed: bool,
     /// Whether a majority were near that time, so that it is not far behind either.
@@ -67,17 +67,13 @@ impl Telling {
         // Just after the machine has started, there may be no instant so long ago.
         let from = now.checked_sub(self.set_ago).unwrap_or(after);
         let steady = from..=after.checked_sub(self.read_ago)?;
-        (!self.time.is_zero()).then_some(Reading { time: Time(now, self.time), steady })
+        (!self.time.is_zero()).then_some(Reading { time: self.time, steady })
     }
 }
 
 impl Time {
-    fn at(self, now: Instant) -> Duration {
-        if self.is_recent(now) { self.1 + now.saturating_duration_since(self.0) } else { self.1 }
-    }
-
     fn is_recent(self, now: Instant) -> bool {
-        now <= self.0 + EXTRAPOLATION_MAX
+        now <= self.0 + GAP_MAX
     }
 
     /// Whether both of this machine's clocks have advanced alike between this reading and `later`.
@@ -103,28 +99,28 @@ impl Clock {
     pub(crate) fn tell(&self, now: Instant) -> Telling {
         let own = self.own.filter(|(_, latest)| latest.is_recent(now));
         own.map_or_else(Telling::default, |(first, latest)| Telling {
-            time: latest.at(now),
+            time: latest.1,
             set_ago: now.saturating_duration_since(first.0).min(LONG_AGO),
             read_ago: now.saturating_duration_since(latest.0),
         })
     }
 
     /// The agreed time, or zero if none has been agreed yet.
-    pub(crate) fn time(&self, now: Instant) -> Duration {
-        self.agreed.map_or(Duration::ZERO, |time| time.at(now))
+    pub(crate) fn time(&self) -> Duration {
+        self.agreed
     }
 
     /// Whether there are signs of a leap that has not been agreed yet.
     pub(crate) fn may_leap(&self, now: Instant) -> bool {
         // A node that wakes from a long pause has not reviewed the clocks yet.
-        let own_is_ahead = self.own.is_some_and(|(_, own)| own.at(now) > self.time(now) + FAR);
+        let own_is_ahead = self.own.is_some_and(|(_, own)| own.1 > self.agreed + FAR);
         let was_just_set = self.set_at.is_some_and(|at| now < at + STEP);
         !self.confirmed || self.disputed || own_is_ahead || was_just_set
     }
 
-    /// Whether a telling that has just come is worth a review at once.
-    pub(crate) fn is_news(&self, telling: &Telling, now: Instant) -> bool {
-        !self.confirmed || telling.time > self.time(now) + STEP
+    /// Whether a telling that has just come could advance the agreed time, and calls for a review.
+    pub(crate) fn is_news(&self, telling: &Telling) -> bool {
+        !self.confirmed || telling.time > self.agreed
     }
 
     /// Agrees on the latest time that a quorum showed at any one moment in the last `fresh`.
@@ -136,9 +132,9 @@ impl Clock {
         now: Instant,
         fresh: Duration,
     ) {
-        let own = |(first, time): (Time, Time)| (me, Reading { time, steady: first.0..=time.0 });
+        let own = |(Time(from, _), Time(to, time))| (me, Reading { time, steady: from..=to });
         let mut readings: Vec<_> = peers.chain(self.own.map(own)).collect();
-        readings.sort_by_key(|(_, reading)| std::cmp::Reverse(reading.time.at(now)));
+        readings.sort_by_key(|(_, reading)| std::cmp::Reverse(reading.time));
 
         // Spans that overlap at all do so where the last of them begins.
         let oldest = now.checked_sub(fresh);
@@ -154,13 +150,13 @@ impl Clock {
             let too_few = counts.partition_point(|count| !is_quorum(&nodes[..*count]));
             times.get(too_few).copied()
         };
-        let latest = moments.into_iter().filter_map(shown_at).max_by_key(|time| time.at(now));
+        let latest = moments.into_iter().filter_map(shown_at).max();
         self.confirmed = latest.is_some();
-        self.agreed = latest.or(self.agreed);
-        let is_near = |it: &Reading| it.time.at(now).abs_diff(self.time(now)) <= FAR;
+        self.agreed = latest.unwrap_or(self.agreed);
+        let is_near = |it: &Reading| it.time.abs_diff(self.agreed) <= FAR;
         let near = readings.iter().filter(|(_, it)| is_near(it)).map(|(node, _)| *node);
         self.close = is_quorum(&Vec::from_iter(near));
-        let is_ahead = |(_, it): &(NodeId, Reading)| it.time.at(now) > self.time(now) + FAR;
+        let is_ahead = |(_, it): &(NodeId, Reading)| it.time > self.agreed + FAR;
         self.disputed = readings.first().is_some_and(is_ahead);
     }
 }

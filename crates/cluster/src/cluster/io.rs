@@ -59,7 +59,7 @@ impl Cluster {
                 _ if context.failure.is_some() => break,
                 Item::Beacon(beacon) => {
                     context.hear_beacon(from, beacon);
-                    news |= self.clock.is_news(&beacon.clock, context.now);
+                    news |= self.clock.is_news(&beacon.clock);
                 }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
                 Item::Roster(roster) => context.learn(&roster),

@@ -187,8 +187,8 @@ impl Cluster {
     /// The agreed time since the Unix epoch: the latest that a majority of all voters' clocks have
     /// shown at one moment. It steps back if they do, and stands still while there is no such
     /// majority. It is zero until the node first [knows the time](Self::knows_time).
-    pub fn wall_time(&self, now: Instant) -> Duration {
-        self.clock.time(now)
+    pub fn wall_time(&self) -> Duration {
+        self.clock.time()
     }
 
     /// Whether a majority's clocks have lately confirmed [`wall_time`](Self::wall_time).

@@ -20,6 +20,8 @@ pub(super) struct LocalClock {
     /// The latest reading of the monotonic clock.
     instant: Instant,
     went_back: Option<Duration>,
+    /// The latest reading of the wall clock.
+    wall_ms: u64,
     /// The latest time in the logs, and that time advanced by the steps since.
     logged: Duration,
     estimate: Duration,
@@ -27,7 +29,8 @@ pub(super) struct LocalClock {
 
 impl LocalClock {
     pub(super) fn new(instant: Instant) -> Self {
-        Self { instant, went_back: None, logged: Duration::ZERO, estimate: Duration::ZERO }
+        let (logged, estimate) = Default::default();
+        Self { instant, went_back: None, wall_ms: 0, logged, estimate }
     }
 
     /// Takes the machine's clocks and the logs' latest time. Returns an instant that never
@@ -43,6 +46,7 @@ impl LocalClock {
             self.estimate += step;
         }
 
+        self.wall_ms = now.wall_ms;
         let [wall, logged] = [now.wall_ms, logged_ms].map(Duration::from_millis);
         let is_wrong = wall + SKEW_MAX < logged;
         if std::mem::replace(&mut self.logged, logged) != logged {
@@ -50,6 +54,12 @@ impl LocalClock {
             self.estimate = if is_wrong { self.estimate.max(logged) } else { logged };
         }
         (self.instant, if is_wrong { self.estimate } else { wall })
+    }
+
+    /// The low bits of this machine's wall clock, in milliseconds. It is only for measuring latency
+    /// between nodes, for which the agreed time is too coarse.
+    pub(super) fn latency_stamp(&self) -> u16 {
+        self.wall_ms as u16
     }
 
     /// How far the monotonic clock has gone back, if that is more than a node can tolerate.

@@ -206,7 +206,7 @@ impl Node {
         let now = Now { instant, ..now };
         self.cluster.handle_wall_clock(instant, vote);
         // Among a bare majority the slowest clock wins, but the logs may already show a later time.
-        let agreed_ms = self.cluster.wall_time(now.instant).as_millis() as u64;
+        let agreed_ms = self.cluster.wall_time().as_millis() as u64;
         self.now = Now { wall_ms: agreed_ms.max(logged_ms), ..now };
         self.sequencer.doubt_time(self.now, self.cluster.time_may_leap(now.instant));
         self.pulse.handle_time(now);
@@ -405,7 +405,7 @@ impl Node {
     fn receive(&mut self, from: NodeId, bytes: Bytes) {
         match Datagram::decode(bytes) {
             Ok(Datagram::Request(caller, sent_ms, request)) => {
-                let took_ms = (self.now.wall_ms as u16).wrapping_sub(sent_ms).cast_signed().max(0);
+                let took_ms = self.clock.latency_stamp().wrapping_sub(sent_ms).cast_signed().max(0);
                 self.record_latency(
                     Stage::Forward,
                     Duration::from_millis(took_ms.unsigned_abs().into()),

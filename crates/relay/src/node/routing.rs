@@ -94,7 +94,8 @@ impl Node {
     fn forward(&mut self, leader: NodeId, origin: Origin, request: Request) {
         self.stats.forwarded += 1;
         let about = request.about();
-        match self.send(leader, Datagram::Request(caller(origin), self.now.wall_ms as u16, request))
+        match self
+            .send(leader, Datagram::Request(caller(origin), self.clock.latency_stamp(), request))
         {
             Ok(()) | Err(SendError::Unreachable) => {}
             Err(SendError::Full) => self.turn_away(origin, about, Overload::PeerLink),

@@ -2,14 +2,18 @@
 
 use super::*;
 
+/// The agreed time lags by at most a heartbeat, a tick, and the delay from the nearest peer.
+const LAG_MAX: Duration = Duration::from_millis(100 + 4 + 40);
+
 #[test]
 fn one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed() {
     let mut world = World::serving(17, 3, 1);
     let assert_ahead_by = |world: &mut World, offset: Duration| {
         world.run(ms(250));
-        let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed() + offset);
+        let truth = secs(1_800_000_000) + world.elapsed() + offset;
         for id in ids(0..3) {
-            assert!(world.cluster(id).wall_time(now).abs_diff(truth) < ms(100));
+            let time = world.cluster(id).wall_time();
+            assert!((truth - LAG_MAX..=truth).contains(&time), "{time:?} is not near {truth:?}");
         }
     };
     let month = secs(30 * 86_400);
@@ -27,8 +31,7 @@ fn assert_never_ahead(world: &mut World, nodes: u16, span_ms: u64) {
         world.run(ms(5));
         let truth = secs(1_800_000_000) + world.elapsed();
         for id in ids(0..nodes) {
-            let now = world.hardware.clock(id);
-            assert!(world.cluster(id).wall_time(now) < truth + secs(1), "node {id} is ahead");
+            assert!(world.cluster(id).wall_time() <= truth, "node {id} is ahead");
         }
     }
 }
@@ -64,9 +67,11 @@ fn a_node_whose_two_clocks_leap_together_does_not_pass_for_steady() {
 fn a_leap_of_a_nodes_monotonic_clock_adds_nothing_to_its_agreed_time() {
     let mut world = World::serving(21, 3, 1);
     world.run(secs(1));
-    let (now, truth) = (world.hardware.now(), secs(1_800_000_000) + world.elapsed());
     for leap in [ms(600), secs(2), secs(40 * 86_400)] {
-        let time = world.cluster(NodeId(0)).wall_time(now + leap);
+        world.hardware.leap_clock(NodeId(0), leap.as_millis() as i64);
+        assert_never_ahead(&mut world, 3, 500);
+        let truth = secs(1_800_000_000) + world.elapsed();
+        let time = world.cluster(NodeId(0)).wall_time();
         assert!((truth - secs(1)..=truth).contains(&time), "after a leap of {leap:?}");
     }
 }
@@ -80,4 +85,24 @@ fn a_minority_of_wrong_clocks_is_outvoted_though_most_sound_ones_are_gone() {
     world.clock_offsets = [0, 1].map(|node| (NodeId(node), secs(40 * 86_400))).into();
     assert_never_ahead(&mut world, 5, 5000);
     assert!(ids(0..3).into_iter().all(|id| world.cluster(id).knows_time()));
+}
+
+/// A short leap of both clocks cannot be told from the passing of time on that machine alone.
+#[test]
+fn no_short_leap_of_one_nodes_clocks_puts_any_node_ahead() {
+    for (leap_ms, with_wall_clock) in [(30, false), (274, false), (30, true), (274, true)] {
+        let mut world = World::serving(23, 3, 1);
+        world.run(secs(1));
+        world.hardware.leap_clock(NodeId(0), leap_ms as i64);
+        world.clock_offsets.extend(with_wall_clock.then_some((NodeId(0), ms(leap_ms))));
+        for _ in 0..1000 {
+            let truth = secs(1_800_000_000) + world.elapsed();
+            for id in ids(0..3) {
+                let time = world.cluster(id).wall_time();
+                assert!(time <= truth, "node {id} is {:?} ahead", time - truth);
+                assert!(time >= truth - LAG_MAX, "node {id} is {:?} behind", truth - time);
+            }
+            world.run(ms(1));
+        }
+    }
 }
