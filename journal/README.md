@@ -174,3 +174,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A long history stops the web app](h16-a-long-history-stops-the-web-app.md)
 - [A read that raced a purge was taken for damage](r13-a-read-raced-a-purge.md)
 - [One node's small leaps added up in the log's time](r7-small-leaps-added-up.md)
+- [One slow disk kept a cold start from ending](r8-a-slow-disk-outlasted-every-ballot.md)
+- [A needless cold start gave up sound votes](r9-a-needless-cold-start-gave-up-votes.md)

@@ -145,7 +145,8 @@ impl Shard {
         self.advance(context);
         self.trim(context);
         if context.disk_is_full {
-            return;
+            // No election has been tried meanwhile, so none has failed.
+            return self.election.lack_quorum(context);
         }
         if self.leadership.is_some() {
             self.lead(context);
