@@ -304,21 +304,29 @@ fn check_warrants(
     let (id, _) = judge_group(group)?;
     // The latest first, as the relay refuses a request that is older than its target's seat.
     warrants.removals.sort_by_key(|removal| std::cmp::Reverse(removal.epoch));
-    for removal in warrants.removals.iter().filter(|removal| removal.epoch <= group.epoch().0) {
-        let asker = group.member_by_id(removal.asker.into()).map(Certificate::of);
-        let Some(asker) = asker.filter(|asker| removal.is_signed_by(id, asker)) else { continue };
-        let mut justify = |device: DeviceId| {
-            let may_remove = |it: &Certificate| policy.may_remove(asker.account(), it.account());
-            let is_justified = unjustified.get(&device).is_some_and(may_remove);
-            if is_justified {
-                unjustified.remove(&device);
-                grounds.askers.push((device, removal.asker));
-            }
-            is_justified.then_some((device, removal.epoch))
-        };
-        // Siblings come first, as a target that has left and come back is a sibling of itself.
-        grounds.siblings.extend(siblings(removal, &asker, group).filter_map(&mut justify));
-        grounds.warranted.extend(removal.targets.iter().copied().filter_map(justify));
+    let signed = warrants.removals.iter().filter_map(|removal| {
+        let asker = Certificate::of(group.member_by_id(removal.asker.into())?);
+        (removal.epoch <= group.epoch().0 && removal.is_signed_by(id, &asker))
+            .then_some((removal, asker))
+    });
+    let signed = Vec::from_iter(signed);
+    let mut justify = |device: DeviceId, removal: &Removal, asker: &Certificate| {
+        let may_remove = |it: &Certificate| policy.may_remove(asker.account(), it.account());
+        let is_justified = unjustified.get(&device).is_some_and(may_remove);
+        if is_justified {
+            unjustified.remove(&device);
+            grounds.askers.push((device, removal.asker));
+        }
+        is_justified.then_some((device, removal.epoch))
+    };
+    // Siblings come first, as any Removal may name one as a target from before its seat began.
+    for (removal, asker) in &signed {
+        let siblings = siblings(removal, asker, group);
+        grounds.siblings.extend(siblings.filter_map(|it| justify(it, removal, asker)));
+    }
+    for (removal, asker) in &signed {
+        let targets = removal.targets.iter();
+        grounds.warranted.extend(targets.filter_map(|it| justify(*it, removal, asker)));
     }
     if !unjustified.is_empty() {
         return Err(Reason::Forbidden.because("only admins may remove other people"));

@@ -199,6 +199,11 @@ impl Group {
         let warrants = Warrants::carried_by(&verdict.commit);
         warrants.revocations.iter().for_each(|it| _ = latest.remove(&it.device));
         for removal in &warrants.removals {
+            // A committer that may remove anyone needs no warrant, so the verdict lists no Sibling.
+            let siblings = removal.siblings.iter().map(|it| it.device);
+            let stayed = |it: &DeviceId| !self.senders.account_has_outlived(*it, removal.epoch);
+            let siblings = siblings.filter(|_| removal.whole_accounts).filter(stayed);
+            siblings.for_each(|it| _ = latest.remove(&it));
             for target in &removal.targets {
                 latest.entry(*target).and_modify(|epoch| *epoch = Some(removal.epoch).max(*epoch));
             }
