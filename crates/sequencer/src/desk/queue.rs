@@ -111,6 +111,11 @@ impl Queue {
         self.holder = place.map(|place| self.waiters.remove(place));
     }
 
+    /// Whether the latest turn went to a device that had asked to rejoin.
+    pub(super) fn is_holder_rejoining(&self) -> bool {
+        self.holder.as_ref().is_some_and(Waiter::is_rejoining)
+    }
+
     /// Puts the latest holder first again, as another's late commit has cut its turn short.
     pub(super) fn restore_holder(&mut self) {
         if let Some(holder) = self.holder.take() {

@@ -98,8 +98,10 @@ pub(crate) struct Turns {
     /// Whether this epoch has had a collection, and whether the last one had.
     collected: bool,
     just_folded: bool,
-    /// How many more commits go before those of devices that wait to rejoin.
+    /// How many more turns go before those of devices that wait to rejoin.
     rejoins_yield: u8,
+    /// Whether this epoch has had a turn.
+    has_leased: bool,
     /// When the latest turn began.
     leased_at: Instant,
     spacing: Spacing,
@@ -119,6 +121,7 @@ impl Turns {
             collected,
             just_folded,
             rejoins_yield: 0,
+            has_leased: false,
             leased_at: now,
             spacing: Spacing::new(now),
         }
@@ -299,6 +302,10 @@ impl Turns {
         let due = now + usual / self.attempts.count().clamp(1, HASTE);
         self.phase = Phase::Leased { holder, due, until: now + lease };
         self.leased_at = now;
+        // A turn that came to nothing counts too, or stalling would keep rejoins waiting for ever.
+        if std::mem::replace(&mut self.has_leased, true) {
+            self.rejoins_yield = self.rejoins_yield.saturating_sub(1);
+        }
         if !grant.remove.is_empty() {
             self.attempts.note(holder, grant.removals_only);
         }
@@ -385,6 +392,7 @@ impl Turns {
         self.phase = Phase::Open;
         self.just_folded = std::mem::take(&mut self.collected);
         self.grants.clear();
+        self.has_leased = false;
         self.attempts = Attempts::default();
         self.volunteers.retain(|volunteer| still_volunteers(volunteer.device()));
         self.queue.retain(still_waits);
@@ -396,10 +404,14 @@ impl Turns {
     }
 
     /// Takes note of the kind of each commit. The group pauses after a rejoin, so a long queue of
-    /// them must not keep everything else waiting.
+    /// them must not keep everything else waiting. A rejoin that took an ordinary turn has jumped
+    /// that queue, which therefore goes next.
     pub(super) fn note_commit(&mut self, rejoin: bool) {
-        self.rejoins_yield =
-            if rejoin { BETWEEN_REJOINS } else { self.rejoins_yield.saturating_sub(1) };
+        self.rejoins_yield = match rejoin {
+            true if self.queue.is_holder_rejoining() => BETWEEN_REJOINS,
+            true => 0,
+            false => self.rejoins_yield.saturating_sub(1),
+        };
     }
 
     /// A commit has just shut out the messages in flight. Leaves time to send them again.

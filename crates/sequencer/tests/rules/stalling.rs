@@ -251,3 +251,24 @@ fn a_device_that_waits_to_rejoin_is_not_asked_to_commit_a_removal() {
     }
     assert!(removers.contains(&0) && !removers.contains(&3), "{removers:?}");
 }
+
+#[test]
+fn people_who_stall_together_do_not_keep_a_member_from_rejoining() {
+    let mut dock = Dock::open(20);
+    // After one rejoin, other changes go before the next.
+    dock.ask(1, Need::Rejoin);
+    dock.only_turn();
+    let entry = dock.public_entry(1);
+    let commit = external_commit(&mut dock, 1, &entry);
+    assert_eq!(dock.refusal(1, commit), None);
+
+    (2..20).for_each(|phone| dock.ask(phone, Need::Turn));
+    dock.ask(0, Need::Rejoin);
+    let mut holders = Vec::new();
+    while !holders.contains(&0) && holders.len() < 200 {
+        dock.node.wait(10 * STEP);
+        (2..20).for_each(|phone| dock.ask(phone, Need::Turn));
+        holders.extend(dock.turns().into_iter().map(|(phone, _)| phone));
+    }
+    assert!(holders.len() <= 20, "those who asked earlier may go first, once: {holders:?}");
+}
