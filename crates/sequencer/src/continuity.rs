@@ -23,6 +23,12 @@ const INTERVALS_MAX: usize = 1024;
 pub struct StampKey(pub [u8; 32]);
 
 impl StampKey {
+    /// A key for one shard, so that its records' tags prove nothing of another that this node began.
+    pub(crate) fn of(&self, shard: u16) -> Self {
+        let mac = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC takes a key of any length");
+        Self(mac.chain_update(shard.to_be_bytes()).finalize().into_bytes().into())
+    }
+
     /// HMAC-SHA-256 of the time, truncated to 64 bits, since a forger can only guess online.
     pub(crate) fn tag(&self, time_ms: u64) -> u64 {
         let mac = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC takes a key of any length");

@@ -396,7 +396,7 @@ impl Sequencer {
 
     /// Until the shard has a key, this node's is the one that its first entry will give it.
     fn stamp_key(&self, shard: ShardId) -> StampKey {
-        self.state.shard(shard).continuity.key().unwrap_or(self.spare_stamp_key)
+        self.state.shard(shard).continuity.key().unwrap_or_else(|| self.spare_stamp_key.of(shard))
     }
 
     /// Appends to a shard's log, if this node still leads it.
