@@ -182,3 +182,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H8: A back-dated Removal halted the group](h8-a-back-dated-removal-halted-the-group.md)
 - [H9: Rejoins on ordinary turns starved those who had no keys](h9-rejoins-on-ordinary-turns-starved-real-ones.md)
 - [R18: One shard's stamp proved a rollback of another](r18-one-shards-stamp-proved-anothers-rollback.md)
+- [A22: An admin who was being removed still added a stranger](a22-an-admin-who-was-going-still-added.md)

@@ -39,7 +39,7 @@ pub struct Change {
     pub joins_sibling: Vec<(DeviceId, DeviceId)>,
     /// The devices that it may remove only by those Removals, each with the member that made the request.
     pub askers: Vec<(DeviceId, DeviceId)>,
-    /// The other members whose proposals to remove devices, or to change the policy, it cites.
+    /// The other members whose proposals to add or remove devices, or to change the policy, it cites.
     pub cited_authorities: Vec<DeviceId>,
     /// The devices that it may remove only because they have expired, which only the relay knows.
     pub expired: Vec<DeviceId>,
@@ -206,7 +206,7 @@ fn judge_change(
         siblings: grounds.siblings,
         askers: grounds.askers,
         cited_authorities: sorted(
-            authorities(commit).filter(|it| DeviceId::from(it.id()) != committer),
+            proposers(commit).filter(|it| DeviceId::from(it.id()) != committer),
         ),
         expired: grounds.expired,
         policy: commit.extension_change().map(|_| next_policy),
@@ -252,13 +252,9 @@ fn check_proposers_stay(commit: &ValidatedCommit, removed: &[DeviceId]) -> Resul
 
 /// The members in whose names a commit adds, removes or changes the policy.
 fn proposers(commit: &ValidatedCommit) -> impl Iterator<Item = &Member> {
-    commit.added().iter().filter_map(|added| added.proposer.member()).chain(authorities(commit))
-}
-
-/// Those in whose names it removes or changes the policy.
-fn authorities(commit: &ValidatedCommit) -> impl Iterator<Item = &Member> {
+    let adders = commit.added().iter().map(|added| &added.proposer);
     let removers = commit.removed().iter().map(|gone| &gone.proposer);
-    let proposers = removers.chain(commit.extension_change().map(|it| &it.proposer));
+    let proposers = adders.chain(removers).chain(commit.extension_change().map(|it| &it.proposer));
     proposers.filter_map(Proposer::member)
 }
 

@@ -38,7 +38,7 @@ use self::repair::Repair;
 pub(crate) use self::tree_search::TreeSearch;
 use self::turned_away::TurnedAway;
 use self::turns::{Demand, Turns};
-use crate::grant::Grant;
+use crate::grant::{ForeignAdd, Grant};
 use crate::origin::{Now, Origin};
 use crate::owner::{Candidate, Owner};
 use crate::room::Room;
@@ -377,7 +377,8 @@ impl Desk {
     }
 
     /// A commit was refused. That costs the `culprits`, whose additions it was given, if there are
-    /// any. Otherwise it costs its sender, unless a departure came after the turn began.
+    /// any. Otherwise it costs its sender, unless a departure came after the turn began, or the
+    /// removal of one of those additions' authors was asked for.
     ///
     /// Returns what to tell the sender: if it is not at fault, a "not now", so that it gives up no
     /// change of its own.
@@ -395,8 +396,11 @@ impl Desk {
             self.additions.forget_asker(*culprit);
         }
         let is_news = |device| grant.remove.binary_search(device).is_err();
-        let overtaken =
-            grant.invited && !grant.removals_only && self.tip.departure.devices.iter().any(is_news);
+        let by_the_going = |add: &ForeignAdd| self.removals.is_going(add.author, &self.tip);
+        let overtaken = grant.invited
+            && !grant.removals_only
+            && (self.tip.departure.devices.iter().any(is_news)
+                || grant.foreign_adds.iter().any(by_the_going));
         let committer = Candidate::new(state, origin);
         if culprits.is_empty() && !overtaken {
             self.turns.refused(committer, &denial, now.instant);
