@@ -183,3 +183,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H9: Rejoins on ordinary turns starved those who had no keys](h9-rejoins-on-ordinary-turns-starved-real-ones.md)
 - [R18: One shard's stamp proved a rollback of another](r18-one-shards-stamp-proved-anothers-rollback.md)
 - [A22: An admin who was being removed still added a stranger](a22-an-admin-who-was-going-still-added.md)
+- [A1: A removed admin kept her rights](a1-a-removed-admin-kept-her-rights.md)
+- [A13: A group that outlived its last admin could remove nobody](a13-a-group-outlived-its-last-admin.md)

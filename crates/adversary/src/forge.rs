@@ -235,6 +235,7 @@ impl Forge<'_> {
                 let own = commit.changes.iter().flat_map(|change| self.change(change, keys));
                 let mut proposals = Vec::from_iter(own);
                 proposals.extend(obeyed.map(|turn| asked_of(turn, public)).unwrap_or_default());
+                proposals.extend(end_of_rights(&proposals, public));
                 let request = CommitRequest {
                     proposals,
                     cited: cited.iter().map(|proposal| &proposal[..]).collect(),
@@ -382,6 +383,23 @@ fn asked_of(turn: &Turn, public: &PublicGroup) -> Vec<Proposal> {
         proposals.push(Proposal::Add(package));
     }
     proposals
+}
+
+/// The policy without which these proposals would be refused, if they leave an admin with no member.
+fn end_of_rights(proposals: &[Proposal], public: &PublicGroup) -> Option<Proposal> {
+    let (mut removed, mut added) = (Vec::new(), Vec::new());
+    for proposal in proposals {
+        match proposal {
+            Proposal::Remove(leaf) => removed.push(public.member(*leaf)?.id().into()),
+            Proposal::Add(it) => added.push(Certificate::in_leaf(&it.leaf_node).account()),
+            Proposal::GroupContextExtensions(_) => return None,
+            _ => {}
+        }
+    }
+    removed.sort_unstable();
+    let due =
+        wire::Policy::of(public.extensions()).ok()?.after_removing(public, &removed, &added)?;
+    Some(Proposal::GroupContextExtensions(due.to_extensions()))
 }
 
 fn removes(devices: &[DeviceId], public: &PublicGroup) -> Vec<Proposal> {

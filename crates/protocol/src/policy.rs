@@ -1,10 +1,12 @@
 //! Who may do what in a group.
 
-use hawser_mls::Extensions;
+use std::collections::BTreeSet;
+
+use hawser_mls::{Extensions, PublicGroup};
 
 use crate::limits::ADMINS;
 use crate::refusal::Denial;
-use crate::wire::{AccountId, Message, Policy, Reason, Who};
+use crate::wire::{AccountId, Certificate, DeviceId, Message, Policy, Reason, Who};
 
 /// The type of the group context extension that holds a [`Policy`].
 pub const POLICY_EXTENSION: u16 = 0xF0A1;
@@ -53,6 +55,64 @@ impl Policy {
     /// Whether this person may remove anybody's device.
     pub fn may_remove_others(&self, person: AccountId) -> bool {
         self.allows(self.remove(), person)
+    }
+
+    /// The admins who own these members.
+    pub fn admins_among(&self, group: &PublicGroup, devices: &[DeviceId]) -> BTreeSet<AccountId> {
+        let members = devices.iter().filter_map(|device| group.member_by_id((*device).into()));
+        let owners = members.map(|member| Certificate::of(member).account());
+        if self.admins.is_empty() {
+            BTreeSet::new()
+        } else {
+            owners.filter(|owner| self.is_admin(*owner)).collect()
+        }
+    }
+
+    /// What a commit must make of this policy if it removes these devices, which must be sorted,
+    /// and adds devices of these people. `None` if it may stay as it is.
+    ///
+    /// An admin who is left with no member is struck off. If no admin is a member then, and only
+    /// admins may remove, the person with the lowest account id succeeds. Nobody chooses their own
+    /// id, and in such a group no other member can cause an admin to go. If anyone may remove, a
+    /// member could, so nobody succeeds, and anyone may post instead.
+    ///
+    /// It takes O(n) only if an admin's device is removed.
+    pub fn after_removing(
+        &self,
+        group: &PublicGroup,
+        removed: &[DeviceId],
+        added: &[AccountId],
+    ) -> Option<Self> {
+        let mut gone = self.admins_among(group, removed);
+        if gone.is_empty() {
+            return None;
+        }
+        let mut present = self.admins_present(group, removed);
+        present.extend(added.iter().filter(|person| self.is_admin(**person)));
+        gone.retain(|admin| !present.contains(admin));
+        if gone.is_empty() {
+            return None;
+        }
+        let mut next = self.clone();
+        next.admins.retain(|admin| !gone.contains(admin));
+        if present.is_empty() && self.remove() == Who::Admins {
+            let staying =
+                group.members().filter(|it| removed.binary_search(&it.id().into()).is_err());
+            next.admins.extend(staying.map(|member| Certificate::of(member).account()).min());
+        } else if present.is_empty() {
+            next.set_post(Who::Anyone);
+        }
+        Some(next)
+    }
+
+    /// The admins who have a member besides these devices, which must be sorted. It takes O(n).
+    pub fn admins_present(&self, group: &PublicGroup, besides: &[DeviceId]) -> BTreeSet<AccountId> {
+        // An id ends as its account's does, so very few certificates need to be read.
+        let partitions = BTreeSet::from_iter(self.admins.iter().map(|admin| admin.partition()));
+        let likely = group.members().map(|member| DeviceId::from(member.id())).filter(|device| {
+            partitions.contains(&device.partition()) && besides.binary_search(device).is_err()
+        });
+        self.admins_among(group, &Vec::from_iter(likely))
     }
 
     fn allows(&self, who: Who, person: AccountId) -> bool {

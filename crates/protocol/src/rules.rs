@@ -12,7 +12,9 @@ use crate::limits::GROUP_MEMBERS;
 use crate::refusal::Denial;
 use crate::statement::Statement;
 use crate::trust::Trust;
-use crate::wire::{Addition, Certificate, DeviceId, GroupId, Policy, Reason, Removal, Warrants};
+use crate::wire::{
+    AccountId, Addition, Certificate, DeviceId, GroupId, Policy, Reason, Removal, Warrants, Who,
+};
 
 /// What a commit does, in the product's terms. Each list is sorted.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -45,6 +47,10 @@ pub struct Change {
     pub expired: Vec<DeviceId>,
     /// The new policy, if it sets one.
     pub policy: Option<Policy>,
+    /// Whether that is an admin's choice, and not just [what its removals require](Policy::after_removing).
+    pub chooses_policy: bool,
+    /// The removed devices whose owners remain admins only because it adds other devices of theirs.
+    pub swapped: Vec<DeviceId>,
     /// Whether it shuts every earlier epoch out of the [`Window`](crate::Window).
     pub closes_window: bool,
     /// It would be refused at any later time than this.
@@ -168,11 +174,6 @@ fn judge_change(
     if rejoin && commit.removed().is_empty() {
         return Err(Reason::Forbidden.because("only a member may rejoin by an external commit"));
     }
-    if let Some(change) = commit.extension_change()
-        && !policy.is_admin(proposer(&change.proposer)?.account())
-    {
-        return Err(Reason::Forbidden.because("only admins may change the policy"));
-    }
     let mut removed = sorted(commit.removed().iter().filter(|_| !rejoin).map(|gone| &gone.member));
     let mut added = sorted(commit.added().iter().map(|added| &added.member));
     let (mut reseated, mut grounds) = (Vec::new(), Grounds::default());
@@ -186,6 +187,8 @@ fn judge_change(
         check_proposers_stay(commit, &removed)?;
         grounds = check_removals(trust, group, &policy, commit, time_ms)?;
     }
+    let chooses_policy = check_policy(group, &policy, &next_policy, commit, &removed)?;
+    let swapped = swapped_admins(group, &next_policy, &added, &removed);
 
     let updaters = commit.updated().iter().map(|update| &update.after);
     let entering = commit.added().iter().map(|added| &added.member);
@@ -210,12 +213,67 @@ fn judge_change(
         ),
         expired: grounds.expired,
         policy: commit.extension_change().map(|_| next_policy),
+        chooses_policy,
+        swapped,
         closes_window: !commit.removed().is_empty() || commit.extension_change().is_some(),
         valid_until_ms: entering
             .map(|member| valid_until_ms(member.node()))
             .min()
             .unwrap_or(u64::MAX),
     })
+}
+
+/// Admins choose the policy, and their rights end with their membership. Returns whether the
+/// commit sets a policy by choice.
+fn check_policy(
+    group: &PublicGroup,
+    policy: &Policy,
+    next: &Policy,
+    commit: &ValidatedCommit,
+    removed: &[DeviceId],
+) -> Result<bool, Denial> {
+    let forbidden = |why| Err(Reason::Forbidden.because(why));
+    let added = commit.added().iter().filter(|_| !removed.is_empty());
+    let added = Vec::from_iter(added.map(|it| Certificate::of(&it.member).account()));
+    let due = policy.after_removing(group, removed, &added);
+    let Some(change) = commit.extension_change() else {
+        return match due {
+            Some(_) => forbidden("a commit that removes an admin must end that admin's rights"),
+            None => Ok(false),
+        };
+    };
+    if due.is_some_and(|due| change.extensions == due.to_extensions()) {
+        return Ok(false);
+    }
+    if !policy.is_admin(proposer(&change.proposer)?.account()) {
+        return forbidden("only admins may change the policy");
+    }
+    let present = next.admins_present(commit.next(), &[]);
+    let leaving = next.admins_among(group, removed);
+    // A founder may list people whom it has yet to add, and they may stay listed.
+    let is_awaited = |admin: &AccountId| policy.is_admin(*admin) && !leaving.contains(admin);
+    if !next.admins.iter().all(|admin| present.contains(admin) || is_awaited(admin)) {
+        return forbidden("only a member can be made an admin");
+    }
+    if present.is_empty() && [next.remove(), next.post()].contains(&Who::Admins) {
+        return forbidden("a group in which only admins may remove or post must keep one");
+    }
+    Ok(true)
+}
+
+/// See [`Change::swapped`].
+fn swapped_admins(
+    group: &PublicGroup,
+    next: &Policy,
+    added: &[DeviceId],
+    removed: &[DeviceId],
+) -> Vec<DeviceId> {
+    if added.is_empty() || next.admins_among(group, removed).is_empty() {
+        return Vec::new();
+    }
+    let staying = next.admins_present(group, removed);
+    let is_swapped = |device: &DeviceId| !next.admins_among(group, &[*device]).is_subset(&staying);
+    removed.iter().copied().filter(is_swapped).collect()
 }
 
 /// Any member may reseat others, as that leaves the roster just as it was.

@@ -3,12 +3,17 @@
 //! A commit is judged here by the same rules as in the log, so that a wish that cannot be carried
 //! out costs the group nothing. An invitation that is repeated gets the same bytes again.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use hawser_mls::{
-    BuiltCommit, CommitRequest, Error, Extensions, GroupInfo, Proposal, ValidatedProposal, hash,
+    BuiltCommit, CommitRequest, Error, Extensions, GroupInfo, KeyPackage, Proposal,
+    ValidatedProposal, hash,
 };
 use hawser_protocol::rules::{judge_proposal, unix_time};
-use hawser_protocol::wire::{Commit, CommitBody, Message, Need, Propose, Turn};
+use hawser_protocol::wire::{
+    Certificate, Commit, CommitBody, Message, Need, Policy, Propose, Turn,
+};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::Member;
@@ -126,7 +131,9 @@ impl Member {
         going.remove(&cx.device.id);
         let additions = agenda.add.values().map(|package| Proposal::Add((*package).clone()));
         let removals = going.iter().filter_map(|device| self.roster.member(*device));
-        let policy = agenda.policy.map(|new| Proposal::GroupContextExtensions(new.to_extensions()));
+        let (policy, cited, newcomers) =
+            self.settle_admins(agenda, turn, &going, cited, newcomers, cx);
+        let policy = policy.map(|new| Proposal::GroupContextExtensions(new.to_extensions()));
         // A device that only an old request names would look as if removed on the relay's word.
         let mut warrants = turn.warrants.clone();
         let named = warrants.removals.iter().flat_map(|removal| &removal.targets);
@@ -139,7 +146,7 @@ impl Member {
         let mut proposals: Vec<Proposal> =
             additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
         let needed = proposals.len();
-        proposals.extend_from_slice(newcomers);
+        proposals.extend(newcomers);
         let request = CommitRequest {
             proposals,
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
@@ -167,6 +174,48 @@ impl Member {
         }
         let proposals = built.used.iter().map(|at| cited[*at].clone()).collect();
         Draft::check(built, proposals, false, &self.roster, cx).map_err(Pass::Failed)
+    }
+
+    /// The policy that a commit which removes these devices must set, and those of others' proposals
+    /// and newcomers that it may carry: none that would keep a dismissed admin in office.
+    fn settle_admins(
+        &self,
+        agenda: &Agenda,
+        turn: &Turn,
+        going: &BTreeSet<DeviceId>,
+        cited: &[Bytes],
+        newcomers: &[Proposal],
+        cx: &Scope,
+    ) -> (Option<Policy>, Vec<Bytes>, Vec<Proposal>) {
+        let (public, going) = (self.roster.public(), Vec::from_iter(going.iter().copied()));
+        let (wished, mut cited, mut newcomers) =
+            (agenda.policy.cloned(), cited.to_vec(), newcomers.to_vec());
+        let policy = wished.as_ref().unwrap_or(self.roster.policy());
+        if policy.admins_among(public, &going).is_empty() {
+            return (wished, cited, newcomers);
+        }
+        let of_people = turn.warrants.removals.iter().filter(|removal| removal.whole_accounts);
+        let dismissed = of_people.flat_map(|removal| {
+            removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
+        });
+        let dismissed = Vec::from_iter(dismissed.chain(&agenda.remove_owners).copied());
+        let dismissed = policy.admins_among(public, &dismissed);
+        let owner = |package: &KeyPackage| Certificate::in_leaf(&package.leaf_node).account();
+        let mut added = Vec::from_iter(agenda.add.values().map(|package| owner(package)));
+        let mut admit = |package: &KeyPackage| {
+            let is_welcome = !dismissed.contains(&owner(package));
+            added.extend(is_welcome.then(|| owner(package)));
+            is_welcome
+        };
+        newcomers.retain(|it| matches!(it, Proposal::Add(package) if admit(package)));
+        cited.retain(|it| {
+            let judged = judge_proposal(&cx.device.trust, public, it, cx.device.log_ms());
+            judged.is_ok_and(|it| match &it.change {
+                hawser_mls::Change::Add(_, package) => admit(package),
+                _ => true,
+            })
+        });
+        (policy.after_removing(public, &going, &added).or(wished), cited, newcomers)
     }
 }
 

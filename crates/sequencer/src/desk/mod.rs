@@ -430,7 +430,7 @@ impl Desk {
         if reseats && !grant.reseat {
             return Err(Reason::Forbidden.because("members are reseated only by invitation"));
         }
-        let only_removes = change.added.is_empty() && change.policy.is_none();
+        let only_removes = change.added.is_empty() && !change.chooses_policy;
         if grant.restricted && !only_removes {
             return Err(Reason::Overloaded.because("this person may commit only removals for now"));
         }
@@ -452,6 +452,10 @@ impl Desk {
             || change.askers.iter().any(|(device, asker)| is_going(asker) && !is_going(device))
         {
             return Err(Reason::Halted.because("the commit relies on a member that is going"));
+        }
+        // Otherwise an accomplice could keep a dismissed admin in office, by adding another device.
+        if change.swapped.iter().any(|device| self.removals.is_owner_going(*device, &self.tip)) {
+            return Err(Reason::Halted.because("the commit keeps an admin who is being removed"));
         }
         if !change.siblings.iter().all(|(device, _)| is_going(device)) {
             return Err(Reason::Halted.because("the commit names a sibling that is not going"));

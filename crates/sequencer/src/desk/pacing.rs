@@ -91,7 +91,7 @@ impl Pacing {
             self.charge_group(change.closes_window, now);
         }
         let closes = change.rejoin
-            || change.policy.is_some()
+            || change.chooses_policy
             || (!for_removals && are_owned_by(owner, &change.removed, state));
         let is_chore = for_removals || grant.repair || grant.optional;
         if closes || !is_chore || change.added.len() > grant.foreign_adds.len() {

@@ -29,6 +29,8 @@ pub(crate) struct Removals {
     waiting: Vec<(Removal, Instant)>,
     /// The members that they remove.
     targets: BTreeSet<DeviceId>,
+    /// The members whose owners' removal has been asked for, even if they were going already.
+    dismissed: BTreeSet<DeviceId>,
     search: Search,
 }
 
@@ -49,6 +51,20 @@ impl Removals {
     /// Whether a device's removal is waiting, or has been logged as a departure.
     pub(crate) fn is_going(&self, device: DeviceId, group: &Group) -> bool {
         self.targets.contains(&device) || group.is_departing(device)
+    }
+
+    /// Whether a device is going because its owner is being removed.
+    pub(super) fn is_owner_going(&self, device: DeviceId, group: &Group) -> bool {
+        let waiting = self.waiting.iter().map(|(removal, _)| removal);
+        let mut all = waiting.chain(&group.departure.warrants.removals);
+        self.dismissed.contains(&device)
+            || all.any(|it| it.whole_accounts && group.targets(it).any(|target| target == device))
+    }
+
+    /// Notes whose owners a removal that has been checked is meant for. That outlasts the removal
+    /// itself, which is dropped if its targets are also going for another reason.
+    pub(crate) fn note_owners(&mut self, removal: &Removal, group: &Group) {
+        self.dismissed.extend(group.targets(removal).filter(|_| removal.whole_accounts));
     }
 
     /// Whether every device that this removal would remove is going already.
@@ -80,6 +96,7 @@ impl Removals {
             return Err(Reason::Queued.because("most of these devices are gone or going already"));
         }
         self.targets.extend(named);
+        self.note_owners(&removal, group);
         let since = replaced.map_or(now, |at| self.waiting.remove(at).1);
         self.waiting.push((removal, since));
         Ok(())
@@ -98,6 +115,8 @@ impl Removals {
             self.targets.extend(group.targets(removal).filter(|_| stands));
             stands
         });
+        self.dismissed
+            .retain(|device| self.targets.contains(device) || group.is_departing(*device));
     }
 
     /// Whether they have waited too long for a committer, and must be logged.

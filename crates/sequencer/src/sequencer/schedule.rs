@@ -106,7 +106,13 @@ impl Sequencer {
         let (desk, state) = self.desk_and_state(id)?;
         find_siblings(&mut removal, &desk.tip, state);
         // A device that is on its way out removes nobody: of two that name each other, one stays.
-        if desk.removals.covers(&removal, &desk.tip) || desk.removals.is_going(asker, &desk.tip) {
+        if desk.removals.is_going(asker, &desk.tip) {
+            return Ok(());
+        }
+        if desk.removals.covers(&removal, &desk.tip) {
+            if removal.asker == asker && check_removal(&removal, &desk.tip, state).is_ok() {
+                desk.removals.note_owners(&removal, &desk.tip);
+            }
             return Ok(());
         }
         let forged = || Reason::Invalid.because("the removal is not signed by this device");

@@ -65,8 +65,7 @@ fn account(person: usize) -> AccountId {
 impl History {
     fn new(seed: u64) -> Self {
         let mut dock = Dock::new(2, Who::Admins);
-        let honest = dock.phones[HONEST].identity.account();
-        let (only, admins) = (Who::Admins.into(), (0..3).map(account).chain([honest]).collect());
+        let (only, admins) = (Who::Admins.into(), vec![dock.phones[HONEST].identity.account()]);
         let policy = Policy { add: only, remove: only, admins, ..Policy::default() };
         dock.commit(HONEST, vec![Proposal::GroupContextExtensions(policy.to_extensions())]);
         let (federation, rng) = (dock.invite().federation, ChaCha20Rng::seed_from_u64(seed));
@@ -182,8 +181,15 @@ impl History {
                     self.dock.phones[new].key_package(now_ms).key_package().to_bytes().into();
                 assert_eq!(self.dock.refusal(new, Stock { last_resort, ..Stock::default() }), None);
                 if !self.rng.next_u32().is_multiple_of(4) {
-                    let add = self.dock.add(new);
-                    self.dock.commit(HONEST, vec![add]);
+                    // Whoever has a seat is an admin, so that a dead credential has the most to gain.
+                    let extensions = self.dock.phones[HONEST].mls().public().extensions();
+                    let mut policy = Policy::of(extensions).unwrap();
+                    let mut proposals = vec![self.dock.add(new)];
+                    if !policy.is_admin(account(person)) {
+                        policy.admins.push(account(person));
+                        proposals.push(Proposal::GroupContextExtensions(policy.to_extensions()));
+                    }
+                    self.dock.commit(HONEST, proposals);
                     self.dock.node.notices(self.dock.id(new));
                     self.dock.join(new);
                 }

@@ -8,7 +8,8 @@ use hawser_mls::{
 };
 use hawser_protocol::rules::{judge_commit, unix_time};
 use hawser_protocol::wire::{
-    Commit, Entry, Invitation, Message, Post, Propose, Record, Removal, Turn, record::Body,
+    Certificate, Commit, Entry, Invitation, Message, Policy, Post, Propose, Record, Removal, Turn,
+    record::Body,
 };
 use hawser_protocol::{DeviceId, GroupId, Identity, Trust, sequence_data};
 use rand_chacha::ChaCha20Rng;
@@ -86,6 +87,7 @@ impl Phone {
     /// A commit of its own proposals, and of all that the turn asks for.
     pub(crate) fn commit(&mut self, mut own: Vec<Proposal>, turn: &Turn, time_ms: u64) -> Commit {
         own.extend(turn.remove.iter().map(|device| self.remove(*device)));
+        own.extend(self.end_of_rights(&own));
         let request = CommitRequest {
             proposals: own,
             cited: turn.proposals.iter().map(AsRef::as_ref).collect(),
@@ -99,6 +101,22 @@ impl Phone {
         let commit = upload(&built, epoch, cited).signed(self.identity.key());
         self.commits.push(built.pending);
         commit
+    }
+
+    /// The policy that must go with these proposals, if they leave an admin with no member.
+    fn end_of_rights(&self, proposals: &[Proposal]) -> Option<Proposal> {
+        let (public, mut removed, mut added) = (self.mls().public(), Vec::new(), Vec::new());
+        for proposal in proposals {
+            match proposal {
+                Proposal::Remove(leaf) => removed.push(public.member(*leaf)?.id().into()),
+                Proposal::Add(it) => added.push(Certificate::in_leaf(&it.leaf_node).account()),
+                Proposal::GroupContextExtensions(_) => return None,
+                _ => {}
+            }
+        }
+        removed.sort_unstable();
+        let due = Policy::of(public.extensions()).ok()?.after_removing(public, &removed, &added)?;
+        Some(Proposal::GroupContextExtensions(due.to_extensions()))
     }
 
     pub(crate) fn join(&mut self, entry: &Entry) {

@@ -1,0 +1,91 @@
+//! An admin's rights end with her membership, whatever the committer would like.
+
+use hawser_mls::Proposal;
+use hawser_protocol::wire::{Ask, Need, Policy, Reason, Turn, Who};
+
+use crate::dock::Dock;
+use crate::phone::GROUP;
+
+fn policy(dock: &Dock, admins: &[usize]) -> Policy {
+    let admins = admins.iter().map(|phone| dock.phones[*phone].identity.account()).collect();
+    Policy { remove: Who::Admins.into(), admins, ..Policy::default() }
+}
+
+fn setting(policy: &Policy) -> Proposal {
+    Proposal::GroupContextExtensions(policy.to_extensions())
+}
+
+fn policy_of(dock: &Dock, phone: usize) -> Policy {
+    Policy::of(dock.phones[phone].mls().public().extensions()).unwrap()
+}
+
+/// Four people, of whom anyone may add and only these may remove.
+fn with_admins(admins: &[usize]) -> Dock {
+    let mut dock = Dock::open(4);
+    dock.commit(0, vec![setting(&policy(&dock, admins))]);
+    dock
+}
+
+/// Has phone 3 commit its turn with these proposals besides.
+fn answer(dock: &mut Dock, turn: &Turn, own: Vec<Proposal>) -> Option<Reason> {
+    let commit = dock.phones[3].commit(own, turn, dock.node.host.now.wall_ms);
+    let refusal = dock.refusal(3, commit);
+    dock.follow();
+    refusal
+}
+
+fn turn_for_phone_3(dock: &mut Dock) -> Turn {
+    dock.ask(3, Need::Turn);
+    dock.node.wait(std::time::Duration::from_secs(2));
+    dock.turns().into_iter().rfind(|(phone, _)| *phone == 3).expect("a turn").1
+}
+
+#[test]
+fn a_committer_can_neither_keep_a_departing_admin_listed_nor_choose_the_successor() {
+    let heir = (1..4).min_by_key(|phone| with_admins(&[0]).phones[*phone].identity.account());
+    for admins in [&[0][..], &[], &[1], &[2], &[3], &[1, 2, 3]] {
+        let mut dock = with_admins(&[0]);
+        dock.ask_to_remove(0, 0);
+        let (turn, own) = (turn_for_phone_3(&mut dock), setting(&policy(&dock, admins)));
+        let expected = (admins != heir.as_slice()).then_some(Reason::Forbidden);
+        assert_eq!(answer(&mut dock, &turn, vec![own]), expected, "{admins:?}");
+    }
+}
+
+#[test]
+fn an_admin_whose_phone_is_swapped_in_one_commit_stays_one() {
+    let mut dock = with_admins(&[0]);
+    let new = dock.sponsor(0);
+    dock.node.request(dock.id(new), dock.revocation(0));
+    let (turn, add) = (turn_for_phone_3(&mut dock), dock.add(new));
+    assert_eq!(answer(&mut dock, &turn, vec![add]), None);
+    assert_eq!((dock.members(), policy_of(&dock, 3)), (vec![1, 2, 3], policy(&dock, &[0])));
+}
+
+#[test]
+fn an_accomplice_cannot_keep_a_dismissed_admin_in_office_by_swapping_her_phone() {
+    for revokes_first in [false, true] {
+        let mut dock = with_admins(&[0, 1]);
+        let (new, epoch) = (dock.sponsor(1), dock.phones[0].mls().epoch().0);
+        if revokes_first {
+            dock.node.request(dock.id(new), dock.revocation(1));
+        }
+        let removal = dock.phones[0].identity.removal_of_owners(GROUP, epoch, vec![dock.id(1)]);
+        dock.send(0, Ask { group: GROUP, removals: vec![removal], ..Ask::default() });
+        let (turn, add) = (turn_for_phone_3(&mut dock), dock.add(new));
+        assert_eq!(answer(&mut dock, &turn, vec![add]), Some(Reason::Halted));
+        let turn = turn_for_phone_3(&mut dock);
+        assert_eq!(answer(&mut dock, &turn, vec![]), None);
+        assert_eq!(policy_of(&dock, 3), policy(&dock, &[0]));
+    }
+}
+
+#[test]
+fn an_admin_can_neither_promote_an_outsider_nor_leave_nobody_who_may_remove() {
+    for admins in [&[0, 4][..], &[]] {
+        let mut dock = with_admins(&[0]);
+        dock.enrol();
+        let commit = dock.build(0, vec![setting(&policy(&dock, admins))]);
+        assert_eq!(dock.refusal(0, commit), Some(Reason::Forbidden), "{admins:?}");
+    }
+}

@@ -1,0 +1,35 @@
+# A group that outlived its last admin could remove nobody
+
+Bug: A13
+
+**How it showed.** Once a group's only admin had left or been off-boarded, nobody could remove anyone or change the policy. If only
+admins could post, the group was dead.
+
+**Cause.** No rule covered a group with no admin among its members.
+
+**Fix.** The commit that [strikes off the last admin](a1-a-removed-admin-kept-her-rights.md) must also do one of two things.
+
+- If only admins may remove, it appoints the member with the lowest account id. In such a group an admin goes only by an admin's
+  act, a revocation or an expiry, so no other member can bring a succession about. The authority draws account ids at random, so nobody
+  can improve their own rank either.
+- If anyone may remove, any member could bring it about, so nobody is appointed. Removals go on as before, and anyone may post.
+
+An admin can no longer set a policy that leaves no admin among the members while only admins may remove or post.
+
+| Other remedy | Why not |
+|---|---|
+| Refuse to remove the last admin | A revoked device must be removed before the group takes another message. |
+| The committer succeeds | A hostile member can race for that turn. |
+| The owner of the leftmost leaf succeeds | A member can take a blank leaf on the left, by rejoining or by adding a device. |
+| The authority signs an appointment | It needs a new order and the offline key, and the group is stuck until the operator acts. |
+
+**Cost.** The successor is arbitrary, and may be idle or new. A member who may add people can add friends in the hope that one ranks first.
+An admin who cares should promote somebody before she goes. A group in which anyone may remove keeps its policy for good once its last admin has gone.
+
+**Tests.** `a_group_whose_last_admin_is_off_boarded_can_still_remove_a_member`,
+`the_last_admin_is_succeeded_by_the_lowest_account_wherever_its_leaf_is`,
+`where_anyone_may_remove_nobody_becomes_an_admin_by_removing_the_last`,
+`a_committer_can_neither_keep_a_departing_admin_listed_nor_choose_the_successor` and
+`an_admin_can_neither_promote_an_outsider_nor_leave_nobody_who_may_remove`.
+
+`audit/promises/operating.py` used to try one particular member of each such group. It now tries both, as either may succeed.
