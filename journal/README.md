@@ -185,3 +185,10 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A22: An admin who was being removed still added a stranger](a22-an-admin-who-was-going-still-added.md)
 - [A1: A removed admin kept her rights](a1-a-removed-admin-kept-her-rights.md)
 - [A13: A group that outlived its last admin could remove nobody](a13-a-group-outlived-its-last-admin.md)
+- [Nodes that were only cut off were counted as lost, and a minority then lost history](r1-cut-off-nodes-were-written-off.md)
+- [After `declare-dead`, new messages were stored so that a minority of the rest could lose them](r5-new-history-outlasted-less-than-a-minority.md)
+- [Removing running nodes while another was cut off left history that a minority could lose](r6-running-nodes-left-while-another-was-cut-off.md)
+- [A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](r4-declare-dead-destroyed-history-unasked.md)
+- [A node with no room left would not confirm a fragment that it already held](n8-a-full-node-would-not-confirm-its-fragment.md)
+- [A segment was coded for a short list just before a longer one took over, and crowded the disks](n9-a-segment-crowded-the-disks-before-a-longer-list.md)
+- [A restarted node that skipped its arrival by a snapshot repeated it without end](n10-an-arrival-was-repeated-without-end.md)

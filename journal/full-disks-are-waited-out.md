@@ -52,7 +52,7 @@ is that of the fullest disk, so one disk in its reserve made it zero. Nodes that
 as part of the minority. They came back with their votes, a true minority was emptied before the repair, and the segment was gone. Since
 `e607bb0` only nodes that are presumed lost are counted so, and the reserve pays for the others' absence.
 
-**That leaves one case, which is open.** At `e607bb0`, 1 of the 12,000 seeds from 200000 fails (207551). Three of nine nodes are cut off for
+**That left one case, which [has since been closed](r1-cut-off-nodes-were-written-off.md).** At `e607bb0`, 1 of the 12,000 seeds from 200000 fails (207551). Three of nine nodes are cut off for
 longer than `presume_lost_s`, which is 2 there, while every disk is short of room. Redundancy is given up for them, as the budget intends.
 They return, and a second later four others are emptied. Only a minority of disks was lost, so the checker is right that this breaks the
 promise as written. Closing it means refusing messages, rather than giving up redundancy, until the operator declares the nodes dead.

@@ -1,5 +1,7 @@
 # Redundancy is bought only with space that is there, and the dead count as part of the minority
 
+The second half of that [no longer holds](r1-cut-off-nodes-were-written-off.md) for nodes that are still listed.
+
 ## The problem
 
 The cluster survived the loss of 19 of 40, and then the guide's remedy destroyed it. Every rule counted "a minority" on top of the nodes that were already

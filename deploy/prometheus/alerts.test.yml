@@ -378,6 +378,21 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="HawserHistoryLost", severity="page", instance="a"}' }
 
+  - name: the nodes that are up hold too little of some history
+    interval: 1m
+    input_series:
+      - { series: 'hawser_ready{job="hawser", instance="a"}', values: 1x200 }
+      - { series: 'hawser_archive_lost_fragments{job="hawser", instance="a"}', values: 0x11 }
+      - { series: 'hawser_archive_unreadable_shards{job="hawser", instance="a"}', values: 0 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - { value: 1, labels: '{alertname="HawserHistoryLost", severity="page", instance="a"}' }
+
   - name: a node lags in two shards
     interval: 1m
     input_series:

@@ -54,6 +54,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The disks are too small for full redundancy: history is lost if more than {{ $value }} further nodes are"
+          description: "While nodes are down the disks fill, and then messages wait. Start or replace those nodes or, if they are gone for good, run `hawser admin declare-dead`."
       - alert: HawserArchivingStalled
         expr: sum(rate(hawser_backlog_refusals_total[5m])) > 0
         for: 1m
@@ -66,6 +67,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Messages are being refused because the disks are full"
+          description: "Enlarge the disks. If nodes are down, starting them ends the wait, and so does `hawser admin declare-dead` if they are gone for good."
       - alert: HawserDiskFullSoon
         # A node that is rebuilding an empty disk is not ready, and stops filling at its share.
         expr: predict_linear(hawser_disk_room_bytes[1h], 86400) <= 0 and avg_over_time(hawser_ready[1h]) > 0.9
@@ -96,11 +98,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot fetch history for returning devices"
       - alert: HawserHistoryLost
-        expr: hawser_archive_lost_fragments > 0
+        expr: hawser_archive_lost_fragments > 0 or (hawser_archive_unreadable_shards > 0 and hawser_ready == 1)
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} lacks history that cannot be rebuilt"
+          summary: "{{ $labels.instance }} reports history that can be neither read nor rebuilt"
       - alert: HawserNodeLagging
         expr: sum by (instance) (hawser_shard_lag) > 100000
         for: 5m

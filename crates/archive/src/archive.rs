@@ -23,7 +23,7 @@ use crate::{
     ids::{Extent, NodeId, SegmentId, ShardId, Stream},
     job::{Done, Outcome},
     keeper::Keeper,
-    message::{Message, Report},
+    message::{MAX_REPORTED, Message, Report},
     output::{Fault, Output},
     page::{Read, Record},
     reads::Reads,
@@ -174,9 +174,8 @@ impl Archive {
                 self.deposits.advance(&mut self.steward, &mut self.context);
             }
             Control::Arrival { node, process } => {
-                if self.arrivals.applied(shard, node, process, &mut self.context) {
-                    self.debts.arrived(shard, &mut self.audit, &mut self.context);
-                }
+                state.note_arrival(node, process);
+                self.handle_arrival(shard, node, process);
             }
             Control::Extend { newcomers, staying } => {
                 for shard in [shard, shard.annex()] {
@@ -235,10 +234,18 @@ impl Archive {
     pub fn restore(&mut self, shard: ShardId, mut snapshot: Snapshot) {
         let Context { shards, outbox, .. } = &mut self.context;
         shards[shard.annex().index()].restore_annex(std::mem::take(&mut snapshot.annex), outbox);
+        let arrivals = snapshot.arrivals.clone();
         shards[shard.index()].restore(snapshot, outbox);
         self.audit.restart(shard.annex(), &self.context);
         self.audit.restart(shard, &self.context);
         self.keeper.evict(&mut self.context);
+        arrivals.into_iter().for_each(|(node, process)| self.handle_arrival(shard, node, process));
+    }
+
+    fn handle_arrival(&mut self, shard: ShardId, node: NodeId, process: u64) {
+        if self.arrivals.applied(shard, node, process, &mut self.context) {
+            self.debts.arrived(shard, &mut self.audit, &mut self.context);
+        }
     }
 
     /// Reads a stream's records numbered `from` and up, as far as this node has applied them.
@@ -297,9 +304,10 @@ impl Archive {
             Message::Call { shard, .. } if context.leaders[shard.index()] != Some(from) => {}
             Message::Call { shard, called, verdict, helpers } => {
                 verdict.into_iter().for_each(|it| self.survey.verdict(shard, it, context));
-                let (made, whole) = (context.stamp(), self.audit.whole(shard));
+                let (made, audited) = (context.stamp(), self.audit.audited(shard));
+                let lacking = self.audit.lacking(shard).take(MAX_REPORTED).collect();
                 let holds_share = self.debts.share() == Share::Held;
-                let report = Report { shard, called, made, whole, holds_share };
+                let report = Report { shard, called, made, audited, lacking, holds_share };
                 context.outbox.send(from, &Message::Report(report));
                 self.repairs.ask(shard, (&helpers, called), &self.audit, &self.holder, context);
             }
@@ -441,6 +449,10 @@ impl Archive {
         stats.keeper_bytes = self.keeper.bytes();
         stats.lacking_fragments = self.audit.lacking_count();
         stats.lost_fragments = self.audit.lost_count();
+        let is_unreadable = |shard| self.survey.is_unreadable(shard, &self.context);
+        let owners = self.context.shard_ids().filter(|shard| !shard.is_annex());
+        stats.unreadable_shards =
+            owners.filter(|it| is_unreadable(*it) || is_unreadable(it.annex())).count() as u64;
         stats.short_of_space = self.steward.is_short_of_space(&self.context);
         stats.pending_reads = self.reads.pending_count();
         stats

@@ -2,7 +2,8 @@
 //!
 //! A new process asks each shard's leader to log its arrival. The leader first forgets what the
 //! node has told it, so every manifest that counts on an earlier process comes before that entry.
-//! A node that has applied it therefore knows all that its disk may have lost.
+//! A node that has applied it therefore knows all that its disk may have lost. Snapshots carry each
+//! node's last arrival, so a node that skips the entry by restoring one need not ask again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -53,6 +53,11 @@ impl Audit {
         self.shards[shard.index()].audited.filter(|_| self.lacking(shard).next().is_none())
     }
 
+    /// How many of the shard's manifests the audit covers.
+    pub(crate) fn audited(&self, shard: ShardId) -> Option<u64> {
+        self.shards[shard.index()].audited
+    }
+
     pub(crate) fn lacking(&self, shard: ShardId) -> impl Iterator<Item = u64> {
         self.shards[shard.index()].lacking.values().flatten().copied()
     }

@@ -53,6 +53,8 @@ pub(crate) struct Catalog {
     /// How many manifests the shard has ever accepted. An extension counts as one.
     manifests: u64,
     extensions: u64,
+    /// The most fragments that any manifest has ever needed.
+    pub most_ever_needed: u16,
 }
 
 impl Catalog {
@@ -146,6 +148,7 @@ impl Catalog {
         let Some((chunk, place)) = self.locate(number) else { return };
         let Manifest { generation, content, layout } = manifest;
         self.release(number);
+        self.most_ever_needed = self.most_ever_needed.max(layout.needed);
         let known = self.layouts.iter().find(|(_, usage)| usage.layout == layout);
         let unused = || self.layouts.last_key_value().map_or(0, |(last, _)| last + 1);
         let key = known.map_or_else(unused, |(key, _)| *key);

@@ -23,8 +23,9 @@ pub struct Config {
     pub fetch_bytes: usize,
     /// How long a peer may be silent before it is asked again. Well above the longest round trip.
     pub peer_timeout: Duration,
-    /// A change of the node list waits this long for a node that is down. After that it counts the
-    /// node as one of the minority that may be lost.
+    /// A change of the node list waits this long for a node that is down. After that it goes on
+    /// if it takes away no running node's fragments. New history allows for the node's return
+    /// for as long as it is listed.
     pub presume_lost_after: Duration,
     /// Segment bytes a second that this node reads, to rebuild other nodes' fragments or to recode.
     pub repair_bytes_per_s: u64,

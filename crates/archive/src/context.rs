@@ -117,7 +117,10 @@ impl Context {
 
     pub(crate) fn inventory(&self) -> Inventory {
         let usage = self.shards.iter().flat_map(|shard| shard.catalog().usage());
-        usage.map(|(layout, bytes)| (layout.needed, bytes)).collect()
+        let mut inventory: Inventory = usage.map(|(it, bytes)| (it.needed, bytes)).collect();
+        let catalogs = self.shards.iter().map(Shard::catalog);
+        inventory.most_ever_needed = catalogs.map(|it| it.most_ever_needed).max().unwrap_or(0);
+        inventory
     }
 
     pub(crate) fn manifest(&self, segment: SegmentId) -> Option<Manifest> {

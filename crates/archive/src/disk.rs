@@ -26,6 +26,10 @@ pub trait Disk {
     /// content or all of the new.
     fn write(&self, path: &str, content: &[u8], durability: Durability) -> io::Result<()>;
 
+    /// Makes a file that was written as [`Durability::Synced`] survive a power cut, although the
+    /// process that wrote it may have been killed before that write returned. It needs no room.
+    fn sync(&self, path: &str) -> io::Result<()>;
+
     /// Reads exactly this range. The error is `NotFound` if there is no such file.
     fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>>;
 

@@ -163,7 +163,12 @@ impl Job {
 fn write(disk: &(impl Disk + ?Sized), fragment: &Fragment, source: Source) -> io::Result<()> {
     // The last of the disk is the log's. Reports of space lag, so this is decided here.
     if disk.space().is_some_and(|space| !space.has_room_for_fragment(fragment.file_length())) {
-        return Err(io::ErrorKind::StorageFull.into());
+        // A leader asks again if the answer was lost, and a new leader asks again in any case.
+        let is_held = !fragment.is_kept() && read(disk, fragment, 0..fragment.width()).is_ok();
+        return match is_held {
+            true => disk.sync(&fragment.path()),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
     }
     let Fragment { needed, position, .. } = *fragment;
     let row = match source {

@@ -96,4 +96,4 @@ pub use redundancy::fragments_needed;
 pub use roster::{Node, Role};
 pub use share::Share;
 pub use snapshot::Snapshot;
-pub use stats::{Health, Stats};
+pub use stats::{Health, Readability, Stats};

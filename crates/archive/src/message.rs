@@ -13,7 +13,10 @@ use crate::{
     stats::Health,
 };
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
+
+/// The most segments that a [`Report`] names.
+pub(crate) const MAX_REPORTED: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -63,8 +66,11 @@ pub(crate) struct Report {
     pub shard: ShardId,
     pub called: Stamp,
     pub made: Stamp,
-    /// How many of the shard's manifests the audit covers, if it has found nothing lacking.
-    pub whole: Option<u64>,
+    /// How many of the shard's manifests the audit covers.
+    pub audited: Option<u64>,
+    /// The segments that it has found lacking, oldest first. If there are [`MAX_REPORTED`] here,
+    /// there may be more.
+    pub lacking: Vec<u64>,
     /// Whether the node has [made good](crate::Share) what it lacked when it started.
     pub holds_share: bool,
 }
@@ -110,9 +116,8 @@ impl Message {
             Self::Hold { fragment, .. } | Self::Held { fragment, .. } | Self::Lost(fragment) => {
                 sound(fragment) && !fragment.is_kept()
             }
-            Self::Report(Report { shard, .. })
-            | Self::Call { shard, .. }
-            | Self::Rebuild { shard, .. } => shard.index() < shards,
+            Self::Report(it) => it.shard.index() < shards && it.lacking.len() <= MAX_REPORTED,
+            Self::Call { shard, .. } | Self::Rebuild { shard, .. } => shard.index() < shards,
             Self::Arrive { shard, .. } => shard.index() < shards && !shard.is_annex(),
         }
     }

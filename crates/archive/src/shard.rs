@@ -47,6 +47,8 @@ pub(crate) struct Shard {
     /// Covers every segment before those in `sealed`.
     index: Arc<Index>,
     built: BTreeMap<u64, Segment>,
+    /// The process of each node whose [arrival](crate::arrival) was logged last.
+    arrivals: BTreeMap<NodeId, u64>,
 }
 
 impl Shard {
@@ -60,6 +62,7 @@ impl Shard {
             sealed: VecDeque::new(),
             index: Arc::default(),
             built: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
         }
     }
 
@@ -125,6 +128,10 @@ impl Shard {
         accepted
     }
 
+    pub(crate) fn note_arrival(&mut self, node: NodeId, process: u64) {
+        self.arrivals.insert(node, process);
+    }
+
     pub(crate) fn extend(&mut self, newcomers: &[NodeId], staying: &[NodeId]) {
         self.catalog.extend(newcomers, staying);
     }
@@ -169,6 +176,7 @@ impl Shard {
     pub(crate) fn capture(&self, annex: &Self) -> Option<Snapshot> {
         self.tail.is_empty().then(|| Snapshot {
             catalog: self.catalog.clone(),
+            arrivals: self.arrivals.clone(),
             annex: Annex { catalog: annex.catalog.clone(), register: annex.register.capture() },
             index: match self.sealed.back() {
                 Some(sealed) => sealed.index.clone(),
@@ -187,6 +195,7 @@ impl Shard {
             incarnation: self.incarnation + 1,
             index: snapshot.built_index().clone(),
             catalog: snapshot.catalog,
+            arrivals: snapshot.arrivals,
             ..Self::new(self.id)
         };
         outbox.discard(mem::replace(self, restored));

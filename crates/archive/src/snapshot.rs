@@ -1,7 +1,7 @@
 //! A shard's replicated state at one point of its log, and its encoding.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
 };
 
@@ -12,6 +12,7 @@ use crate::{
     catalog::{Catalog, Entry},
     format::{self, FormatError},
     fragment::Content,
+    ids::NodeId,
     index::Index,
     layout::{Layout, Manifest},
 };
@@ -26,6 +27,7 @@ pub struct Snapshot {
     pub(crate) catalog: Catalog,
     pub(crate) index: IndexSlot,
     pub(crate) annex: Annex,
+    pub(crate) arrivals: BTreeMap<NodeId, u64>,
 }
 
 /// A shard's blobs, one for each segment of this catalogue.
@@ -35,8 +37,8 @@ pub(crate) struct Annex {
     pub register: Register,
 }
 
-/// After the version byte come this, the index, the annex if the shard has ever had a blob, and a
-/// checksum of all that precedes it.
+/// After the version byte come this, the index, the annex, the arrivals, the most fragments that
+/// each catalogue has ever needed, and a checksum of all that precedes it.
 #[derive(Serialize, Deserialize)]
 struct SavedCatalog {
     floor: u64,
@@ -98,10 +100,10 @@ impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = format::versioned(&SavedCatalog::of(&self.catalog));
         format::put(&mut out, self.built_index());
-        if self.annex.catalog.retained().end > 0 {
-            let blobs = Vec::from_iter(self.annex.register.blobs().iter());
-            format::put(&mut out, &(SavedCatalog::of(&self.annex.catalog), blobs));
-        }
+        let blobs = Vec::from_iter(self.annex.register.blobs().iter());
+        format::put(&mut out, &(SavedCatalog::of(&self.annex.catalog), blobs));
+        format::put(&mut out, &self.arrivals);
+        format::put(&mut out, &[&self.catalog, &self.annex.catalog].map(|it| it.most_ever_needed));
         out.extend(format::checksum(&out).to_le_bytes());
         out
     }
@@ -117,14 +119,19 @@ impl Snapshot {
         let mut input =
             body.get(1..).filter(|_| format::checksum(body).to_le_bytes() == *checksum)?;
         let (saved, index): (SavedCatalog, Arc<Index>) = format::take(&mut input)?;
-        let mut annex = Annex::default();
-        if !input.is_empty() {
-            let (saved, blobs): (SavedCatalog, Vec<Blob>) = format::take(&mut input)?;
-            (saved.entries.len() == blobs.len()).then_some(())?;
-            let catalog = saved.load()?;
-            annex = Annex { register: Register::rebuild(catalog.floor(), blobs), catalog };
-        }
-        Some(Self { catalog: saved.load()?, annex, index: Arc::new(index.into()) })
+        let (saved_annex, blobs): (SavedCatalog, Vec<Blob>) = format::take(&mut input)?;
+        (saved_annex.entries.len() == blobs.len()).then_some(())?;
+        let (mut catalog, mut annex) = (saved.load()?, saved_annex.load()?);
+        let arrivals = format::take(&mut input)?;
+        [catalog.most_ever_needed, annex.most_ever_needed] = format::take(&mut input)?;
+        let annex = Annex { register: Register::rebuild(annex.floor(), blobs), catalog: annex };
+        Some(Self { catalog, annex, arrivals, index: Arc::new(index.into()) })
+    }
+
+    /// The same without its arrivals, which take up to 11 bytes a node whatever the shard holds.
+    #[cfg(feature = "sim")]
+    pub fn without_arrivals(self) -> Self {
+        Self { arrivals: BTreeMap::new(), ..self }
     }
 
     pub(crate) fn built_index(&self) -> &Arc<Index> {

@@ -14,8 +14,23 @@ pub struct Health {
     /// will be when the joining nodes have joined and the leaving ones have left.
     pub settled: bool,
     /// Whether the joining nodes may now be given their votes, and the leaving ones lose theirs.
-    /// Unlike `settled`, this counts the nodes that are presumed lost as part of the minority.
+    /// Unlike `settled`, this also holds if the change takes nothing away but nodes that are
+    /// presumed lost.
     pub allows_change: bool,
+    /// Whether it can all be read now.
+    pub readability: Readability,
+}
+
+/// Whether the nodes that are up hold enough fragments of every segment, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Readability {
+    /// Of some segment they hold too few. It is lost, unless a node that is down has the rest.
+    Unreadable,
+    /// That depends on nodes that are joining, have not reported, or lack too much to list it.
+    Unknown,
+    /// The voters among them hold enough of every segment.
+    Readable,
 }
 
 impl Health {
@@ -25,6 +40,7 @@ impl Health {
             spare_nodes: self.spare_nodes.min(other.spare_nodes),
             settled: self.settled && other.settled,
             allows_change: self.allows_change && other.allows_change,
+            readability: self.readability.min(other.readability),
         }
     }
 }
@@ -52,6 +68,9 @@ pub struct Stats {
     pub lacking_fragments: u64,
     /// Gauge: those of them that too few other fragments are left to rebuild.
     pub lost_fragments: u64,
+    /// Gauge: shards with history or blobs of which the nodes that are up hold too few fragments.
+    /// A node that is out of touch with a majority counts none.
+    pub unreadable_shards: u64,
     /// Gauge: whether the disks are too small for all history to outlast a minority of the list on
     /// top of the nodes that are down.
     pub short_of_space: bool,

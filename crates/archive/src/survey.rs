@@ -17,10 +17,11 @@ use crate::{
     context::Context,
     control::Control,
     ids::{NodeId, ShardId},
-    message::{Message, Report, Verdict},
+    layout::Layout,
+    message::{MAX_REPORTED, Message, Report, Verdict},
     redundancy,
     stamp::Stamp,
-    stats::Health,
+    stats::{Health, Readability},
 };
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -63,8 +64,20 @@ struct Finding {
     called: Duration,
     made: Stamp,
     came: Duration,
-    whole: Option<u64>,
+    audited: Option<u64>,
+    lacking: Vec<u64>,
     holds_share: bool,
+}
+
+impl Finding {
+    /// How many manifests the node's audit covers, if it has found nothing lacking.
+    fn whole(&self) -> Option<u64> {
+        self.audited.filter(|_| self.lacking.is_empty())
+    }
+
+    fn lacks(&self, segment: u64) -> bool {
+        self.lacking.binary_search(&segment).is_ok()
+    }
 }
 
 impl Survey {
@@ -94,12 +107,13 @@ impl Survey {
     }
 
     pub(crate) fn report(&mut self, from: NodeId, report: Report, context: &Context) {
-        let Report { shard, called, made, whole, holds_share } = report;
+        let Report { shard, called, made, audited, lacking, holds_share } = report;
         let findings = &mut self.shards[shard.index()].findings;
         if let Some(called) = context.made_at(called)
             && findings.get(&from).is_none_or(|last| last.called < called)
         {
-            findings.insert(from, Finding { called, made, came: context.now, whole, holds_share });
+            let came = context.now;
+            findings.insert(from, Finding { called, made, came, audited, lacking, holds_share });
         }
     }
 
@@ -120,6 +134,20 @@ impl Survey {
             && !verdict.holders.iter().any(|node| context.has_lapsed(*node, *as_of));
         stands.then_some((verdict.health, *as_of))
     }
+
+    /// Whether the nodes that are up hold too few fragments of some segment. If too few of them even
+    /// have a slot, that takes no verdict. A node that sees no majority may only be cut off itself.
+    pub(crate) fn is_unreadable(&self, shard: ShardId, context: &Context) -> bool {
+        let is_live = |id| context.roster.is_live(id);
+        let verdict = self.health(shard, context).map(|(health, _)| health.readability);
+        verdict == Some(Readability::Unreadable)
+            || context.roster.present().is_majority(is_live)
+                && !context.catalog(shard).layouts().all(|layout| suffices(layout, is_live))
+    }
+}
+
+fn suffices(layout: &Layout, holds: impl Fn(NodeId) -> bool) -> bool {
+    layout.rows_of(holds) >= layout.needed.into()
 }
 
 impl ShardSurvey {
@@ -132,7 +160,7 @@ impl ShardSurvey {
         // Audits trail the log a little, so an earlier round may have the better to say.
         let reckonings = self.rounds.iter().map(|it| (self.reckon(shard, it, context), it.horizon));
         let best = reckonings.max_by_key(|((health, _), _)| {
-            (health.settled, health.allows_change, health.spare_nodes)
+            (health.settled, health.allows_change, health.readability, health.spare_nodes)
         });
         let (called, helpers) = (context.stamp(), self.helpers(context));
         for node in context.roster.nodes().iter().filter(|node| node.live) {
@@ -159,7 +187,7 @@ impl ShardSurvey {
     /// The nodes that have lately lacked nothing, and so know of all but the latest manifests.
     fn helpers(&self, context: &Context) -> Vec<NodeId> {
         let manifests = self.rounds.front().map_or(u64::MAX, |round| round.manifests);
-        let whole = self.findings.iter().filter(|(_, it)| it.whole >= Some(manifests));
+        let whole = self.findings.iter().filter(|(_, it)| it.whole() >= Some(manifests));
         let helpers: Vec<_> =
             whole.map(|(id, _)| *id).filter(|id| context.roster.is_live(*id)).collect();
         if helpers.is_empty() { vec![context.me] } else { helpers }
@@ -183,26 +211,63 @@ impl ShardSurvey {
 
     /// The shard's health by the reports made since a round, and the nodes that it counts on.
     fn reckon(&self, shard: ShardId, round: &Round, context: &Context) -> (Health, Vec<NodeId>) {
-        let whole = self.findings.iter().filter(|(node, finding)| {
+        let audited = self.findings.iter().filter(|(node, finding)| {
             finding.called >= round.called
-                && finding.whole >= Some(round.manifests)
+                && finding.audited >= Some(round.manifests)
                 && context.is_steady(**node, round.horizon)
         });
+        let audited: BTreeMap<_, _> = audited.map(|(id, finding)| (*id, finding)).collect();
+        let whole = audited.iter().filter(|(_, finding)| finding.lacking.is_empty());
         let holders: BTreeSet<_> = whole.map(|(id, _)| *id).collect();
         let (roster, holds) = (&context.roster, |id| holders.contains(&id));
         // Without a majority's word, this node may not be the leader that it thinks it is.
         let is_leader = roster.survivors(holds) > 0;
         let spare_nodes = holders.len().saturating_sub(1) as u32;
         let allows_change = is_leader && roster.next().is_majority(|id| roster.is_live(id));
-        let mut health = Health { spare_nodes, settled: is_leader, allows_change };
+        let (readability, witnesses) = readability(shard, &audited, &holders, context);
+        let mut health = Health { spare_nodes, settled: is_leader, allows_change, readability };
         for layout in context.catalog(shard).layouts() {
             let spare = layout.rows_of(holds).saturating_sub(layout.needed.into()) as u32;
             health.spare_nodes = health.spare_nodes.min(spare);
-            health.settled &=
-                roster.lists().all(|list| redundancy::outlasts(layout, list, holds, 0));
+            health.settled &= roster.lists().all(|list| redundancy::outlasts(layout, list, holds));
             health.allows_change &=
                 redundancy::allows_change(layout, roster, holds, |id| context.is_presumed_lost(id));
         }
-        (health, holders.into_iter().collect())
+        (health, holders.union(&witnesses).copied().collect())
+    }
+}
+
+/// Judges by what each `audited` node lacks, segment by segment. If the `whole` ones are not enough,
+/// this also gives the others that a verdict of [`Readability::Readable`] counts on.
+///
+/// A node names only the oldest segments that it lacks. Repair takes away all but those that cannot
+/// be read, so one of those is named in the end.
+fn readability(
+    shard: ShardId,
+    audited: &BTreeMap<NodeId, &Finding>,
+    whole: &BTreeSet<NodeId>,
+    context: &Context,
+) -> (Readability, BTreeSet<NodeId>) {
+    let (roster, catalog) = (&context.roster, context.catalog(shard));
+    let named: BTreeSet<_> = audited.values().flat_map(|it| &it.lacking).copied().collect();
+    let are_enough = |counts: &dyn Fn(NodeId) -> bool| {
+        let holds = |id, number| counts(id) && !audited.get(&id).is_some_and(|it| it.lacks(number));
+        catalog.layouts().all(|layout| suffices(layout, counts))
+            && named.iter().all(|&number| {
+                let manifest = catalog.manifest(number);
+                manifest.is_none_or(|it| suffices(&it.layout, |id| holds(id, number)))
+            })
+    };
+    // A node that is joining may yet be called off, so it is not counted on.
+    let votes = |id| roster.present().contains(id);
+    let told_all = |id| audited.get(&id).is_some_and(|it| it.lacking.len() < MAX_REPORTED);
+    if catalog.layouts().all(|layout| suffices(layout, |id| votes(id) && whole.contains(&id))) {
+        (Readability::Readable, BTreeSet::new())
+    } else if are_enough(&|id| votes(id) && told_all(id)) {
+        (Readability::Readable, audited.keys().copied().collect())
+    } else if are_enough(&|id| roster.is_live(id)) {
+        (Readability::Unknown, BTreeSet::new())
+    } else {
+        (Readability::Unreadable, BTreeSet::new())
     }
 }

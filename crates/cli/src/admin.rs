@@ -7,6 +7,7 @@ mod console;
 mod disks;
 mod forecast;
 mod halts;
+mod holdings;
 mod inspect;
 mod nodes;
 mod reconcile;

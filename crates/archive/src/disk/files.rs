@@ -116,6 +116,14 @@ impl Disk for FileDisk {
         )
     }
 
+    fn sync(&self, path: &str) -> io::Result<()> {
+        // The content was synced before the file was given its name.
+        let path = self.root.join(path);
+        let directory = path.parent().expect("it is below the root");
+        self.make_durable(directory)?;
+        sync_directory(directory)
+    }
+
     fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
         let mut content = vec![0; range.len()];
         File::open(self.root.join(path))?.read_exact_at(&mut content, range.start as u64)?;

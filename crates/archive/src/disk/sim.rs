@@ -145,6 +145,11 @@ impl Disk for SimDisk {
         Ok(())
     }
 
+    fn sync(&self, _: &str) -> io::Result<()> {
+        self.state().removed.clear();
+        Ok(())
+    }
+
     fn read(&self, path: &str, range: Range<usize>) -> io::Result<Vec<u8>> {
         let state = self.state();
         if state.starved {

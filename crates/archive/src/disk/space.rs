@@ -70,7 +70,12 @@ impl DiskSpace {
     }
 
     pub(crate) fn has_room_for_fragment(&self, bytes: usize) -> bool {
-        self.free_bytes > self.reserve_bytes / 4 + bytes as u64
+        self.fragment_room_bytes() > bytes as u64
+    }
+
+    /// How much more may be written as fragments, which may use most of the reserve.
+    pub(crate) fn fragment_room_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes / 4)
     }
 
     pub(crate) fn has_room_for_cache(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_archive::{Blob, Durability, NodeId, ShardId, SimDisk};
+use hawser_archive::{Blob, Durability, NodeId, ShardId, SimDisk, Snapshot};
 
 use crate::cluster::Entry;
 use crate::world::{World, seconds, uncached};
@@ -59,7 +59,13 @@ fn any_minority_can_be_lost_as_soon_as_a_blob_is_stored() {
         world.cluster.leaders[0] = None;
         world.cluster.run_for(seconds(1));
         assert!(is_readable(&mut world, all[minority], 1), "seed {seed}");
-        assert!(world.cluster.logs[0].snapshot.len() < 300, "the log holds only its manifest");
+        let snapshot = &world.cluster.logs[0].snapshot;
+        let rest = match &snapshot[..] {
+            [] => 0,
+            bytes => Snapshot::decode(bytes).unwrap().without_arrivals().encode().len(),
+        };
+        assert!(rest < 300, "the log holds only its manifest");
+        assert!(snapshot.len() <= rest + 11 * nodes as usize, "and an arrival for each node");
     }
 }
 

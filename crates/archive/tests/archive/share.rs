@@ -1,6 +1,6 @@
 //! When a node that has just started says that it holds its share.
 
-use hawser_archive::{Config, NodeId, Role, Share, SimDisk};
+use hawser_archive::{Config, NodeId, Readability, Role, Share, SimDisk};
 
 use crate::world::{DAY_MS, SHARD, World, seconds, stream, uncached};
 
@@ -108,6 +108,38 @@ fn a_node_waits_for_a_holder_that_is_down_but_not_for_what_is_beyond_repair() {
     world.swap_disk(d, last_copy);
     world.run_until("the lost turn up", |world| world.total(|it| it.lacking_fragments) == 0);
     assert_eq!(world.total(|it| it.lost_fragments), 0);
+}
+
+/// What the leader says after a few rounds of its survey, and how many nodes raise the alarm.
+fn readability(world: &mut World, leader: NodeId) -> (Option<Readability>, u64) {
+    world.cluster.run_for(seconds(10));
+    let health = world.cluster.archive(leader).health(SHARD);
+    (health.map(|it| it.readability), world.total(|it| it.unreadable_shards))
+}
+
+#[test]
+fn history_is_called_unreadable_if_the_nodes_that_are_up_have_slots_but_no_fragments() {
+    let (mut world, [leader, a, b, c, d]) = five(uncached(), 3, 3);
+    world.crash(d);
+    assert_eq!(readability(&mut world, leader), (Some(Readability::Readable), 0));
+    [a, b, c].into_iter().for_each(|node| world.swap_disk(node, SimDisk::default()));
+    assert_eq!(readability(&mut world, leader), (Some(Readability::Unreadable), 4));
+    world.cluster.start(d);
+    assert_eq!(readability(&mut world, leader), (Some(Readability::Readable), 0));
+}
+
+#[test]
+fn nodes_that_each_lack_a_fragment_still_count_for_the_segments_that_they_hold() {
+    let (mut world, [leader, a, b, c, d]) = five(uncached(), 2, 3);
+    for (node, segment) in [(a, 0), (b, 1)] {
+        let disk = world.cluster.disks[&node].clone();
+        assert!(disk.tear(segment));
+        disk.set_full(true);
+        world.swap_disk(node, disk);
+    }
+    [c, d].into_iter().for_each(|node| world.crash(node));
+    assert_eq!(readability(&mut world, leader), (Some(Readability::Readable), 0));
+    assert_eq!(world.total(|it| it.lacking_fragments), 2);
 }
 
 #[test]

@@ -68,6 +68,40 @@ fn nodes_that_are_only_full_are_not_counted_as_lost_because_another_is_short_of_
 }
 
 #[test]
+fn a_node_with_no_room_left_confirms_a_fragment_that_it_holds_already() {
+    let mut world = World::new(3, 1, uncached(), 3);
+    let leader = world.cluster.leaders[0].unwrap();
+    world.cluster.deaf = vec![leader];
+    world.chatter(SHARD, 300);
+    world.cluster.run_for(seconds(1));
+    assert!(world.total(|it| it.unstored_bytes) > 0);
+    for disk in world.cluster.disks.values() {
+        assert!(disk.used_bytes() > 0);
+        disk.set_capacity(disk.used_bytes());
+    }
+    world.cluster.deaf.clear();
+    world.store_all();
+    assert!(world.cluster.faults.is_empty());
+    world.check_minority_loss(&[leader]);
+}
+
+#[test]
+fn a_segment_that_would_crowd_the_disks_waits_for_a_longer_list_that_makes_it_smaller() {
+    let mut world = World::new(3, 1, uncached(), 3);
+    let space = DiskSpace { capacity_bytes: 1 << 20, free_bytes: 150_000, ..DiskSpace::default() };
+    world.cluster.running.values_mut().for_each(|it| it.archive.set_disk_space(NodeId(0), space));
+    nodes(3..9).into_iter().for_each(|node| world.join(node));
+    world.cluster.run_for(seconds(1));
+    world.append(SHARD, &[(stream(0), 100_000)]);
+    world.run_until("the change is allowed", |world| world.is_settled());
+    assert_eq!(world.cluster.disks[&NodeId(0)].used_bytes(), 0);
+    world.finish_change();
+    world.store_all();
+    assert!(world.cluster.disks[&NodeId(0)].used_bytes() < 40_000);
+    world.check_minority_loss(&[]);
+}
+
+#[test]
 fn archiving_goes_on_after_nineteen_of_forty_die_in_the_middle_of_a_seal() {
     let mut world = World::new(40, 1, uncached(), 4);
     world.fill(2);

@@ -16,6 +16,8 @@ pub(super) struct Console {
     pub(super) directory: Directory,
     operator: Operator,
     json: bool,
+    /// Nodes that surveys leave out, since each would wait for their timeout.
+    silent: Vec<String>,
 }
 
 /// What each node said when all were asked at once.
@@ -24,7 +26,7 @@ pub(super) struct Survey(pub(super) Vec<(Member, Result<Status, OrderError>)>);
 impl Console {
     pub(super) fn new(directory: Directory, json: bool) -> Result<Self> {
         let operator = Operator::load(&directory).context("cannot act as the operator")?;
-        Ok(Self { directory, operator, json })
+        Ok(Self { directory, operator, json, silent: Vec::new() })
     }
 
     pub(super) fn operator_expires_s(&self) -> u64 {
@@ -70,10 +72,20 @@ impl Console {
         }
     }
 
+    /// Leaves out of the next surveys the nodes that did not answer this one, and that the cluster
+    /// does not hear from either. Calling this after each survey takes them back when they return.
+    pub(super) fn skip_silent(&mut self, survey: &Survey) {
+        let view = survey.best().ok().map(|(_, view)| view).filter(|view| view.ready);
+        let down = view.iter().flat_map(|view| &view.nodes).filter(|node| !node.live);
+        let silent = down.filter(|node| survey.of(&node.name).is_none());
+        self.silent = silent.map(|node| node.name.clone()).collect();
+    }
+
     /// Asks the listed nodes, and these others, for their status.
     pub(super) fn survey(&self, others: &[String]) -> Survey {
         let nodes = self.directory.federation.nodes.iter();
         let nodes = nodes.filter(|node| node.listed || others.contains(&node.name));
+        let nodes = nodes.filter(|node| !self.silent.contains(&node.name));
         thread::scope(|scope| {
             let ask = |node: &Member| (node.clone(), self.status(node));
             let asked: Vec<_> = nodes.map(|node| scope.spawn(move || ask(node))).collect();
@@ -108,6 +120,15 @@ impl Console {
 impl Survey {
     pub(super) fn of(&self, name: &str) -> Option<&Status> {
         self.0.iter().find(|(node, _)| node.name == name)?.1.as_ref().ok()
+    }
+
+    pub(super) fn statuses(&self) -> impl Iterator<Item = &Status> {
+        self.0.iter().filter_map(|(_, status)| status.as_ref().ok())
+    }
+
+    /// Whether any node knows that some history cannot be read.
+    pub(super) fn finds_history_unreadable(&self) -> bool {
+        self.statuses().any(Status::is_history_unreadable)
     }
 
     /// The node whose view is most to be trusted.

@@ -1,6 +1,6 @@
 //! What `hawser admin status` says about free space.
 
-use hawser_relay::admin::{DiskSpace, SpaceLevel, Status};
+use hawser_relay::admin::{DiskSpace, NodeStatus, SpaceLevel, Standing, Status};
 use indicatif::DecimalBytes;
 
 const INDENT: &str = "\n         ";
@@ -39,7 +39,21 @@ pub(super) fn describe(view: &Status) -> String {
         text += INDENT;
         text += "Enlarge the disks, or see `hawser admin retention`. It ends when there is room.";
     }
+    if let Some(remedy) = remedy_for_absence(view) {
+        text += &format!("{INDENT}History takes more room while nodes are down.{INDENT}{remedy}");
+    }
     text + "\n"
+}
+
+/// What to do if the disks are short of room while nodes are down.
+pub(super) fn remedy_for_absence(view: &Status) -> Option<String> {
+    let votes = |it: &&NodeStatus| it.standing.is_member() && it.standing != Standing::Joining;
+    let down = view.nodes.iter().filter(votes).filter(|node| !node.live);
+    let names = Vec::from_iter(down.map(|node| node.name.as_str())).join(" ");
+    let is_short = view.space > SpaceLevel::Ample || view.archive.short_of_space;
+    (is_short && !names.is_empty()).then(|| {
+        format!("Start them or, only if they are gone for good: hawser admin declare-dead {names}")
+    })
 }
 
 fn condition(disk: &DiskSpace) -> &'static str {

@@ -78,6 +78,11 @@ impl Estimate {
                 HumanDuration(self.recoding)
             ),
         });
+        if self.forecast.unreadable_bytes > 0 {
+            let unreadable = DecimalBytes(self.forecast.unreadable_bytes);
+            lines.push(format!("{unreadable} of it CANNOT be read, and this will not mend that."));
+            return lines.join("\n");
+        }
         lines.push(format!(
             "Then writes go on if {minority_nodes} more are lost, and history stays readable if {spare_nodes} are."
         ));
@@ -98,6 +103,9 @@ pub(super) fn exposed_bytes(view: &Status) -> u64 {
 fn explain(obstacle: Obstacle, added: &[&Member]) -> String {
     match obstacle {
         Obstacle::NoMajority => "a majority of the nodes that stay must be up".into(),
+        Obstacle::Unreadable => "some history cannot be read without the nodes that are down; \
+                                 bring some back, or use declare-dead with --accept-loss"
+            .into(),
         Obstacle::SmallDisk { node, room_bytes, share_bytes } => format!(
             "{} has room for {}, but its share of history is {}",
             added.iter().find(|it| u32::from(it.id) == node.0).map_or("a node", |it| &it.name),
@@ -106,7 +114,8 @@ fn explain(obstacle: Obstacle, added: &[&Member]) -> String {
         ),
         Obstacle::SmallCluster { share_bytes, budget_bytes } => format!(
             "history would not fit the nodes that stay: to outlast a minority each must hold {}, \
-             and the smallest disk should hold well under {}; remove fewer, or enlarge the disks",
+             and the smallest disk should hold well under {}; remove fewer, or enlarge the disks. \
+             If any nodes are down, first start them or declare them dead",
             DecimalBytes(share_bytes),
             DecimalBytes(budget_bytes)
         ),

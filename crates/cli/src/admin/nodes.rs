@@ -13,7 +13,9 @@ use indicatif::DecimalBytes;
 use serde_json::json;
 
 use super::console::{Console, Survey, member};
+use super::disks::remedy_for_absence;
 use super::forecast::{Estimate, exposed_bytes};
+use super::holdings;
 use crate::exit::usage;
 
 const PAUSE: Duration = Duration::from_millis(300);
@@ -65,6 +67,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     let names: Vec<_> = goals.iter().map(|(name, _)| name.clone()).collect();
     let before = console.directory.federation.clone();
     let survey = console.checked_survey(&names)?;
+    console.skip_silent(&survey);
     let (_, view) = survey.best()?;
     let find = |(name, goal): (String, Goal)| {
         let leaves =
@@ -74,6 +77,11 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     };
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
     check(&survey, &goals)?;
+    let is_listed = |name| view.node(name).is_some_and(|it| it.standing.is_member());
+    let mut dying = goals.iter().filter(|(_, goal)| *goal == Goal::Dead { accept_loss: false });
+    if dying.any(|(node, _)| is_listed(&node.name)) {
+        holdings::check_readable_without(&console, &names)?;
+    }
     let estimate = estimate(&survey, &goals)?;
     if mode.dry_run {
         let (json, text) = estimate.map(|it| (it.json(), it.text())).unzip();
@@ -89,6 +97,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     let mut said = String::new();
     loop {
         let survey = console.checked_survey(&names)?;
+        console.skip_silent(&survey);
         let progress = match survey.best() {
             Ok((_, view)) if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) => {
                 match exposed_bytes(view) {
@@ -178,7 +187,11 @@ fn pursue(
         _ if !view.awaited.is_empty() => format!("a cold start needs {}", view.awaited.join(", ")),
         _ if unheard => "the cluster has yet to record the change".into(),
         (Some(node), _) => format!("{} is not in touch with {}", node.name, view.name),
-        (_, Some(_)) => format!("history is safe in {safe} of {} shards", view.shards.len()),
+        (_, Some(_)) => {
+            let remedy = remedy_for_absence(view).map(|it| format!(", and nodes are down. {it}"));
+            let (shards, remedy) = (view.shards.len(), remedy.unwrap_or_default());
+            format!("history is safe in {safe} of {shards} shards{remedy}")
+        }
         _ => "votes and leadership are moving".into(),
     })
 }

@@ -4,8 +4,8 @@ use std::fmt::Write;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, bail};
-use hawser_relay::admin::{NodeStatus, Order, Status};
+use anyhow::{Result, bail, ensure};
+use hawser_relay::admin::{NodeStatus, Order, Readability, Status};
 use serde_json::{Map, Value, json};
 
 use super::console::{Console, Survey};
@@ -24,7 +24,10 @@ const SETTLING: Duration = Duration::from_secs(3);
 
 pub(super) fn show(console: &mut Console) -> Result<()> {
     let (began, mut looked) = (Instant::now(), look(console)?);
-    while looked.1.writes_stopped().is_some() && began.elapsed() < SETTLING {
+    let is_alarming = |(survey, view): &(Survey, Status)| {
+        view.writes_stopped().is_some() || survey.finds_history_unreadable()
+    };
+    while is_alarming(&looked) && began.elapsed() < SETTLING {
         thread::sleep(PAUSE);
         looked = look(console)?;
     }
@@ -32,6 +35,7 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
     for warning in warnings::all(console, survey, view) {
         eprintln!("Warning: {warning}");
     }
+    let unreadable = survey.finds_history_unreadable() || view.is_history_unreadable();
     let members = view.nodes.iter().filter(|node| node.standing.is_member() || node.votes > 0);
     let rows = members.map(|node| row(node, view, survey));
     let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
@@ -40,14 +44,18 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
         view.federation,
         view.name,
         table(&rows),
-        verdict(view)
+        verdict(view, unreadable)
     );
 
     let answers =
         survey.0.iter().map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
     let (nodes, stopped) = (Value::Object(Map::from_iter(answers)), view.writes_stopped());
-    console.say(json!({ "view": view, "nodes": nodes, "writes_stopped": stopped }), text)?;
+    let json = json!({
+        "view": view, "nodes": nodes, "writes_stopped": stopped, "history_unreadable": unreadable,
+    });
+    console.say(json, text)?;
     stopped.map_or(Ok(()), |why| Err(Stop::WritesStopped(why)))?;
+    ensure!(!unreadable, "some acknowledged history cannot be read");
     check_not_rolled_back(survey)
 }
 
@@ -91,6 +99,7 @@ fn lack(survey: &Survey, view: &Status) -> Option<String> {
     let absent = absent.filter(|node| is_behind(&node.name) || node.votes < view.shards.len());
     let absent: Vec<_> = absent.map(|node| node.name.as_str()).collect();
     match view.history() {
+        _ if survey.finds_history_unreadable() => Some("some history cannot be read".into()),
         _ if !absent.is_empty() => Some(format!("not caught up: {}", absent.join(", "))),
         Some(health) if health.settled => None,
         _ if view.archive.short_of_space => {
@@ -157,7 +166,7 @@ fn table(rows: &[[String; 9]]) -> String {
     rows.iter().map(line).collect()
 }
 
-fn verdict(view: &Status) -> String {
+fn verdict(view: &Status, unreadable: bool) -> String {
     let region_of = |name: &String| view.node(name).map(|node| &node.region);
     let (shards, leaders) =
         (view.shards.len(), view.shards.iter().filter(|it| it.leader.is_some()));
@@ -176,7 +185,15 @@ fn verdict(view: &Status) -> String {
     text += &super::disks::describe(view);
     text += &format!("Messages are kept for {}.\n", super::retention::describe(view));
     text += &match view.history() {
+        _ if unreadable => {
+            "History  CANNOT all be read: the nodes that are up hold too little of it. \
+                            Start any that are down, or put old disks back. Otherwise it is LOST."
+                .into()
+        }
         None => "History  is being surveyed.".into(),
+        Some(health) if health.readability != Readability::Readable => {
+            "History  is not known to be readable, and does NOT yet outlast any minority.".into()
+        }
         Some(health) => format!(
             "History  stays readable if {} more are lost, and {}.",
             health.spare_nodes,
@@ -204,7 +221,8 @@ mod tests {
     fn view(settled: bool, age_ms: u64) -> Status {
         let shard = json!({
             "shard": 0, "home": "", "term": 1, "voter": true, "first_index": 1, "applied": 1, "lag": 0,
-            "history": { "spare_nodes": 1, "settled": settled, "allows_change": settled }, "history_age_ms": age_ms,
+            "history": { "spare_nodes": 1, "settled": settled, "allows_change": settled, "readability": "readable" },
+            "history_age_ms": age_ms,
         });
         let status = json!({
             "name": "", "uid": "0000000000000000", "federation": "", "version": "", "time_ms": 0, "ready": true, "awaited": [],

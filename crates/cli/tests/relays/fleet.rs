@@ -131,6 +131,10 @@ impl Fleet {
         fs::write(self.path(node, "relay.toml"), config).unwrap();
     }
 
+    pub(crate) fn admin_address(&self, node: usize) -> String {
+        format!("{}:{}", self.host, 7402 + 10 * node)
+    }
+
     pub(crate) fn log(&self, node: usize) -> String {
         fs::read_to_string(self.path(node, "log.txt")).unwrap_or_default()
     }
@@ -215,7 +219,7 @@ impl Fleet {
 
     /// The status code and body of an administrative request.
     pub(crate) fn get(&self, node: usize, path: &str) -> Option<(u16, String)> {
-        let mut socket = TcpStream::connect(format!("{}:{}", self.host, 7402 + 10 * node)).ok()?;
+        let mut socket = TcpStream::connect(self.admin_address(node)).ok()?;
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).ok()?;
         let mut response = String::new();

@@ -1,6 +1,8 @@
 //! Following the guide after some of seven relays have died for good.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
@@ -93,8 +95,8 @@ fn keep_only_history_on_volume(fleet: &Fleet, node: usize) {
 fn dead_relays_are_replaced_on_tight_disks_which_never_fill() {
     let Some(mut tight) = Tight::new("presume_lost_s = 1") else { return };
     (0..3).for_each(|node| _ = tight.fleet.end(node, "KILL"));
-    // As three whole copies, these would take all the room that is left.
-    tight.talk("meanwhile", 160);
+    // Each is kept whole on all four, in case the three are only cut off.
+    tight.talk("meanwhile", 40);
     await_status(&tight.fleet, "if 1 more are lost, and the disks are TOO SMALL");
     assert_eq!(tight.fleet.metric(6, "archive_short_of_space"), 1);
 
@@ -106,6 +108,64 @@ fn dead_relays_are_replaced_on_tight_disks_which_never_fill() {
     assert!((3..10).all(|node| tight.fleet.metric(node, "archive_disk_faults_total") == 0));
     (3..6).for_each(|node| _ = tight.fleet.end(node, "KILL"));
     tight.read_everything(9);
+}
+
+#[test]
+fn with_relays_down_messages_wait_for_room_until_those_are_declared_dead() {
+    let Some(mut tight) = Tight::new("presume_lost_s = 1") else { return };
+    (0..3).for_each(|node| _ = tight.fleet.end(node, "KILL"));
+    // As whole copies, these would take more than all the room that is left.
+    let more = texts("meanwhile", 200, 40_000);
+    let refused = more.iter().position(|text| !tight.ana.say_if_there_is_room(text));
+    let refused = refused.expect("no redundancy is given up for nodes that may return");
+    await_status(&tight.fleet, "hawser admin declare-dead n0 n1 n2");
+    tight.fleet.admin(&["declare-dead", "n0", "n1", "n2"]);
+    more[refused + 1..].chunks(5).for_each(|some| tight.ana.say(some));
+    tight.said.extend(more);
+    await_archived(&tight.fleet, 3..7);
+    tight.fleet.admin(&["wait"]);
+    tight.fleet.end(3, "KILL");
+    tight.read_everything(6);
+}
+
+/// These disks have no room to recode history, so it needs three nodes throughout.
+#[test]
+fn history_is_given_up_only_with_accept_loss_and_status_then_fails() {
+    let Some(mut tight) = Tight::new("presume_lost_s = 1") else { return };
+    let fleet = &mut tight.fleet;
+    let kill = |fleet: &mut Fleet, node: usize| {
+        fleet.end(node, "KILL");
+        let is_down = || fleet.status(6)["nodes"][node]["live"] == false;
+        eventually("the loss to be noticed", || is_down().then_some(()));
+    };
+    let declare_dead = |fleet: &Fleet, words: &[&str]| {
+        eventually("every node to notice the loss", || {
+            let output = fleet.hawser(&[&["admin", "declare-dead"], words].concat());
+            let said = String::from_utf8(output.stderr).unwrap();
+            (!said.contains("is running")).then_some((output.status.success(), said))
+        })
+    };
+    (0..3).for_each(|node| kill(fleet, node));
+    assert!(declare_dead(fleet, &["n0", "n1", "n2"]).0);
+    kill(fleet, 3);
+    assert!(declare_dead(fleet, &["n3"]).0);
+    assert_eq!(fleet.metric(6, "archive_unreadable_shards"), 0);
+
+    kill(fleet, 4);
+    await_status(fleet, "History  CANNOT all be read");
+    fleet.admin_refuses(&["remove", "n4"], "cannot be read without the nodes that are down");
+    // Without a majority there is no leader to give a verdict, and the answer is the same.
+    fleet.end(5, "KILL");
+    fleet.launch(5);
+    await_status(fleet, "A cold start is held up");
+    let (is_dead, complaint) = declare_dead(fleet, &["n4"]);
+    assert!(!is_dead && complaint.contains("some history needs 3 nodes"), "it said: {complaint}");
+
+    let (is_dead, said) = declare_dead(fleet, &["n4", "--accept-loss"]);
+    assert!(is_dead && !said.contains("stays readable"), "it said: {said}");
+    await_status(fleet, "Writes   will stop if one more node is lost");
+    fleet.admin_refuses(&["status"], "some acknowledged history cannot be read");
+    assert!(fleet.metric(6, "archive_unreadable_shards") > 0);
 }
 
 #[test]
@@ -172,4 +232,17 @@ fn with_two_of_seven_dead_and_one_file_stored_every_change_finishes() {
     let record = events.iter().find(|it| it["file"].is_object()).unwrap()["record"].to_string();
     bram.ok(&["save", "Quay", &record, folder.to_str().unwrap()]);
     assert!(fs::read(folder.join("cargo.bin")).unwrap() == file);
+}
+
+/// A host that has vanished refuses no connection, so each question to it waits for a timeout.
+#[test]
+fn a_command_asks_a_silent_node_only_once() {
+    let mut fleet = Fleet::start(3, "");
+    fleet.end(2, "KILL");
+    await_status(&fleet, "DOWN");
+    let silent = TcpListener::bind(fleet.admin_address(2)).unwrap();
+    fleet.admin(&["declare-dead", "n2"]);
+    silent.set_nonblocking(true).unwrap();
+    silent.accept().unwrap();
+    assert_eq!(silent.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }

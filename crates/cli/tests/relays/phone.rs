@@ -273,6 +273,15 @@ impl Phone {
         self.line.send(self.outbox[sent..].into());
     }
 
+    /// Sends a message, and returns whether it was saved or refused because the disks are full.
+    pub(crate) fn say_if_there_is_room(&mut self, text: &str) -> bool {
+        self.post(&[text]);
+        self.until(&[], |phone, notice| match notice {
+            Kind::Refusal(it) if it.reason() == Reason::Full => Some(false),
+            _ => phone.outbox.is_empty().then_some(true),
+        })
+    }
+
     /// Sends messages, and waits until all that it has sent is saved.
     pub(crate) fn say(&mut self, texts: &[impl AsRef<str>]) {
         self.post(texts);

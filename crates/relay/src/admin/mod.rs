@@ -7,7 +7,7 @@
 mod operator;
 mod status;
 
-pub use hawser_archive::{DiskSpace, Forecast, Obstacle, SpaceLevel};
+pub use hawser_archive::{DiskSpace, Forecast, Obstacle, Readability, SpaceLevel};
 use hawser_protocol::wire::{Amendment, Grant, Retention};
 use hawser_protocol::{DeviceId, GroupId};
 pub use hawser_sequencer::{

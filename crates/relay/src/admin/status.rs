@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_archive::{
-    DiskSpace, Forecast, Health, Inventory, Node, NodeId, Obstacle, Role, SpaceLevel,
+    DiskSpace, Forecast, Health, Inventory, Node, NodeId, Obstacle, Readability, Role, SpaceLevel,
 };
 use hawser_protocol::wire::Retention;
 use hawser_sequencer::{HaltCounts, Rollback};
@@ -64,6 +64,12 @@ pub struct ArchiveStatus {
     pub inventory: Inventory,
     /// Whether the disks are too small for all of it to outlast the loss of a further minority.
     pub short_of_space: bool,
+    /// How many shards have history of which the nodes that are up hold too few fragments.
+    pub unreadable_shards: u64,
+    /// How many fragments this node should hold, and has found that it does not.
+    pub lacking_fragments: u64,
+    /// How many of those cannot be rebuilt.
+    pub lost_fragments: u64,
     /// This node's own disk, which it knows even before it is added.
     pub disk: Option<DiskSpace>,
     /// Its `archive.repair_mib_per_s`.
@@ -184,6 +190,14 @@ impl Status {
         Forecast::new(&self.archive.inventory, &Vec::from_iter(listed.chain(new)))
     }
 
+    /// Whether this node knows that some history cannot be read. One that is not ready may have old
+    /// logs still to apply, and so be wrong about which nodes hold it.
+    pub fn is_history_unreadable(&self) -> bool {
+        self.archive.lost_fragments > 0
+            || self.ready && self.archive.unreadable_shards > 0
+            || self.history().is_some_and(|it| it.readability == Readability::Unreadable)
+    }
+
     /// The age of the oldest verdict on a shard's history, if every shard has one.
     pub fn history_age(&self) -> Option<Duration> {
         let oldest_ms =
@@ -193,7 +207,8 @@ impl Status {
 
     /// The health of the worst shard's history, if that of every shard is known.
     pub fn history(&self) -> Option<Health> {
-        let best = Health { spare_nodes: u32::MAX, settled: true, allows_change: true };
+        let (spare_nodes, readability) = (u32::MAX, Readability::Readable);
+        let best = Health { spare_nodes, settled: true, allows_change: true, readability };
         self.shards.iter().try_fold(best, |worst, shard| Some(worst.and(shard.history?)))
     }
 }

@@ -96,6 +96,8 @@ const NODE: &[Metric<Report>] = &[
         |it| it.archive.lacking_fragments),
     ("archive_lost_fragments", "Those of them that cannot be rebuilt.",
         |it| it.archive.lost_fragments),
+    ("archive_unreadable_shards", "Shards with history of which the nodes that are up hold too few fragments.",
+        |it| it.archive.unreadable_shards),
     ("archive_pending_reads", "Reads waiting for a fetch.", |it| it.archive.pending_reads),
     ("archive_ready_reads_total", "Reads answered from memory.", |it| it.archive.reads_ready),
     ("archive_waited_reads_total", "Reads that had to wait.", |it| it.archive.reads_waited),

@@ -91,6 +91,9 @@ impl Report {
             archive: ArchiveStatus {
                 inventory: inside.inventory.clone(),
                 short_of_space: inside.archive.short_of_space,
+                unreadable_shards: inside.archive.unreadable_shards,
+                lacking_fragments: inside.archive.lacking_fragments,
+                lost_fragments: inside.archive.lost_fragments,
                 disk: inside.own_disk,
                 repair_bytes_per_s: u64::from(config.file.archive.repair_mib_per_s) << 20,
             },

@@ -1,0 +1,35 @@
+# A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable
+
+Bug: R4
+
+## How it showed
+
+Of seven relays, three were declared dead, then a fourth, and then one that was only stopped. The last command exited with 0 and said that history stayed readable. A member received
+none of 1,000 acknowledged messages. `hawser admin status` exited with 0, and no alert fired.
+
+## The cause
+
+The command counted votes. After earlier deaths, history can need more nodes than a majority of the rest. The forecast assumed that all history could be recoded, and the
+count of spare nodes stopped at zero. The alert went only by fragments that a repair had given up on, and no node lacked any of its own.
+
+## The fix
+
+Each node's report to a shard's leader now names the oldest 64 segments that it lacks. From those the leader [judges](../crates/archive/src/survey.rs), segment by segment, whether the voters that are up hold enough,
+whether all nodes that are up hold too little, or whether it cannot tell yet.
+
+- `declare-dead` [waits](../crates/cli/src/admin/holdings.rs) for a verdict that is newer than the question, and wants `--accept-loss` unless history is readable without the nodes that are down.
+- A cluster without a majority has no leader to give one. The command then counts the voters whose own audits find nothing lacking, against the most fragments that any history needs.
+- `remove` and `replace` could also take away a node that history needed. They now refuse, and [the nodes do not complete such a change](r6-running-nodes-left-while-another-was-cut-off.md).
+- If history cannot be read, status says so and fails, `hawser_archive_unreadable_shards` is above zero, and `HawserHistoryLost` pages. Status also fails if any node has given up a fragment.
+
+In a cold start, a node that was put back from a backup cannot know what it lacks, and is counted. That matters only if the dead and the restored together are more than history outlasts.
+
+## What it cost
+
+`declare-dead` takes a few seconds longer, and up to 20 s if no verdict comes. It may ask for `--accept-loss` when nothing would be lost, if it cannot tell: while too many nodes are being repaired, or
+when other nodes are down too. The archive's datagrams are at version 6, and `/status` has new fields.
+
+## Tests
+
+- On real relays, `a_node_that_history_cannot_do_without_is_declared_dead_only_with_accept_loss` and `history_is_given_up_only_with_accept_loss_and_status_then_fails`.
+- `history_is_called_unreadable_if_the_nodes_that_are_up_have_slots_but_no_fragments` and `nodes_that_each_lack_a_fragment_still_count_for_the_segments_that_they_hold`.
