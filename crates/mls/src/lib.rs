@@ -74,7 +74,7 @@ pub use rand_core;
 
 pub use error::{Error, Malformed, Missing, Unreadable, Violation};
 pub use group::{
-    BuiltCommit, CommitRequest, Decrypted, Group, Held, Limits, Padding, PendingCommit,
+    BuiltCommit, CommitRequest, Decrypted, Group, Held, Limits, Opened, Padding, PendingCommit,
     SignatureCache, Staged, StagedCommit, TreeSource, UpdateSecret, Write,
 };
 pub use member::{AnyCredential, CredentialCheck, Identity, Member, MemberId};

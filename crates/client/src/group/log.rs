@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
+use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::rules::judge_warrants;
 use hawser_protocol::wire::{
-    Certificate, CommitBody, MessageBody, Record, Revocation, Stamp, Warrants, Who, record::Body,
+    Certificate, CommitBody, MessageBody, Policy, Record, Revocation, Stamp, Warrants, Who,
+    record::Body,
 };
 use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
@@ -268,7 +270,8 @@ impl Group {
 }
 
 impl Member {
-    /// Decrypts another's message, and holds the record to what the sender signed.
+    /// Decrypts another's message, and holds the record to what the sender signed. Only a message
+    /// that passes every check uses up a key.
     fn read(
         &mut self,
         record: &Record,
@@ -293,29 +296,30 @@ impl Member {
             return None;
         }
         let cache = cx.device.config.shared.as_deref().map(|shared| shared as &dyn SignatureCache);
-        let Ok(opened) = self.keys.decrypt_with(&message.ciphertext, cache) else {
+        let Ok(opened) = self.keys.open(&message.ciphertext, GENERATION_GAP, cache) else {
             senders.pass_over(sender, sequence, cx);
             cx.event(GroupEvent::Undecryptable { record: record.number, sender });
             return None;
         };
-        if let Some(lie) = self.find_fault(message, &opened) {
+        if let Some(lie) = find_fault(message, opened.message(), self.roster.policy()) {
             cx.alarm(record.number, lie);
             return None;
         }
         if let Some(lie) = senders.hear(sender, sequence, cx) {
             cx.alarm(record.number, lie);
         }
+        let opened = opened.accept();
         Some((peer(&opened.sender), Content::from_plaintext(opened.plaintext.into())))
     }
+}
 
-    fn find_fault(&self, message: &MessageBody, opened: &Decrypted) -> Option<Lie> {
-        let (sender, policy) = (DeviceId::from(opened.sender.id()), self.roster.policy());
-        let signed = (sender, sequence_in(&opened.authenticated_data), opened.epoch.0);
-        if signed != (message.sender, Some(message.sequence), message.epoch) {
-            return Some(Lie::WrongSender);
-        }
-        let may_post = policy.post() == Who::Anyone
-            || policy.may_post(Certificate::of(&opened.sender).account());
-        (!may_post).then_some(Lie::Forbidden { sender })
+fn find_fault(message: &MessageBody, opened: &Decrypted, policy: &Policy) -> Option<Lie> {
+    let sender = DeviceId::from(opened.sender.id());
+    let signed = (sender, sequence_in(&opened.authenticated_data), opened.epoch.0);
+    if signed != (message.sender, Some(message.sequence), message.epoch) {
+        return Some(Lie::WrongSender);
     }
+    let may_post =
+        policy.post() == Who::Anyone || policy.may_post(Certificate::of(&opened.sender).account());
+    (!may_post).then_some(Lie::Forbidden { sender })
 }

@@ -2,11 +2,12 @@
 
 use rand_core::CryptoRng;
 
+use super::epochs::Limits;
 use super::state::Group;
 use crate::codec::{Encode, MAX_LENGTH, Reader};
 use crate::error::{Error, Malformed, Unreadable, Violation};
 use crate::member::Member;
-use crate::secrets::{Envelope, SenderData};
+use crate::secrets::{Envelope, RatchetLimits, SecretTree, SenderData, Step};
 use crate::suite::{Digest, hash};
 use crate::wire::{
     CONTENT_LABEL, ContentType, Epoch, LeafIndex, PrivateMessage, Sender, WireFormat,
@@ -35,6 +36,27 @@ pub struct Decrypted {
     pub authenticated_data: Vec<u8>,
     /// The content.
     pub plaintext: Vec<u8>,
+}
+
+/// An authentic message whose key has not been used up. Dropping it leaves the group as it was.
+pub struct Opened<'a> {
+    message: Decrypted,
+    tree: &'a mut SecretTree,
+    step: Step,
+    limits: RatchetLimits,
+}
+
+impl Opened<'_> {
+    /// The message, for the caller's own checks.
+    pub fn message(&self) -> &Decrypted {
+        &self.message
+    }
+
+    /// Wipes the message's key, and moves its sender's ratchet past it.
+    pub fn accept(self) -> Decrypted {
+        self.tree.consume(self.step, self.limits);
+        self.message
+    }
 }
 
 /// Lets the members in one process check each signature only once.
@@ -97,6 +119,21 @@ impl Group {
         message: &[u8],
         cache: Option<&dyn SignatureCache>,
     ) -> Result<Decrypted, Error> {
+        let gap = self.limits().generation_gap;
+        self.open(message, gap, cache).map(Opened::accept)
+    }
+
+    /// Decrypts and authenticates a message that skips at most `generation_gap` of its sender's
+    /// keys, and changes nothing until the caller [accepts](Opened::accept) it.
+    ///
+    /// A signature does not cover the generation, so any member can put what another has signed
+    /// under a later key of that sender. Accepting such a copy would wipe the keys before it.
+    pub fn open(
+        &mut self,
+        message: &[u8],
+        generation_gap: u32,
+        cache: Option<&dyn SignatureCache>,
+    ) -> Result<Opened<'_>, Error> {
         let message = PrivateMessage::parse(message)?;
         if message.group_id != self.public.group_id() {
             return Err(Error::WrongGroup);
@@ -104,7 +141,7 @@ impl Group {
         if message.content_type != ContentType::Application {
             return Err(Violation::ContentType.into());
         }
-        let (epoch, limits) = (message.epoch, self.limits().ratchet());
+        let (epoch, limits) = (message.epoch, Limits { generation_gap, ..self.limits() }.ratchet());
         let wrong_epoch = Error::WrongEpoch { current: self.epoch().0, found: epoch.0 };
         let keys = self.epochs.get(epoch).ok_or(wrong_epoch)?;
         let data = SenderData::open(&message, &keys.sender_data_secret)?;
@@ -130,9 +167,11 @@ impl Group {
             return Err(Violation::MessageSignature.into());
         }
 
-        self.epochs.get_mut(epoch).ok_or(wrong_epoch)?.secret_tree.consume(step, limits);
+        let tree = &mut self.epochs.get_mut(epoch).ok_or(wrong_epoch)?.secret_tree;
         let authenticated_data = message.authenticated_data.to_vec();
-        Ok(Decrypted { sender, epoch, authenticated_data, plaintext: plaintext.to_vec() })
+        let message =
+            Decrypted { sender, epoch, authenticated_data, plaintext: plaintext.to_vec() };
+        Ok(Opened { message, tree, step, limits })
     }
 }
 

@@ -21,7 +21,7 @@ pub use epochs::Limits;
 pub use join::TreeSource;
 #[cfg(feature = "dealer")]
 pub use loot::Loot;
-pub use messages::{Decrypted, Padding, SignatureCache};
+pub use messages::{Decrypted, Opened, Padding, SignatureCache};
 pub use pending::{Held, PendingCommit, UpdateSecret};
 #[cfg(feature = "dealer")]
 pub use poison::Poison;

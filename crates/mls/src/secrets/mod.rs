@@ -18,7 +18,7 @@ pub(crate) use key_schedule::{
     EpochSecrets, KeySchedule, MessageSecrets, joiner_secret, send_init_secret,
 };
 pub(crate) use psk::{find_external_psk, psk_secret};
-pub(crate) use secret_tree::{RatchetLimits, SecretTree, Slot};
+pub(crate) use secret_tree::{RatchetLimits, SecretTree, Slot, Step};
 #[cfg(feature = "dealer")]
 pub(crate) use treekem::open_path_secret;
 pub(crate) use treekem::{OwnPath, PathKeys};
