@@ -193,3 +193,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A segment was coded for a short list just before a longer one took over, and crowded the disks](n9-a-segment-crowded-the-disks-before-a-longer-list.md)
 - [A restarted node that skipped its arrival by a snapshot repeated it without end](n10-an-arrival-was-repeated-without-end.md)
 - [A replay used up another sender's keys](m1-a-replay-used-up-a-senders-keys.md)
+- [A poisoner switched recovery off by reseating one device](x2-a-partial-reseat-switched-recovery-off.md)

@@ -83,7 +83,7 @@ pub(crate) struct Group {
     known: Option<Box<Known>>,
     /// Whether the current tree will not do for rejoining, so the earliest that is kept is wanted.
     delving: bool,
-    /// Why it may reseat the others, until it sees anyone do so.
+    /// Why it may reseat the others, until it sees a reseat that leaves it with keys.
     evidence: Option<Evidence>,
     breaker: Breaker,
     /// Whether it waits for its turn in an [`Isolation`](crate::isolation::Isolation).

@@ -139,7 +139,9 @@ impl Group {
             self.claims = super::Claims::default();
         }
         if !change.reseated.is_empty() {
-            self.evidence = None;
+            // A reseat that leaves a victim without keys is ground for another, against its author.
+            let is_left_out = self.is_unreadable() && change.reseated.binary_search(&me).is_err();
+            self.evidence = self.evidence.filter(|_| is_left_out).map(|_| Evidence::new(epoch, cx));
         }
         self.departing.retain(|device| verdict.next.contains(*device));
         match &mut self.standing {

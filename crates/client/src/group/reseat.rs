@@ -30,7 +30,7 @@ const MARGIN_MS: u64 = 10 * 60 * 1000;
 const EVIDENCE_MS: u64 = 60 * 60 * 1000;
 
 /// That this device could not use a commit, though it had the keys to and a member had signed every
-/// byte. It justifies one reseat, by anyone.
+/// byte, or was then left out of a reseat. It justifies one reseat, by anyone.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Evidence {
     /// The epoch that the commit began.

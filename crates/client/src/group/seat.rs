@@ -219,7 +219,7 @@ impl Group {
         matches!(self.standing, Standing::Lost { .. } | Standing::Watching { blind: true, .. })
     }
 
-    fn is_unreadable(&self) -> bool {
+    pub(super) fn is_unreadable(&self) -> bool {
         matches!(self.standing, Standing::Watching { unreadable: true, .. })
     }
 
