@@ -194,3 +194,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A restarted node that skipped its arrival by a snapshot repeated it without end](n10-an-arrival-was-repeated-without-end.md)
 - [A replay used up another sender's keys](m1-a-replay-used-up-a-senders-keys.md)
 - [A poisoner switched recovery off by reseating one device](x2-a-partial-reseat-switched-recovery-off.md)
+- [After a poisoned commit, members dropped messages whose keys they held](x1-poison-cost-the-keys-of-earlier-epochs.md)
+- [One expired record cost a device 30 days of messages](m2-one-expired-record-cost-all-the-rest.md)
+- [A restored device threw away messages that it had the keys for](m3-a-restored-device-gave-up-its-keys.md)

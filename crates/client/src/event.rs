@@ -155,8 +155,8 @@ pub enum GroupEvent {
         /// Who sent it, according to the relay.
         sender: DeviceId,
     },
-    /// The device cannot follow the group's keys, and is rejoining. It misses every message from
-    /// this record until the next [`GroupEvent::Entered`].
+    /// The device is rejoining, and may miss messages from this record until the next
+    /// [`GroupEvent::Entered`]. It still reads those that are kept and that it has the keys for.
     Gap {
         /// The first record missed.
         from: u64,
@@ -255,7 +255,7 @@ pub enum Via {
     Welcome,
     /// By a commit, its own or another's.
     Commit(Arc<Change>),
-    /// By its own external commit, which ends a [`GroupEvent::Gap`].
+    /// By its own external commit, after a [`GroupEvent::Gap`].
     Rejoining(Arc<Change>),
 }
 

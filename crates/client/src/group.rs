@@ -11,6 +11,7 @@ mod consent;
 mod content;
 mod doubt;
 mod draft;
+mod expiry;
 mod feed;
 mod log;
 mod member;
@@ -68,6 +69,11 @@ pub(crate) struct Group {
     pub(crate) consent: Consent,
     past: Past,
     standing: Standing,
+    /// While it is watching, the keys that it can still read with. It encrypts nothing with them.
+    reader: Option<Box<Member>>,
+    /// Set from skipping records that have expired until it is known whether a commit was among
+    /// them. If one was, the log is taken up again at this record.
+    skipped: Option<u64>,
     feed: Feed,
     /// The time of the last record that was read.
     read_ms: u64,
@@ -104,12 +110,12 @@ enum Standing {
     #[default]
     Invited,
     Member(Box<Member>),
-    /// It has a seat but no keys, and follows the commits until it can rejoin. While `blind`, it
-    /// has skipped records, and so does not know its own next sequence number.
+    /// It has a seat but may not send, and follows the commits until it can rejoin. While `blind`,
+    /// it has skipped records, and so does not know its own next sequence number.
     Watching {
         roster: Roster,
         blind: bool,
-        /// Whether that is because a commit or Welcome was unsound.
+        /// Whether that is only because a commit or Welcome was unsound, so that a reseat ends it.
         unreadable: bool,
     },
     /// Its cursor has expired, and it needs the current tree before it can watch. It last knew of
@@ -263,6 +269,7 @@ impl Group {
     fn seek_seat(&mut self, cx: &mut Scope) {
         let (group, cursor) = (cx.group, self.feed.cursor);
         self.seats.retain(|record, _| *record >= cursor);
+        self.notice_expired_removal(cx);
         if let (Standing::Lost { epoch }, false) = (&self.standing, self.seats.is_empty()) {
             // A new seat shows that the old one ended, somewhere in what has expired.
             self.unseat(epoch + 1, None, cx);
@@ -275,6 +282,10 @@ impl Group {
                 // Only the group's first record stops the timer. A Head answers the Follow alone.
                 self.feed.send_cursor(cx);
                 return cx.device.arm(&mut self.feed.repeat);
+            }
+            // No commit has come since the records that were skipped, so the Entry must tell.
+            (Standing::Watching { .. }, _) if self.needs_current_epoch() => {
+                Enter { group, epoch: 0, rejoin: true }
             }
             (Standing::Member(_) | Standing::Watching { .. }, _) => return self.feed.advance(cx),
             (Standing::Lost { .. }, _) => Enter { group, epoch: self.wanted_epoch(), rejoin: true },
@@ -292,7 +303,7 @@ impl Group {
     fn is_caught_up(&self) -> bool {
         match &self.standing {
             Standing::Member(member) => !member.footing.creating && self.feed.is_caught_up(),
-            Standing::Watching { .. } => self.feed.is_caught_up(),
+            Standing::Watching { .. } => self.skipped.is_none() && self.feed.is_caught_up(),
             Standing::Invited | Standing::Lost { .. } | Standing::Removed => false,
         }
     }
@@ -369,6 +380,23 @@ impl Group {
     fn repeats(&mut self) -> [&mut Repeat; 4] {
         let Self { feed, outbox, claims, turns, .. } = self;
         [&mut feed.repeat, &mut outbox.repeat, &mut claims.repeat, &mut turns.repeat]
+    }
+
+    /// The keys to read with, whether or not it may send.
+    fn keys_mut(&mut self) -> Option<&mut Member> {
+        match &mut self.standing {
+            Standing::Member(member) => Some(member),
+            _ => self.reader.as_deref_mut(),
+        }
+    }
+
+    /// Whether it can read the latest epoch that it knows of.
+    fn has_current_keys(&self) -> bool {
+        let keyed = self.reader.as_ref().map(|reader| reader.roster.epoch());
+        match &self.standing {
+            Standing::Watching { roster, .. } => keyed == Some(roster.epoch()),
+            standing => matches!(standing, Standing::Member(_)),
+        }
     }
 
     fn roster(&self) -> Option<&Roster> {

@@ -76,10 +76,10 @@ impl<'a> Poison<'a> {
 }
 
 impl Excuse {
-    /// Whether a message lies in the gap, and could be neither read before it nor after it.
+    /// Whether a message lies in the gap, and is for an epoch whose keys the device never had.
     pub(super) fn covers(&self, record: Option<u64>, epoch: u64, first_seen: Time) -> bool {
         record.is_some_and(|record| self.records.contains(&record))
-            && epoch < self.epochs.end
+            && self.epochs.contains(&epoch)
             && first_seen > self.since
     }
 }

@@ -57,7 +57,11 @@ impl Poisoned {
         let gap = Blackout { records: from.0 as u64..until.0 as u64, until: reseat };
         let gap = Line { event: Event::Unreadable(gap.into()), ..run.lines[last].clone() };
         run.lines.insert(last, gap);
-        let missed: Vec<_> = run.lines.extract_if(first..last, |it| is_own(it, victim)).collect();
+        let is_missed = |line: &mut Line| {
+            is_own(line, victim)
+                && !matches!(line.event, Event::Decrypted { epoch: of, .. } if of < epoch)
+        };
+        let missed: Vec<_> = run.lines.extract_if(first..last, is_missed).collect();
         assert!(missed.iter().any(|line| matches!(line.event, Event::Decrypted { .. })));
         let place = |line: &Line| match line.event {
             Event::Sent { stamp, .. } if line.group == HALL && stamp.at > Time::ZERO => {
@@ -115,6 +119,21 @@ fn a_silent_loss_on_either_side_of_the_gap_is_caught() {
         poisoned.lose_beside_the_gap(before);
         poisoned.breaks(EveryMessage);
     }
+}
+
+#[test]
+fn a_gap_excuses_no_message_of_an_epoch_before_it() {
+    let mut poisoned = Poisoned::new();
+    poisoned.lose_beside_the_gap(true);
+    let widen = |event: &mut Event| {
+        if let Event::Unreadable(gap) = event {
+            gap.records.start = 0;
+        }
+    };
+    let mut poisoned = poisoned.edit(widen);
+    let poison = poisoned.run.find(|line| matches!(line.event, Event::Poisoned { .. }));
+    poisoned.run.lines[poison].t = Time::ZERO;
+    poisoned.breaks(Promise::EveryMessage);
 }
 
 #[test]

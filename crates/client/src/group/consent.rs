@@ -56,7 +56,7 @@ impl Group {
         let needs_tree = match self.standing {
             Standing::Invited | Standing::Removed => !self.seats.is_empty(),
             Standing::Lost { .. } => true,
-            Standing::Member(_) | Standing::Watching { .. } => false,
+            Standing::Member(_) | Standing::Watching { .. } => self.needs_current_epoch(),
         };
         needs_tree && !self.breaker.is_open() && self.breaker.trouble().is_none()
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_mls::{Decrypted, Epoch, Error, SignatureCache};
-use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::rules::judge_warrants;
 use hawser_protocol::wire::{
     Certificate, CommitBody, MessageBody, Policy, Record, Revocation, Stamp, Warrants, Who,
@@ -14,6 +13,7 @@ use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
 use super::name::Name;
+use super::offers::Offers;
 use super::outbox::Echo;
 use super::reseat::Evidence;
 use super::senders::Senders;
@@ -37,6 +37,9 @@ impl Group {
         }
         match &record.body {
             Some(Body::Message(message)) => self.take_message(record, message, cx),
+            Some(Body::Commit(it)) if self.skipped.is_some() && it.epoch > roster.epoch() + 1 => {
+                return self.break_off(cx);
+            }
             Some(Body::Commit(commit)) => match cx.judge(roster, commit, record.time_ms) {
                 Ok(verdict) => self.take_commit(record, commit, &verdict, shelf, cx),
                 Err(denial) => return self.reject(record.number, Lie::BadCommit(denial), cx),
@@ -49,8 +52,12 @@ impl Group {
         self.feed.last = Stamp { time_ms: record.time_ms, tag: record.time_tag };
         self.read_ms = record.time_ms;
         cx.touch(Part::Header);
-        if let Standing::Member(member) = &mut self.standing {
-            member.keys.forget_epochs_before(Epoch(member.footing.window.oldest(record.time_ms)));
+        if let Some(member) = self.keys_mut() {
+            let oldest = Epoch(member.footing.window.oldest(record.time_ms));
+            member.keys.forget_epochs_before(oldest);
+            if member.keys.epoch() < oldest {
+                self.drop_reader();
+            }
         }
     }
 
@@ -63,10 +70,18 @@ impl Group {
     }
 
     fn take_message(&mut self, record: &Record, message: &MessageBody, cx: &mut Scope) {
+        self.skipped = self.skipped.and(Some(record.number + 1));
+        let is_current = self.has_current_keys() && self.skipped.is_none();
+        let member = match &mut self.standing {
+            Standing::Member(member) => Some(member),
+            _ => self.reader.as_mut().filter(|it| is_current || message.epoch <= it.roster.epoch()),
+        };
         let content = if message.sender == cx.device.id {
             let Echo { content, sealed_here } = self.outbox.acknowledge(record, message, cx);
             match &mut self.standing {
-                Standing::Watching { blind, .. } => *blind = false,
+                Standing::Watching { blind, unreadable, .. } => {
+                    (*blind, *unreadable) = (false, *unreadable && sealed_here);
+                }
                 Standing::Member(member) if !sealed_here => {
                     // Another copy of this device has used keys that this one would use again.
                     let roster = member.roster.clone();
@@ -76,10 +91,11 @@ impl Group {
             }
             let me = || cx.device.identity.certificate().clone().into();
             content.filter(|content| matches!(content, Content::Name(_))).map(|it| (me(), it))
-        } else if let Standing::Member(member) = &mut self.standing {
+        } else if let Some(member) = member {
             let content = member.read(record, message, &mut self.senders, cx);
             content.inspect(|_| self.weigh_message(message.sender, cx))
         } else {
+            self.senders.miss(message.sender, cx);
             None
         };
         let MessageBody { sender, sequence, epoch, .. } = *message;
@@ -117,6 +133,9 @@ impl Group {
         cx: &mut Scope,
     ) {
         let (change, epoch, me) = (&verdict.change, verdict.next.epoch(), cx.device.id);
+        if self.skipped.take().is_some() {
+            self.knocked = false;
+        }
         self.weigh_commit(verdict, cx);
         if self.rests_on_old_removal(verdict) {
             cx.alarm(record.number, Lie::OldRemoval);
@@ -140,7 +159,8 @@ impl Group {
         }
         if !change.reseated.is_empty() {
             // A reseat that leaves a victim without keys is ground for another, against its author.
-            let is_left_out = self.is_unreadable() && change.reseated.binary_search(&me).is_err();
+            let is_left_out =
+                !self.has_current_keys() && change.reseated.binary_search(&me).is_err();
             self.evidence = self.evidence.filter(|_| is_left_out).map(|_| Evidence::new(epoch, cx));
         }
         self.departing.retain(|device| verdict.next.contains(*device));
@@ -148,42 +168,44 @@ impl Group {
             _ if change.reseated.binary_search(&me).is_ok() => {
                 self.take_new_leaf(record, body, verdict, shelf, cx);
             }
-            Standing::Member(member) => {
-                match member.keys.apply(&verdict.commit, self.offers.held()) {
-                    Ok(true) => {
-                        member.roster = verdict.next.clone();
-                        member.footing.window.advance(record.time_ms, verdict.closes_window);
-                        member.memory.note(change, epoch);
-                        if change.updated.contains(&me) {
-                            for (device, denial) in self.claims.rekeyed() {
-                                self.wishes.give_up(device, &denial, cx);
-                            }
-                            member.footing.last_resort = false;
-                            member.footing.copied &= self.offers.copied;
-                            member.rotated(cx.device.now_ms, cx);
+            Standing::Member(member) => match member.follow(record, verdict, &self.offers) {
+                Ok(()) => {
+                    if change.updated.contains(&me) {
+                        for (device, denial) in self.claims.rekeyed() {
+                            self.wishes.give_up(device, &denial, cx);
                         }
-                        self.outbox.rewind_before(member.footing.window.oldest(record.time_ms));
-                        member.announce(
-                            record.number,
-                            record.time_ms,
-                            Via::Commit(Arc::clone(change)),
-                            cx,
-                        );
+                        member.footing.last_resort = false;
+                        member.footing.copied &= self.offers.copied;
+                        member.rotated(cx.device.now_ms, cx);
                     }
-                    // It replaces this device's key with one that this device never made.
-                    Ok(false) | Err(Error::Missing(_)) => {
-                        self.watch(verdict.next.clone(), record.number, GapCause::Restored, cx);
-                    }
-                    Err(_) => {
-                        self.evidence = Some(Evidence::new(epoch, cx));
-                        self.watch(verdict.next.clone(), record.number, GapCause::Unreadable, cx)
-                    }
+                    self.outbox.rewind_before(member.footing.window.oldest(record.time_ms));
+                    let via = Via::Commit(Arc::clone(change));
+                    member.announce(record.number, record.time_ms, via, cx);
                 }
-            }
+                Err(cause) => self.fall_behind(record, verdict, cause, cx),
+            },
             _ => self.watch_commit(record, verdict, cx),
+        }
+        // The gate goes on taking messages for the epochs that it has keys for, until they leave the window.
+        if let Some(reader) = self.reader.as_mut().filter(|it| it.footing.window.epoch() < epoch) {
+            reader.footing.window.advance(record.time_ms, verdict.closes_window);
         }
         self.offers.clear(cx);
         self.turns.next_epoch();
+    }
+
+    /// The device had the keys of the epoch before a commit, and cannot derive the next.
+    pub(super) fn fall_behind(
+        &mut self,
+        record: &Record,
+        verdict: &Verdict,
+        cause: GapCause,
+        cx: &mut Scope,
+    ) {
+        if cause == GapCause::Unreadable {
+            self.evidence = Some(Evidence::new(verdict.next.epoch(), cx));
+        }
+        self.watch(verdict.next.clone(), record.number, cause, cx);
     }
 
     /// Whether a commit removes a device by a request that was about an earlier seat of it, which
@@ -235,7 +257,11 @@ impl Group {
         let going: Vec<_> =
             asked.chain(revoked).copied().filter(|device| roster.contains(*device)).collect();
         if !self.is_warranted(&going, warrants, record.time_ms, cx) {
-            return cx.alarm(record.number, Lie::UnwarrantedRemoval);
+            // After records were skipped, the roster may be too old to judge by.
+            if self.skipped.is_none() {
+                cx.alarm(record.number, Lie::UnwarrantedRemoval);
+            }
+            return;
         }
         self.hear_of(&warrants.revocations, cx);
         self.departing.extend(going);
@@ -245,7 +271,7 @@ impl Group {
     }
 
     fn hear_of(&mut self, revocations: &[Revocation], cx: &mut Scope) {
-        if let Standing::Member(member) = &mut self.standing {
+        if let Some(member) = self.keys_mut() {
             revocations.iter().for_each(|it| member.revoked.hear(it, &member.roster, cx));
         }
     }
@@ -272,6 +298,25 @@ impl Group {
 }
 
 impl Member {
+    /// Enters the epoch that a commit begins. If it cannot, nothing has changed.
+    pub(super) fn follow(
+        &mut self,
+        record: &Record,
+        verdict: &Verdict,
+        offers: &Offers,
+    ) -> Result<(), GapCause> {
+        match self.keys.apply(&verdict.commit, offers.held()) {
+            Ok(true) => {}
+            // It replaces this device's key with one that this device never made.
+            Ok(false) | Err(Error::Missing(_)) => return Err(GapCause::Restored),
+            Err(_) => return Err(GapCause::Unreadable),
+        }
+        self.roster = verdict.next.clone();
+        self.footing.window.advance(record.time_ms, verdict.closes_window);
+        self.memory.note(&verdict.change, verdict.next.epoch());
+        Ok(())
+    }
+
     /// Decrypts another's message, and holds the record to what the sender signed. Only a message
     /// that passes every check uses up a key.
     fn read(
@@ -298,7 +343,8 @@ impl Member {
             return None;
         }
         let cache = cx.device.config.shared.as_deref().map(|shared| shared as &dyn SignatureCache);
-        let Ok(opened) = self.keys.open(&message.ciphertext, GENERATION_GAP, cache) else {
+        let gap = self.generation_gap(sender, epoch);
+        let Ok(opened) = self.keys.open(&message.ciphertext, gap, cache) else {
             senders.pass_over(sender, sequence, cx);
             cx.event(GroupEvent::Undecryptable { record: record.number, sender });
             return None;

@@ -1,9 +1,11 @@
 //! A group's keys, for as long as the device holds them without a break.
 
+use std::collections::BTreeSet;
+
 use hawser_mls::{Limits, Padding};
 use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::wire::{Create, Reason};
-use hawser_protocol::{GroupId, Window};
+use hawser_protocol::{DeviceId, GroupId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::newcomers::Memory;
@@ -19,6 +21,8 @@ use crate::wish::WishId;
 const PADDING: Padding = Padding::Block(32);
 /// Soon, yet spread widely enough that a large group which has been reseated hardly notices.
 const LAST_RESORT_ROTATION_MS: u64 = 4 * 60 * 60 * 1000;
+/// The most keys of one sender that are derived to get past its messages that have expired.
+const EXPIRED_GENERATIONS: u64 = 1 << 20;
 
 pub(super) struct Member {
     pub(super) keys: hawser_mls::Group,
@@ -28,6 +32,8 @@ pub(super) struct Member {
     pub(super) rotate_ms: Option<u64>,
     pub(super) memory: Memory,
     pub(super) revoked: RevokedMembers,
+    /// The senders, each with an epoch, that have had their allowance for skipped records.
+    allowed: BTreeSet<(DeviceId, u64)>,
 }
 
 /// What is saved of a member beside its keys.
@@ -45,6 +51,8 @@ pub(super) struct Footing {
     pub(super) creating: bool,
     /// When its leaf key was last replaced.
     rotated_ms: u64,
+    /// The last epoch in which it skipped records that had expired, and how many it has skipped.
+    skipped: Option<(u64, u64)>,
 }
 
 impl Member {
@@ -69,8 +77,16 @@ impl Member {
         });
         let (since, creating, rotated_ms) = (roster.epoch(), false, cx.device.now_ms);
         let window = Window::new(since);
-        let footing =
-            Footing { window, since, since_ms, last_resort, copied, creating, rotated_ms };
+        let footing = Footing {
+            window,
+            since,
+            since_ms,
+            last_resort,
+            copied,
+            creating,
+            rotated_ms,
+            skipped: None,
+        };
         Self::resume(keys, roster, footing, cx)
     }
 
@@ -88,9 +104,25 @@ impl Member {
             rotate_ms: None,
             memory,
             revoked: RevokedMembers::default(),
+            allowed: BTreeSet::new(),
         };
         member.rotated(member.footing.rotated_ms, cx);
         member
+    }
+
+    /// So many records have expired unread, and may have moved their senders' ratchets.
+    pub(super) fn note_skipped(&mut self, records: u64) {
+        let earlier = self.footing.skipped.map_or(0, |(_, records)| records);
+        self.footing.skipped = Some((self.roster.epoch(), earlier.saturating_add(records)));
+        self.allowed.clear();
+    }
+
+    /// How many keys a sender's next message may skip. Its first after expired records may also
+    /// skip two for each of those, as a message may have been encrypted twice.
+    pub(super) fn generation_gap(&mut self, sender: DeviceId, epoch: u64) -> u32 {
+        let is_first = |(last, _): &_| epoch <= *last && self.allowed.insert((sender, epoch));
+        let records = self.footing.skipped.filter(is_first).map_or(0, |(_, records)| records);
+        GENERATION_GAP + records.saturating_mul(2).min(EXPIRED_GENERATIONS) as u32
     }
 
     /// Says that the current epoch has been entered.

@@ -152,6 +152,17 @@ impl Group {
             (Subject::Enter, &Standing::Lost { epoch }) if denied => {
                 self.unseat(epoch + 1, None, cx)
             }
+            (Subject::Enter, Standing::Watching { roster, .. })
+                if denied && self.skipped.is_some() =>
+            {
+                self.unseat(roster.epoch() + 1, None, cx)
+            }
+            // No node is so far behind as to lack a seat that is older than records that have expired.
+            (Subject::Follow, _)
+                if denial.reason == Reason::NotAMember && self.skipped.is_some() =>
+            {
+                self.break_off(cx)
+            }
             (Subject::Enter, _) if refusal.number == NO_EPOCH && !self.seats.is_empty() => {}
             (Subject::Enter, Standing::Invited | Standing::Removed) if denied => {
                 let forgotten = self.has_errands().then_some((self.feed.cursor, 0));

@@ -112,13 +112,12 @@ impl Group {
         cx: &mut Scope,
     ) {
         let roster = verdict.next.clone();
-        // A device that has lost count of its messages, or may have a twin, still has to rejoin.
-        if matches!(self.standing, Standing::Watching { unreadable: false, .. }) {
-            return self.watch_commit(record, verdict, cx);
-        }
         let Some((member, extensions)) =
             open_welcome(&body.welcome, &roster, record.time_ms, shelf, cx)
         else {
+            if self.must_rejoin() && !self.has_current_keys() {
+                return self.watch_commit(record, verdict, cx);
+            }
             // The relay chose the package, and could have chosen one whose secret is long gone.
             let added = verdict.commit.added().iter();
             let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
@@ -131,6 +130,15 @@ impl Group {
         if self.name.text().is_empty() {
             self.name = Name::from_welcome(&extensions, cx.group, &roster);
         }
-        self.stand(Standing::Member(Box::new(member)), cx);
+        if self.must_rejoin() {
+            self.stand(
+                Standing::Watching { roster, blind: self.is_blind(), unreadable: false },
+                cx,
+            );
+            self.drop_reader();
+            self.reader = Some(Box::new(member));
+        } else {
+            self.stand(Standing::Member(Box::new(member)), cx);
+        }
     }
 }

@@ -45,7 +45,7 @@ struct Header {
 enum SavedStanding {
     Invited,
     Member(Footing),
-    Watching { blind: bool, unreadable: bool },
+    Watching { blind: bool, unreadable: bool, reader: Option<Footing>, skipped: Option<u64> },
     Lost { epoch: u64 },
     Removed,
 }
@@ -72,7 +72,7 @@ impl Group {
     /// What has changed in the keys since the last call. The engine keeps track of this itself.
     pub(crate) fn save_keys(&mut self) -> impl Iterator<Item = (Part, Option<Vec<u8>>)> + use<> {
         let mut writes = std::mem::take(&mut self.erased);
-        if let Standing::Member(member) = &mut self.standing {
+        if let Some(member) = self.keys_mut() {
             writes.extend(member.keys.drain_writes());
         }
         writes.into_iter().map(|write| match write {
@@ -130,18 +130,19 @@ impl Group {
             }
         }
         let roster = |public| Roster::new(public).map_err(|_| LoadError::Damaged);
+        let resume = |footing| {
+            let keys = hawser_mls::Group::load(cx.device.identity.key().clone(), keys)?;
+            let roster = roster(keys.public().clone())?;
+            Ok::<_, LoadError>(Box::new(Member::resume(keys, roster, footing, cx)))
+        };
         group.standing = match standing {
             SavedStanding::Invited => Standing::Invited,
-            SavedStanding::Member(footing) => {
-                let keys = hawser_mls::Group::load(cx.device.identity.key().clone(), keys)?;
-                let roster = roster(keys.public().clone())?;
-                Standing::Member(Box::new(Member::resume(keys, roster, footing, cx)))
+            SavedStanding::Member(footing) => Standing::Member(resume(footing)?),
+            SavedStanding::Watching { blind, unreadable, reader, skipped } => {
+                (group.reader, group.skipped) = (reader.map(resume).transpose()?, skipped);
+                let roster = roster(PublicGroup::from_checkpoint(watched)?)?;
+                Standing::Watching { roster, blind, unreadable }
             }
-            SavedStanding::Watching { blind, unreadable } => Standing::Watching {
-                roster: roster(PublicGroup::from_checkpoint(watched)?)?,
-                blind,
-                unreadable,
-            },
             SavedStanding::Lost { epoch } => Standing::Lost { epoch },
             SavedStanding::Removed => Standing::Removed,
         };
@@ -153,7 +154,8 @@ impl Group {
             Standing::Invited => SavedStanding::Invited,
             Standing::Member(ref member) => SavedStanding::Member(member.footing.clone()),
             Standing::Watching { blind, unreadable, .. } => {
-                SavedStanding::Watching { blind, unreadable }
+                let reader = self.reader.as_ref().map(|reader| reader.footing.clone());
+                SavedStanding::Watching { blind, unreadable, reader, skipped: self.skipped }
             }
             Standing::Lost { epoch } => SavedStanding::Lost { epoch },
             Standing::Removed => SavedStanding::Removed,

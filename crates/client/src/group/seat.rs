@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hawser_mls::{Extensions, TreeSource, Welcome};
 use hawser_protocol::DeviceId;
 use hawser_protocol::rules::earlier_siblings;
-use hawser_protocol::wire::{Entry, Gap, GroupName, Head, Reason, Record, Seat};
+use hawser_protocol::wire::{Entry, GroupName, Head, Reason, Record, Seat};
 
 use super::consent::marked_request;
 use super::doubt::Known;
@@ -53,51 +53,12 @@ impl Group {
         } else if seat.record >= self.feed.cursor {
             let first = self.seats.first_key_value().is_none_or(|(first, _)| seat.record < *first);
             self.knocked &= !first || self.roster().is_some();
-            self.seats.insert(seat.record, seat.epoch);
-        }
-    }
-
-    pub(crate) fn handle_gap(&mut self, gap: &Gap, cx: &mut Scope) {
-        if gap.first_kept > self.feed.cursor {
-            self.lose(gap.first_kept, cx);
-        }
-    }
-
-    /// The records before this one have expired unread.
-    pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
-        if let Some(epoch) = self.roster().map(Roster::epoch) {
-            let retention = cx.device.retention.clone();
-            let is_recent =
-                |now_ms: u64, ms| now_ms.saturating_sub(ms) < retention.kept_ms(now_ms) / 2;
-            if is_recent(cx.device.now_ms, self.current_ms) {
-                // The device's clock may be wrong, but not if the relay's own agrees with it.
-                if is_recent(cx.device.log_ms(), self.read_ms) {
-                    return self.reject(self.feed.cursor, Lie::EarlyGap, cx);
-                }
-                cx.alarm(self.feed.cursor, Lie::EarlyGap);
+            let is_new = self.seats.insert(seat.record, seat.epoch).is_none();
+            // Only a Head that comes after this offer is sure to cover the removal before it.
+            if is_new && self.skipped.is_some() && self.feed.has_head() {
+                self.feed.restart();
             }
-            self.stand_lost(epoch, self.feed.cursor, first_kept, cx);
         }
-    }
-
-    /// The Welcome into this epoch has expired, but the seat may still be there.
-    pub(super) fn welcome_expired(&mut self, epoch: u64, cx: &mut Scope) {
-        if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
-            let (record, _) = seat.remove_entry();
-            self.outbox.renumber(0, cx);
-            self.stand_lost(epoch, record, record.saturating_add(1), cx);
-        }
-    }
-
-    fn stand_lost(&mut self, epoch: u64, from: u64, cursor: u64, cx: &mut Scope) {
-        self.remember(cx);
-        self.delving = false;
-        self.stand(Standing::Lost { epoch }, cx);
-        self.offers.clear(cx);
-        self.departing.clear();
-        self.wishes.suspend(cx);
-        self.restart_at(cursor);
-        cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
     }
 
     /// What a device that is lost asks to enter: 0 for the current epoch. It goes back as far as
@@ -116,6 +77,7 @@ impl Group {
         shelf: &mut Shelf,
         cx: &mut Scope,
     ) -> Option<Peer> {
+        let checked = self.compare_epochs(entry, cx);
         let lost = matches!(self.standing, Standing::Lost { epoch } if epoch <= entry.epoch)
             && entry.asked == self.wanted_epoch();
         let outside = matches!(self.standing, Standing::Invited | Standing::Removed);
@@ -125,7 +87,7 @@ impl Group {
         if !(lost || (outside && offered && welcomed)) {
             return None;
         }
-        let roster = match cx.import(entry) {
+        let roster = match checked.map_or_else(|| cx.import(entry), Ok) {
             Ok(roster) => roster,
             Err(denial) => {
                 self.reject(entry.record, Lie::BadEntry(denial), cx);
@@ -168,32 +130,36 @@ impl Group {
         marked_request(&extensions).filter(|_| is_own).or(signer)
     }
 
-    /// The keys are of no more use from this record on, so the device will rejoin.
+    /// The device may not send from this record on, so it will rejoin. It keeps its keys for as
+    /// long as there can be messages to read with them.
     pub(super) fn watch(&mut self, roster: Roster, from: u64, cause: GapCause, cx: &mut Scope) {
-        let unreadable = cause == GapCause::Unreadable;
-        self.stand(Standing::Watching { roster, blind: false, unreadable }, cx);
+        let unreadable = cause == GapCause::Unreadable && !self.must_rejoin();
+        self.stand(Standing::Watching { roster, blind: self.is_blind(), unreadable }, cx);
         cx.event(GroupEvent::Gap { from, cause });
     }
 
-    /// Follows a commit without keys, unless it is the one by which this device gets them.
+    /// Follows a commit, with the keys if it has them, unless it is the one by which it rejoins.
     pub(super) fn watch_commit(&mut self, record: &Record, verdict: &Verdict, cx: &mut Scope) {
         let (roster, key) = (verdict.next.clone(), cx.device.identity.key());
         let join = |own| hawser_mls::Group::join_by_commit(&verdict.commit, own, key.clone()).ok();
-        let standing = match self.offers.held().commits.iter().find_map(join) {
-            Some(keys) => {
-                let pedigree = Pedigree { copied: self.offers.copied, last_resort: false };
-                let member = Member::new(keys, roster, record.time_ms, pedigree, cx);
-                let via = Via::Rejoining(Arc::clone(&verdict.change));
-                member.announce(record.number, record.time_ms, via, cx);
-                Standing::Member(Box::new(member))
+        if let Some(keys) = self.offers.held().commits.iter().find_map(join) {
+            let pedigree = Pedigree { copied: self.offers.copied, last_resort: false };
+            let member = Member::new(keys, roster, record.time_ms, pedigree, cx);
+            let via = Via::Rejoining(Arc::clone(&verdict.change));
+            member.announce(record.number, record.time_ms, via, cx);
+            return self.stand(Standing::Member(Box::new(member)), cx);
+        }
+        if self.has_current_keys()
+            && let Some(reader) = &mut self.reader
+        {
+            if let Err(cause) = reader.follow(record, verdict, &self.offers) {
+                return self.fall_behind(record, verdict, cause, cx);
             }
-            None => Standing::Watching {
-                roster,
-                blind: self.is_blind(),
-                unreadable: self.is_unreadable(),
-            },
-        };
-        self.stand(standing, cx);
+            let via = Via::Commit(Arc::clone(&verdict.change));
+            reader.announce(record.number, record.time_ms, via, cx);
+        }
+        let (blind, unreadable) = (self.is_blind(), !self.must_rejoin());
+        self.stand(Standing::Watching { roster, blind, unreadable }, cx);
     }
 
     /// The seat has ended. The cursor stays, so that the relay does not offer it again.
@@ -215,27 +181,37 @@ impl Group {
         self.restart_at(self.feed.cursor);
     }
 
-    fn is_blind(&self) -> bool {
+    pub(super) fn is_blind(&self) -> bool {
         matches!(self.standing, Standing::Lost { .. } | Standing::Watching { blind: true, .. })
     }
 
-    pub(super) fn is_unreadable(&self) -> bool {
-        matches!(self.standing, Standing::Watching { unreadable: true, .. })
+    /// Whether it has lost count of its messages, or may have a twin, so that new keys from
+    /// another member would not let it send.
+    pub(super) fn must_rejoin(&self) -> bool {
+        matches!(self.standing, Standing::Watching { unreadable: false, .. })
     }
 
-    fn restart_at(&mut self, cursor: u64) {
+    pub(super) fn restart_at(&mut self, cursor: u64) {
         self.feed = super::Feed::at(cursor);
         self.knocked = false;
     }
 
-    /// Drops all that belonged to the old standing.
+    /// Wipes the keys that were kept only for reading.
+    pub(super) fn drop_reader(&mut self) {
+        self.erased.extend(self.reader.take().into_iter().flat_map(|reader| reader.keys.erase()));
+    }
+
+    /// Drops all that belonged to the old standing, but for keys that it can still read with.
     pub(super) fn stand(&mut self, standing: Standing, cx: &mut Scope) {
-        match standing {
-            Standing::Member(_) | Standing::Watching { .. } => self.senders.lose_count(cx),
-            Standing::Invited | Standing::Lost { .. } | Standing::Removed => self.senders.clear(cx),
-        }
         if let Standing::Member(member) = std::mem::replace(&mut self.standing, standing) {
-            self.erased.extend(member.keys.erase());
+            self.reader = Some(member);
+        }
+        if !matches!(self.standing, Standing::Watching { .. }) {
+            self.drop_reader();
+            self.skipped = None;
+        }
+        if self.roster().is_none() {
+            self.senders.clear(cx);
         }
         self.claims = super::Claims::default();
         self.turns.next_epoch();

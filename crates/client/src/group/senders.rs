@@ -13,8 +13,10 @@ use crate::store::Part;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sender {
-    /// Its last sequence number, unless messages may have been missed since.
+    /// The last of its sequence numbers that was seen, if any was.
     last: Option<u64>,
+    /// Whether messages of its may have been missed since, in a gap.
+    missed: bool,
     /// The epoch that began its seat, or 0 if that was not seen.
     seated: u64,
     /// The epoch since which its account has been in the group without a break, or 0 likewise.
@@ -39,8 +41,9 @@ impl Senders {
         let known = self.0.entry(sender).or_default();
         known.heard = true;
         let missing = known.last.replace(sequence).map_or(0, |last| sequence - last - 1);
+        let was_counted = !std::mem::take(&mut known.missed);
         cx.touch(Part::Sender(sender));
-        (missing > 0).then_some(Lie::SkippedMessages { sender, missing })
+        (was_counted && missing > 0).then_some(Lie::SkippedMessages { sender, missing })
     }
 
     /// Notes a message that could not be read, and so rests on the relay's word alone.
@@ -95,14 +98,22 @@ impl Senders {
         account_seated: u64,
         cx: &mut Scope,
     ) {
-        self.0.insert(device, Sender { last: Some(0), seated, account_seated, heard: false });
+        let sender = Sender { last: Some(0), seated, account_seated, ..Sender::default() };
+        self.0.insert(device, sender);
         cx.touch(Part::Sender(device));
     }
 
-    /// The device goes on judging commits, but without the keys to every message.
+    /// Notes a message for an epoch that the device has no keys for.
+    pub(super) fn miss(&mut self, sender: DeviceId, cx: &mut Scope) {
+        if self.0.get_mut(&sender).is_some_and(|it| !std::mem::replace(&mut it.missed, true)) {
+            cx.touch(Part::Sender(sender));
+        }
+    }
+
+    /// Records have been skipped, which may have been anyone's messages.
     pub(super) fn lose_count(&mut self, cx: &mut Scope) {
         for (device, known) in &mut self.0 {
-            if known.last.take().is_some() {
+            if !std::mem::replace(&mut known.missed, true) {
                 cx.touch(Part::Sender(*device));
             }
         }

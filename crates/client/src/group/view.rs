@@ -23,7 +23,7 @@ pub enum Status {
     Joining,
     /// It holds the keys.
     Member,
-    /// It has a seat but has lost the keys, and is getting new ones.
+    /// It has a seat but no keys that it may send with, and is getting new ones.
     Rejoining,
     /// It has come back to a group that nobody it knew has vouched for. It holds all that it is
     /// given to send until one does, or the user [confirms](crate::Device::confirm). It may leave.

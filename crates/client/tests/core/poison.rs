@@ -39,7 +39,7 @@ fn spoil(commit: &mut Bytes) {
 }
 
 /// The phone commits a rotation that nobody can read.
-fn poison(world: &mut World, phone: usize, group: GroupId) {
+pub(crate) fn poison(world: &mut World, phone: usize, group: GroupId) {
     let (epoch, key) = (world.view(phone, group).epoch(), world.key(phone));
     world.intercept = Box::new(move |request| {
         if let Some(request::Kind::Commit(commit)) = &mut request.kind
@@ -54,7 +54,7 @@ fn poison(world: &mut World, phone: usize, group: GroupId) {
 }
 
 /// The phone alone finds the next commit unreadable, as if it lied or its path secret were bad.
-fn poison_for(world: &mut World, victim: usize, group: GroupId) {
+pub(crate) fn poison_for(world: &mut World, victim: usize, group: GroupId) {
     spoil_next_for(world, victim, group);
     world.grant(0, group, Wish::Rotate);
     world.settle();

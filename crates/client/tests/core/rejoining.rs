@@ -6,7 +6,7 @@ use hawser_protocol::{About, GroupId};
 
 use crate::world::{Crash, DAY_MS, World};
 
-fn gaps(world: &World, phone: usize, group: GroupId) -> Vec<GapCause> {
+pub(crate) fn gaps(world: &World, phone: usize, group: GroupId) -> Vec<GapCause> {
     let cause = |event: &GroupEvent| {
         if let GroupEvent::Gap { cause, .. } = event { Some(*cause) } else { None }
     };
@@ -14,7 +14,7 @@ fn gaps(world: &World, phone: usize, group: GroupId) -> Vec<GapCause> {
 }
 
 /// Phones 0 and 1 can talk again, and nobody has raised an alarm.
-fn assert_whole(world: &mut World, group: GroupId) {
+pub(crate) fn assert_whole(world: &mut World, group: GroupId) {
     world.go_online(1);
     world.settle();
     world.send(0, group, "welcome back");

@@ -29,6 +29,8 @@ pub(super) struct Seat {
     leaf: Digest,
     /// Since when it has been cut off by a commit that it could not read, and from which record.
     poisoned: Option<(Instant, u64)>,
+    /// Whether it has had any other gap since it last entered an epoch.
+    lapsed: bool,
     /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
     /// gives a seat at the instant of the request, which is before the device can know.
     held: VecDeque<(Errand, u64)>,
@@ -45,6 +47,7 @@ impl Seat {
             roster: Roster::default(),
             leaf: Digest::default(),
             poisoned: None,
+            lapsed: false,
             held: VecDeque::new(),
             sends: VecDeque::new(),
             wishes: VecDeque::new(),
@@ -216,8 +219,8 @@ impl Seat {
                 self.poisoned.get_or_insert_with(|| (Instant::now(), from));
             }
             // A gap is noted when it ends.
-            GroupEvent::Gap { .. }
-            | GroupEvent::CommitRefused { commit: None, .. }
+            GroupEvent::Gap { .. } => self.lapsed = true,
+            GroupEvent::CommitRefused { commit: None, .. }
             | GroupEvent::Held { .. }
             | GroupEvent::Troubled(_)
             | GroupEvent::Recovered
@@ -298,11 +301,12 @@ impl Seat {
             let key = keys.map(|keys| keys.own_member().encryption_key());
             self.leaf = Digest::of(key.unwrap_or(&entered.agreement));
         }
+        let lapsed = std::mem::take(&mut self.lapsed);
         if let Some((since, from)) = self.poisoned.take() {
             around.poison.iter().for_each(|poison| poison.note_recovery(since));
             let gap = Blackout { records: from..entered.record, until: epoch };
             self.note(notes, Event::Unreadable(Box::new(gap)));
-        } else if matches!(via, Via::Rejoining(_)) {
+        } else if lapsed {
             self.note(notes, Event::Gap { from: self.epoch, to: epoch });
         }
         let siege = around.siege.as_ref();

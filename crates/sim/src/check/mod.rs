@@ -49,7 +49,7 @@ fn check(diaries: &[&Diary], ledger: &Ledger, drained_ms: Option<u64>) -> Verdic
             let fresh = secrets.insert(epoch.entered.agreement);
             ensure!(fresh, SameSecrets, "epoch {number} of {group} has another's secret");
         }
-        messages::check(&epochs, diaries, drained_ms.is_some())?;
+        messages::check(&epochs, diaries, drained_ms)?;
         wishes::check(&epochs, diaries, drained_ms.is_some())?;
         if let Some(now_ms) = drained_ms {
             epochs.check_complete(diaries, now_ms)?;

@@ -4,7 +4,9 @@ use hawser_client::{GapCause, GroupEvent, Lie, Outcome, Status, Wish};
 use hawser_mls::{CommitRequest, Group, KeyPackage, Proposal};
 use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::rules::unix_time;
-use hawser_protocol::wire::{Entry, Gap, Reason, Refusal, Seat, Subject, notice::Kind, request};
+use hawser_protocol::wire::{
+    Entry, Gap, Head, Reason, Refusal, Seat, Subject, notice::Kind, request,
+};
 
 use super::lies::stock_of;
 use super::quay::{Quay, now_ms};
@@ -123,9 +125,14 @@ fn a_forged_welcome_does_not_take_the_place_of_a_seat_that_is_said_to_have_ended
     let record = quay.view(1).cursor() + 2;
     let forged = Entry { record, time_ms: now_ms(), ..forge(&quay, 2) };
     let (group, epoch) = (forged.group, forged.epoch);
+    let mut is_seated = false;
     expire(&mut quay, move |notice| match notice {
+        // The victim's own keys would open the real records, and take it past the forged seat.
+        Kind::Head(it) if !is_seated => vec![Kind::Head(Head { next: record, ..it })],
+        Kind::Record(_) if !is_seated => Vec::new(),
         Kind::Entry(_) => vec![Kind::Seat(Seat { group, record, epoch, ..Seat::default() })],
         Kind::Refusal(it) if it.subject() == Subject::Enter => {
+            is_seated = true;
             vec![Kind::Entry(forged.clone())]
         }
         Kind::Turn(mut turn) => {

@@ -1,0 +1,106 @@
+//! Reading on past records that have expired.
+//!
+//! If only messages have expired, the device's keys still open all that is kept. So it skips to the
+//! first record that is kept, and reads. The next commit shows whether one is missing, or the current
+//! epoch's Entry does if there is none. Until then the device signs nothing, since its roster may be
+//! stale. Either way it rejoins before it sends, as it has lost count of its own messages.
+
+use hawser_protocol::wire::{Entry, Gap, Reason};
+
+use super::{Group, Standing};
+use crate::context::Scope;
+use crate::event::{GapCause, GroupEvent, Lie};
+use crate::roster::Roster;
+use crate::store::Part;
+
+impl Group {
+    pub(crate) fn handle_gap(&mut self, gap: &Gap, cx: &mut Scope) {
+        if gap.first_kept > self.feed.cursor {
+            self.lose(gap.first_kept, cx);
+        }
+    }
+
+    /// The records before this one have expired unread.
+    pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
+        let Some(roster) = self.roster().cloned() else { return };
+        let (from, retention) = (self.feed.cursor, cx.device.retention.clone());
+        let is_recent = |now_ms: u64, ms| now_ms.saturating_sub(ms) < retention.kept_ms(now_ms) / 2;
+        if is_recent(cx.device.now_ms, self.current_ms) {
+            // The device's clock may be wrong, but not if the relay's own agrees with it.
+            if is_recent(cx.device.log_ms(), self.read_ms) {
+                return self.reject(from, Lie::EarlyGap, cx);
+            }
+            cx.alarm(from, Lie::EarlyGap);
+        }
+        if self.skipped.is_none() {
+            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
+        }
+        let Some(member) = self.keys_mut().filter(|it| !it.footing.creating && first_kept > from)
+        else {
+            return self.stand_lost(roster.epoch(), first_kept, cx);
+        };
+        member.note_skipped(first_kept - from);
+        self.senders.lose_count(cx);
+        self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
+        self.skipped = Some(first_kept);
+        self.restart_at(first_kept);
+    }
+
+    /// A commit was among the records that were skipped, so the keys open nothing more.
+    pub(super) fn break_off(&mut self, cx: &mut Scope) {
+        if let Some((epoch, cursor)) = self.roster().map(Roster::epoch).zip(self.skipped) {
+            self.feed.unfollow(cx);
+            self.stand_lost(epoch, cursor, cx);
+        }
+    }
+
+    /// Whether it has read all that is kept, and still cannot tell if it has skipped a commit.
+    pub(super) fn needs_current_epoch(&self) -> bool {
+        self.skipped.is_some() && self.feed.is_caught_up()
+    }
+
+    /// If a later seat is on offer, and the records that are kept hold no removal, that was skipped.
+    pub(super) fn notice_expired_removal(&mut self, cx: &mut Scope) {
+        if self.needs_current_epoch() && !self.seats.is_empty() {
+            self.break_off(cx);
+        }
+    }
+
+    /// Learns from the current epoch's Entry whether a commit was skipped. If one was, returns the
+    /// Entry's roster.
+    pub(super) fn compare_epochs(&mut self, entry: &Entry, cx: &mut Scope) -> Option<Roster> {
+        // A commit that is still to be read will tell, and messages may come before it.
+        let tells = self.skipped.is_some() && entry.asked == 0 && entry.record < self.feed.cursor;
+        let roster = self.roster().filter(|_| tells)?;
+        if roster.is_of(entry) {
+            (self.skipped, self.knocked) = (None, false);
+            cx.touch(Part::Header);
+            return None;
+        }
+        let stale = Reason::Invalid.because("it is older than what this device has seen");
+        let checked = if entry.epoch < roster.epoch() { Err(stale) } else { cx.import(entry) };
+        let later = checked.map_err(|it| self.reject(entry.record, Lie::BadEntry(it), cx)).ok()?;
+        self.break_off(cx);
+        Some(later)
+    }
+
+    /// The Welcome into this epoch has expired, but the seat may still be there.
+    pub(super) fn welcome_expired(&mut self, epoch: u64, cx: &mut Scope) {
+        if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
+            let (from, _) = seat.remove_entry();
+            self.outbox.renumber(0, cx);
+            self.stand_lost(epoch, from.saturating_add(1), cx);
+            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
+        }
+    }
+
+    fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
+        self.remember(cx);
+        self.delving = false;
+        self.stand(Standing::Lost { epoch }, cx);
+        self.offers.clear(cx);
+        self.departing.clear();
+        self.wishes.suspend(cx);
+        self.restart_at(cursor);
+    }
+}

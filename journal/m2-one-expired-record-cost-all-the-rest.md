@@ -1,0 +1,32 @@
+# One expired record cost a device 30 days of messages
+
+Bug: M2
+
+**How it showed.** A device came back after 32.5 days to a group in which no key had changed. One message had expired. It showed a gap,
+and never read the messages of day 3 or of a moment before.
+
+**The cause.** Any Gap made the device wipe its keys and rejoin at the current epoch.
+
+**The fix.** It keeps them as a [reader](x1-poison-cost-the-keys-of-earlier-epochs.md), follows from the first record that is kept, and applies
+each commit that it meets ([`expiry.rs`](../crates/client/src/group/expiry.rs)).
+
+- It gives the keys up only when the next commit, or the current epoch's Entry, shows that a commit has expired. It then rejoins as before.
+- Until it knows, it signs nothing, because a member may have been removed in what it skipped.
+- It rejoins before it sends in either case, because it or its original may have used numbers and keys in what it skipped.
+- A sender's expired messages may have moved its ratchet by more than 1,000 keys. So each sender's first message may skip two more for each
+  skipped record, up to 2²⁰.
+
+What is left needs an expired commit. The keys after it are gone, and the device shows the gap. It also gives up at the next commit, so it misses a
+message of its own epoch that lost the race to both. That was logged within 20 seconds of a record that has expired.
+
+**The cost.** The device's store has a new format. A returning device downloads the history that it can now read. If a commit has expired and
+it has queued messages that a copy may have sent, it can fetch the tree once more than before.
+
+**The tests.** `a_device_that_is_back_after_31_days_reads_a_message_of_the_day_before`, and in `keeping.rs`
+`a_device_reads_on_past_expired_messages_although_it_is_killed_at_any_write`, `a_device_signs_nothing_for_an_epoch_whose_end_has_expired` and three more.
+
+**Checks that changed.** The simulator used to excuse every message in a gap. It now excuses only one that may have expired, and fails a device
+that skips an epoch unless the next commit may have expired or was poisoned. It lets a device enter epochs by commits between a gap and its rejoin.
+The statement of `absences.py` for `old-commit` demanded messages whose keys are gone. It now demands one gap, a rejoin, and messages both ways.
+The lying relay in `a_forged_welcome_does_not_take_the_place_of_a_seat_that_is_said_to_have_ended` now also withholds the real record that lies where it
+claims a Welcome. The device would otherwise read that, and never be offered the forgery. What the test asserts is unchanged.
