@@ -197,3 +197,13 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [After a poisoned commit, members dropped messages whose keys they held](x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [One expired record cost a device 30 days of messages](m2-one-expired-record-cost-all-the-rest.md)
 - [A restored device threw away messages that it had the keys for](m3-a-restored-device-gave-up-its-keys.md)
+- [Changes of policy undid each other](a2-changes-of-policy-undid-each-other.md)
+- [A queued addition undid a removal](a3-a-queued-addition-undid-a-removal.md)
+- [A lost seat passed for success](a4-a-lost-seat-passed-for-success.md)
+- [A removal waited behind what the relays put off](a5-a-removal-waited-behind-what-was-put-off.md)
+- [Messages that were held for a refused removal were sent](a6-messages-held-for-a-refused-removal-were-sent.md)
+- [A message overtook a revocation](a7-a-message-overtook-a-revocation.md)
+- [Senders encrypted to a departing member](a8-senders-encrypted-to-a-departing-member.md)
+- [Adding somebody who had left added nobody](a11-adding-somebody-who-had-left-added-nobody.md)
+- [A device's own requests changed places](a18-a-devices-own-requests-changed-places.md)
+- [What had happened was called unsent or moot](a19-what-had-happened-was-called-unsent-or-moot.md)

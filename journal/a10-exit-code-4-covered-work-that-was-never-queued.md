@@ -15,3 +15,8 @@ also queues the lines before one that is not UTF-8, however they were batched. `
 **Cost.** `send --json` has a new kind of line.
 
 **Tests.** `send_does_not_say_that_all_is_queued_when_a_line_was_turned_down` and `sharing_that_is_said_to_be_queued_is_queued_for_every_group`.
+
+**After a leave.** `send` after `leave` also exited with 4, and the message was never sent, as a device took requests until its seat had ended. A device that has
+asked to leave, or whose departure is logged, now turns down messages and changes on the spot, with `CommandError::Leaving`. Only a removal may still go ahead of a queued
+leave. The test is `a_device_that_is_leaving_takes_no_message`. `the_promises_hold_through_random_crashes_churn_and_failovers` and the load generator no longer give a
+leaving device the commands that it would turn down.

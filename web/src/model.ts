@@ -116,6 +116,8 @@ export type Notice = Placed &
       }
     | { kind: "renamed"; by: string; name: string; topic: string }
     | { kind: "failed"; reason: string; text: string | null; file: Enclosure | null }
+    | { kind: "overtaken"; count: number }
+    | { kind: "unknown"; reason: string; text: string | null; file: Enclosure | null }
     | { kind: "undecryptable"; from: string }
     | { kind: "gap" | "alarm"; reason: string }
   );

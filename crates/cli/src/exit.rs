@@ -17,7 +17,7 @@ Exit codes:
   5  no relay answered in time
   6  the device cannot be opened
   7  the agreement codes differ
-  8  this device was turned away before it heard: what it asked for may or may not be done
+  8  unknown: what was asked for may or may not be done, and this device cannot find out
   9  `admin status`: the cluster takes no writes, or some of its shards take none";
 
 /// Failures that are the command line's own.
@@ -126,6 +126,9 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         }
         Error::Command(CommandError::NotAMember) => {
             (3, "Ask a member to add you again. `hawser read` still shows what you had.")
+        }
+        Error::Unknown(_) => {
+            (8, "It is not tried again. Look at the group, or ask another member.")
         }
         Error::Command(_) | Error::Refused(_) => (3, ""),
         Error::Stopped => (1, ""),

@@ -80,7 +80,8 @@ pub(crate) enum Enrolled {
     /// Remove people from a group, with all their devices
     ///
     /// They cannot read anything that you send after this command, online or not, nor anything
-    /// that anyone sends once it has succeeded.
+    /// that anyone sends once it has succeeded. If it is refused, what you sent meanwhile fails. It
+    /// waits for nothing, so they may miss what you had queued, and it calls off a queued `add`.
     Remove(changes::Targets),
     /// Take this device out of a group
     Leave(groups::Which),
@@ -102,6 +103,8 @@ pub(crate) fn run(command: Command, options: Options) -> Result<()> {
             Command::Enrolled(command) => {
                 let session = Session::open(options).await?;
                 let outcome = dispatch(command, &session).await;
+                let given = outcome.as_ref().err().and_then(|error| error.downcast_ref());
+                drop(session.report_failures(given).await);
                 // What is not told now is kept for the next command.
                 drop(devices::announce(&session.client, devices::warn).await);
                 session.client.close().await;

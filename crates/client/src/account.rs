@@ -55,13 +55,15 @@ pub(crate) struct OwnAccount {
     is_renewal_refused: bool,
     /// The Lookup of the whole list, if it is in doubt, and whether that has been sent.
     refresh: Option<(LookupId, bool)>,
+    /// Revocations that have just been refused, until the groups are told.
+    refused: Vec<(DeviceId, Denial)>,
     pub(crate) repeat: Repeat,
 }
 
 impl OwnAccount {
     pub(crate) fn new(id: AccountId) -> Self {
-        let (saved, sent, is_renewal_refused, refresh, repeat) = Default::default();
-        Self { list: Account::new(id), saved, sent, is_renewal_refused, refresh, repeat }
+        let (saved, sent, is_renewal_refused, refresh, refused, repeat) = Default::default();
+        Self { list: Account::new(id), saved, sent, is_renewal_refused, refresh, refused, repeat }
     }
 
     pub(crate) fn save(&self) -> Vec<u8> {
@@ -93,6 +95,15 @@ impl OwnAccount {
         // A revocation does not wait behind anything else.
         self.sent.take_if(|(action, _)| !matches!(action, Action::Revoke(_)));
         cx.outlet.touch(Key::Account);
+    }
+
+    /// The devices whose revocation has been asked for, and not answered.
+    pub(crate) fn revoking(&self) -> &BTreeSet<DeviceId> {
+        &self.saved.revocations
+    }
+
+    pub(crate) fn take_refused(&mut self) -> Vec<(DeviceId, Denial)> {
+        std::mem::take(&mut self.refused)
     }
 
     pub(crate) fn set_display_name(&mut self, name: &str, cx: &mut Context) {
@@ -265,7 +276,9 @@ impl OwnAccount {
         if self.saved.revocations.remove(&device) {
             self.answered();
             cx.outlet.touch(Key::Account);
-            if result.is_ok() {
+            if let Err(denial) = &result {
+                self.refused.push((device, denial.clone()));
+            } else {
                 cx.revoked.learn(device, None, &mut cx.outlet);
                 if self.list.device(device).is_none_or(|it| it.ended.is_none()) {
                     self.doubt(cx);

@@ -1,5 +1,6 @@
 //! What every part of a device works with: who it is, the time, chance, and the way out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request, Retention};
@@ -23,11 +24,16 @@ pub(crate) struct Context {
     pub(crate) chance: Chance,
     pub(crate) outlet: Outlet,
     pub(crate) revoked: Revocations,
+    /// The devices whose revocation has been asked for, and not answered.
+    pub(crate) revoking: BTreeSet<DeviceId>,
     /// The latest that the authority is known to have signed.
     pub(crate) retention: Retention,
     pub(crate) now_ms: u64,
     /// How far the relays' clock is ahead of the device's.
     pub(crate) skew_ms: i64,
+    /// When the last Hello was sent, and how long its answer took. The skew may be that much too small.
+    pub(crate) hello_ms: u64,
+    pub(crate) greeting_ms: u64,
     /// Whether a relay has accepted the device. If not, there is no point in making requests.
     pub(crate) connected: bool,
     /// How much longer than usual the relay has said that its answers may take.

@@ -145,9 +145,12 @@ impl Device {
                 config,
                 chance,
                 revoked: Revocations::default(),
+                revoking: BTreeSet::new(),
                 retention: Retention::default(),
                 now_ms: 0,
                 skew_ms: 0,
+                hello_ms: 0,
+                greeting_ms: 0,
                 connected: false,
                 busy_ms: 0,
                 uploads: Uploads::default(),
@@ -330,6 +333,15 @@ impl Device {
     /// Ends every call: sends what has become necessary, and works out when to wake.
     fn settle(&mut self) {
         self.notice_disconnection();
+        for (device, denial) in self.account.take_refused() {
+            for (id, group) in &mut self.groups {
+                group.revocation_refused(device, &denial, &mut self.cx.scope(*id));
+            }
+        }
+        if self.cx.revoking != *self.account.revoking() {
+            self.cx.revoking = self.account.revoking().clone();
+            self.stirred.extend(self.groups.keys());
+        }
         if std::mem::replace(&mut self.revocations_seen, self.cx.revoked.latest())
             != self.cx.revoked.latest()
         {

@@ -11,6 +11,9 @@ pub enum CommandError {
     /// The device has left the group, or been removed.
     #[error("this device is no longer in the group")]
     NotAMember,
+    /// The device has asked to leave the group, so this would never be done.
+    #[error("this device is leaving the group")]
+    Leaving,
     /// A message or name is too long.
     #[error("this is too long; the most is {limit} bytes")]
     TooLarge {

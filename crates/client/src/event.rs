@@ -133,6 +133,14 @@ pub enum GroupEvent {
         /// How.
         outcome: Outcome,
     },
+    /// A removal has gone ahead of messages that were queued before it, as it waits for nothing.
+    /// Those whom it removed will not get them.
+    Overtaken {
+        /// The removal.
+        wish: WishId,
+        /// The messages, which still go to everyone else.
+        messages: Vec<MessageId>,
+    },
     /// A member has given the group a new name.
     Renamed {
         /// Who.

@@ -5,12 +5,14 @@
 //! are all the same thing: forgetting what was told.
 
 mod agenda;
+mod asked;
 mod breaker;
 mod claims;
 mod consent;
 mod content;
 mod doubt;
 mod draft;
+mod edit;
 mod expiry;
 mod feed;
 mod log;
@@ -27,6 +29,7 @@ mod revoked;
 mod saved;
 mod seat;
 mod senders;
+mod targets;
 mod turns;
 mod view;
 mod wishes;
@@ -34,7 +37,7 @@ mod wishes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::Write;
-use hawser_protocol::wire::{Enter, Follow};
+use hawser_protocol::wire::{Ask, Enter, Follow, Reason};
 use hawser_protocol::{Denial, DeviceId};
 
 use crate::consent::{Consent, Past};
@@ -58,7 +61,7 @@ use reseat::Evidence;
 use senders::Senders;
 use turns::Turns;
 pub use view::{GroupView, Status};
-use wishes::Wishes;
+use wishes::{Grounds, Wishes};
 
 /// No seat begins with this epoch.
 const NO_EPOCH: u64 = u64::MAX;
@@ -83,8 +86,15 @@ pub(crate) struct Group {
     seats: BTreeMap<u64, u64>,
     /// Whether the Create or Enter that is needed has been sent on this connection.
     knocked: bool,
+    /// Whether the people who are being added are to be looked up again, on a new connection.
+    looks_again: bool,
     /// Devices that the log says are to be removed.
     departing: BTreeSet<DeviceId>,
+    /// Whether they have outlasted a commit. A member that joined late can take an old Removal to
+    /// be for a device's present seat, and then waits for a commit that nobody is going to make.
+    doubts_departure: bool,
+    /// Whether a member is among the devices whose revocation this one has asked for.
+    revoking: bool,
     /// From a break in the log until the tree that follows it is believed.
     known: Option<Box<Known>>,
     /// Whether the current tree will not do for rejoining, so the earliest that is kept is wanted.
@@ -133,6 +143,9 @@ impl Group {
         cx: &mut Scope,
     ) -> Result<MessageId, CommandError> {
         self.check_open(self.outbox.is_full())?;
+        if self.is_leaving(cx.device.id) {
+            return Err(CommandError::Leaving);
+        }
         let id = self.outbox.push(content, self.wishes.last_id, cx);
         if let Some(hold) = self.hold(id) {
             cx.event(GroupEvent::Held { id, hold });
@@ -142,11 +155,38 @@ impl Group {
 
     /// The kind of earlier wish that a queued message is waiting for, if any.
     fn hold(&self, id: MessageId) -> Option<Hold> {
-        if matches!(&self.standing, Standing::Member(member) if !member.revoked.is_empty()) {
-            return self.outbox.letter(id).map(|_| Hold::Revocation);
-        }
-        let (wish, hold) = self.wishes.first_hold()?;
+        let (wish, hold) = self.first_hold()?;
         (wish <= self.outbox.letter(id)?.after).then_some(hold)
+    }
+
+    /// The wish for which later messages wait. Wish 0 holds them all: nothing is encrypted while
+    /// a device that is known to be going could read it.
+    fn first_hold(&self) -> Option<(WishId, Hold)> {
+        let revoked = matches!(&self.standing, Standing::Member(it) if !it.revoked.is_empty());
+        match (revoked || self.revoking, self.departing.is_empty()) {
+            (true, _) => Some((0, Hold::Revocation)),
+            (false, false) => Some((0, Hold::Removal)),
+            (false, true) => self.wishes.first_hold(),
+        }
+    }
+
+    /// The messages that were held for a device's revocation must not go to that device.
+    pub(crate) fn revocation_refused(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
+        if device != cx.device.id && self.roster().is_none_or(|it| it.contains(device)) {
+            let why = denial.reason.because("the revocation that it was waiting for has failed");
+            self.outbox.withdraw_if(|letter| letter.fingerprints.is_empty(), &why, cx);
+        }
+    }
+
+    /// Nor those that were held for a removal.
+    fn fail_held(&mut self, cx: &mut Scope) {
+        if let Some((wish, denial)) = self.wishes.failed_removal.take() {
+            self.outbox.withdraw_if(|letter| wish <= letter.after, &denial, cx);
+        }
+    }
+
+    fn is_leaving(&self, me: DeviceId) -> bool {
+        self.departing.contains(&me) || self.wishes.has_leave()
     }
 
     /// Has a blank take the place of a queued message.
@@ -166,6 +206,15 @@ impl Group {
 
     pub(crate) fn wish(&mut self, wish: Wish, cx: &mut Scope) -> Result<WishId, CommandError> {
         self.check_open(self.wishes.is_full())?;
+        let is_in_vain = match wish {
+            Wish::Leave => false,
+            // A removal goes ahead of a leave that is still queued.
+            Wish::Remove(_) | Wish::RemovePeople(_) => self.departing.contains(&cx.device.id),
+            _ => self.is_leaving(cx.device.id),
+        };
+        if is_in_vain {
+            return Err(CommandError::Leaving);
+        }
         Ok(self.wishes.push(wish, self.outbox.counters.last_id, cx))
     }
 
@@ -174,6 +223,7 @@ impl Group {
             member.footing.copied = true;
         }
         self.outbox.mark_copied();
+        self.wishes.mark_copied(cx);
         self.offers.mark_copied(cx);
         cx.touch(crate::store::Part::Header);
     }
@@ -188,6 +238,8 @@ impl Group {
     /// Starts afresh on a new connection. Returns the cursor to follow, if the Hello has room.
     pub(crate) fn greet(&mut self, has_room: bool, cx: &Scope) -> Option<Follow> {
         self.feed.restart();
+        self.wishes.note_follow();
+        self.looks_again = true;
         self.rewind();
         self.repeats().into_iter().for_each(Repeat::reset);
         self.breaker.expire(cx.device.now_ms);
@@ -213,6 +265,9 @@ impl Group {
     /// Sends whatever is now needed and has not been sent.
     pub(crate) fn advance(&mut self, cx: &mut Scope) {
         self.feed.report(cx);
+        self.fail_held(cx);
+        let is_other = |device: &DeviceId| *device != cx.device.id && self.has_member(*device);
+        self.revoking = cx.device.revoking.iter().any(is_other);
         if self.is_paused() {
             self.pause(cx);
         } else if cx.device.connected {
@@ -242,16 +297,25 @@ impl Group {
             self.wishes.begin_rotations(roster, keyed_epoch, cx);
         }
         if let Standing::Member(member) = &mut self.standing {
-            let keyed_epoch = member.roster.epoch() + u64::from(!self.offers.is_empty());
-            self.wishes.review(&member.roster, self.outbox.first(), keyed_epoch, cx);
-            self.claims.advance(&self.wishes, cx);
+            if self.wishes.need_fresh_roster(&member.roster) {
+                self.wishes.note_follow();
+                self.feed.restart();
+                return self.feed.advance(cx);
+            }
             member.revoked.refresh(&member.roster, cx);
+            self.review_wishes(cx);
+        }
+        let held_by = self.first_hold().map(|(wish, _)| wish);
+        if let Standing::Member(member) = &mut self.standing {
             let may_post = member.roster.policy().may_post(cx.device.identity.account());
             member.revoked.spread(&self.departing, may_post, &mut self.outbox, cx);
+            if self.outbox.first().is_some() && !member.roster.may_rename(cx.device.id) {
+                // The commit that took the right closed the window, so no earlier copy can get in.
+                let denial = Reason::Forbidden.because("only admins may rename the group");
+                self.outbox.withdraw_if(|it| matches!(it.content, Content::Name(_)), &denial, cx);
+            }
             let waiting = self.outbox.first();
             if !member.footing.copied {
-                let for_wish = self.wishes.first_hold().map(|(wish, _)| wish);
-                let held_by = if member.revoked.is_empty() { for_wish } else { Some(0) };
                 member.post(&mut self.outbox, held_by, cx);
             }
             if self.outbox.first() != waiting {
@@ -265,6 +329,29 @@ impl Group {
         }
     }
 
+    /// Begins and ends wishes, and asks for what the additions among them lack.
+    fn review_wishes(&mut self, cx: &mut Scope) {
+        let Standing::Member(member) = &self.standing else { return };
+        let grounds = Grounds {
+            roster: &member.roster,
+            departing: &self.departing,
+            first_letter: self.outbox.first(),
+            keyed_epoch: member.roster.epoch() + u64::from(!self.offers.is_empty()),
+        };
+        self.wishes.review(&grounds, cx);
+        if std::mem::take(&mut self.looks_again) {
+            self.wishes.look_again(&member.roster, cx);
+        }
+        self.fail_held(cx);
+        let barred = self.wishes.additions().flat_map(|entrants| entrants.barred());
+        let barred = Vec::from_iter(barred.filter(|device| !self.claims.is_denied(device)));
+        if barred.is_empty() {
+            return self.claims.advance(&self.wishes, cx);
+        }
+        barred.into_iter().for_each(|device| self.give_up(device, wishes::overtaken(), cx));
+        self.review_wishes(cx);
+    }
+
     /// Sends the Create, Enter and Follow that it takes to be reading the log.
     fn seek_seat(&mut self, cx: &mut Scope) {
         let (group, cursor) = (cx.group, self.feed.cursor);
@@ -272,6 +359,7 @@ impl Group {
         self.notice_expired_removal(cx);
         if let (Standing::Lost { epoch }, false) = (&self.standing, self.seats.is_empty()) {
             // A new seat shows that the old one ended, somewhere in what has expired.
+            self.wishes.carry_leaves();
             self.unseat(epoch + 1, None, cx);
         }
         let enter = match (&self.standing, self.seats.first_key_value()) {
@@ -290,6 +378,13 @@ impl Group {
             (Standing::Member(_) | Standing::Watching { .. }, _) => return self.feed.advance(cx),
             (Standing::Lost { .. }, _) => Enter { group, epoch: self.wanted_epoch(), rejoin: true },
             (_, Some((_, &epoch))) => Enter { group, epoch, rejoin: false },
+            // The device may have been added again. If not, the group's leader refuses any Ask.
+            (Standing::Removed, None) if self.wishes.has_leave() => {
+                if !std::mem::replace(&mut self.knocked, true) {
+                    cx.device.request(Ask { group, ..Ask::default() }, &mut self.feed.repeat);
+                }
+                return;
+            }
             // A restart has forgotten the offer. If none comes again, a refusal ends the errands.
             (_, None) if self.has_errands() => Enter { group, epoch: NO_EPOCH, rejoin: false },
             (_, None) => return self.feed.repeat.reset(),

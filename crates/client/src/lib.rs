@@ -61,4 +61,4 @@ pub use group::{GroupView, NAME_BYTES, Status};
 pub use label::Label;
 pub use shared::Shared;
 pub use store::{Batch, LoadError};
-pub use wish::{Hold, Outcome, Wish, WishId};
+pub use wish::{Hold, Outcome, PolicyEdit, Wish, WishId};

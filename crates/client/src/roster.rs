@@ -28,6 +28,7 @@ pub(crate) struct Verdict {
     pub(crate) name: [u8; 32],
     pub(crate) change: Arc<Change>,
     pub(crate) closes_window: bool,
+    pub(crate) is_rejoin: bool,
     /// The devices that it removes only because the relay says that they have expired.
     pub(crate) expired: Vec<DeviceId>,
     /// See [`rules::Change::siblings`].
@@ -87,6 +88,7 @@ impl Roster {
             expired,
             siblings,
             joins_sibling,
+            rejoin,
             ..
         } = change;
         updated.extend(commit.has_path().then_some(committer));
@@ -113,6 +115,7 @@ impl Roster {
             next,
             change,
             closes_window,
+            is_rejoin: rejoin,
             expired,
             siblings,
             joins_sibling,
@@ -153,6 +156,17 @@ impl Roster {
     pub(crate) fn may_rename(&self, device: DeviceId) -> bool {
         self.policy.admins.is_empty()
             || self.peer(device).is_some_and(|peer| self.policy.is_admin(peer.account))
+    }
+
+    /// The members that belong to this device's account. An id ends as its account's does, so very
+    /// few certificates are read.
+    pub(crate) fn devices_of(&self, owner: &Peer) -> impl Iterator<Item = DeviceId> {
+        let (partition, account) = (owner.device.partition(), owner.account);
+        self.public.members().filter_map(move |member| {
+            let id = DeviceId::from(member.id());
+            (id.partition() == partition && Certificate::of(member).account() == account)
+                .then_some(id)
+        })
     }
 
     pub(crate) fn peers(&self) -> impl Iterator<Item = Peer> {

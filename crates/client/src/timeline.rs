@@ -116,6 +116,18 @@ pub enum Kind {
         /// They are those after the [`Kind::Removed`] with this epoch, or else all before this one.
         kept: Option<u64>,
     },
+    /// An errand may or may not have succeeded, and the device will never know.
+    Unknown {
+        /// Why, for people.
+        reason: String,
+        /// The message, if it was one.
+        payload: Option<Bytes>,
+    },
+    /// A removal went ahead of messages that were queued before it, and those removed miss them.
+    Overtaken {
+        /// How many messages.
+        count: usize,
+    },
 }
 
 /// A message that the log holds.

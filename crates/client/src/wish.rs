@@ -1,6 +1,6 @@
 //! Changes that a device can ask for in a group.
 
-use hawser_protocol::wire::Policy;
+use hawser_protocol::wire::{Policy, Who};
 use hawser_protocol::{Denial, DeviceId};
 
 /// Counts a device's wishes in one group from 1.
@@ -8,16 +8,22 @@ pub type WishId = u64;
 
 /// A change to a group. The device keeps at it, across crashes and lost races, until it ends.
 ///
+/// A wish is carried out at most once, and is refused rather than undo a change that came after it
+/// was made. That includes changes which have expired unread.
+///
 /// Wishes run side by side, except where their order matters: two that name the same device, or
-/// any two of which one is to leave or to set the policy. A message waits for the end of every
-/// earlier addition and removal, so that its readers are the ones that its sender expects.
+/// any two of which one is to leave or to set the policy. A removal waits for nothing, and calls
+/// off an earlier addition of the same person. A message waits for the end of every earlier addition
+/// and removal, and an addition for every earlier message, so that a message's readers are the
+/// ones that its sender expects.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Wish {
     /// Add these devices. If some cannot be added the rest still are, and the wish ends refused.
     Add(Vec<DeviceId>),
     /// Add every device that the directory lists for these handles.
     AddPeople(Vec<String>),
-    /// Remove these devices. They cannot read what is sent after this wish, unless it is refused.
+    /// Remove these devices. They cannot read what is sent after this wish: if it fails, so do the
+    /// messages that were waiting for it.
     Remove(Vec<DeviceId>),
     /// Remove every device of the accounts with these handles, other than this one. That includes
     /// any that is added before the last has gone.
@@ -26,8 +32,25 @@ pub enum Wish {
     Leave,
     /// Replace this device's key in the group with one made after this wish.
     Rotate,
-    /// Replace the policy.
+    /// Replace the policy that the device knows. It is refused if the policy has changed otherwise.
     SetPolicy(Policy),
+    /// Change some of the policy, and leave the rest as it is when the commit is built.
+    EditPolicy(PolicyEdit),
+}
+
+/// A change to some of a policy. It is made whole or not at all, and never leaves no admin.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct PolicyEdit {
+    /// Who may add other people, if that is to be set.
+    pub add: Option<Who>,
+    /// Who may remove other people.
+    pub remove: Option<Who>,
+    /// Who may send messages.
+    pub post: Option<Who>,
+    /// The handles of members who are to be admins.
+    pub promote: Vec<String>,
+    /// The handles of those who are not to be.
+    pub demote: Vec<String>,
 }
 
 /// What a message is waiting for.
@@ -37,7 +60,8 @@ pub enum Hold {
     Addition,
     /// Devices are to be removed first, so that they cannot.
     Removal,
-    /// A member has been revoked, and the group has yet to remove it.
+    /// A member has been revoked, or this device has asked for that, and
+    /// the group has yet to remove it.
     Revocation,
 }
 
@@ -60,8 +84,10 @@ pub enum Outcome {
         /// The first epoch in which this device knew it to be so.
         epoch: u64,
     },
-    /// There was nothing to do, or this device lost its seat first.
+    /// There was nothing to do, as the group was as wished already.
     Moot,
-    /// It cannot be done.
+    /// It cannot be done, or some of it cannot. This includes the loss of this device's seat.
     Refused(Denial),
+    /// It may have been done, in records that this device will never read. It is not tried again.
+    Unknown,
 }

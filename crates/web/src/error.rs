@@ -9,9 +9,6 @@ pub(crate) enum Error {
     Command(#[from] CommandError),
     #[error(transparent)]
     Id(#[from] BadId),
-    /// A policy is replaced whole, so one made from an old copy would undo others' changes.
-    #[error("the rules can be changed only while this device is connected and up to date")]
-    Behind,
     #[error("with no admin the rules could never change again; make someone else an admin first")]
     LastAdmin,
     #[error("that message has no file")]

@@ -48,6 +48,9 @@ impl Linking {
 /// This device's groups that the other is not in.
 pub(crate) fn lacking(me: &Device, other: DeviceId) -> impl Iterator<Item = GroupView<'_>> {
     me.groups().filter(move |it| {
-        it.status() == Status::Member && !it.is_set_aside() && it.member(other).is_none()
+        it.status() == Status::Member
+            && !it.is_set_aside()
+            && !it.is_leaving(me.id())
+            && !it.is_staying(other)
     })
 }

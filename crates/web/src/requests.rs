@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use hawser_client::timeline::Position;
-use hawser_client::{CommandError, Label, Wish};
-use hawser_protocol::GroupId;
+use hawser_client::{CommandError, GroupView, Label, PolicyEdit, Wish};
 use hawser_protocol::wire::{Payload, Policy, Text, Who};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -90,8 +89,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
 
         Request::Create { name, people, announcements } => {
             let admins = vec![phone.device.account()];
-            let (add, post) = (who(announcements), who(announcements));
-            let policy = Policy { add, remove: who(true), post, admins };
+            let (add, post) = (who(announcements).into(), who(announcements).into());
+            let policy = Policy { add, remove: Who::Admins.into(), post, admins };
             let group = phone.device.create_group(&name, policy, now_ms)?.to_string();
             if !people.is_empty() {
                 wish(phone, &group, Wish::AddPeople(people))?;
@@ -123,7 +122,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Add { group, people } => wish(phone, &group, Wish::AddPeople(people))?,
         Request::Remove { group, people } => {
-            check_members(phone, group.parse()?, &people)?;
+            let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
+            // A removal calls off an addition that is still queued.
+            check_members(view, people.iter().filter(|person| !view.is_adding(person)))?;
             wish(phone, &group, Wish::RemovePeople(people))?
         }
         Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
@@ -144,26 +145,24 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Rotate { group } => wish(phone, &group, Wish::Rotate)?,
         Request::Rule { group, rule, admins_only } => {
-            let mut policy = current_policy(phone, group.parse()?)?;
+            let mut edit = PolicyEdit::default();
             *match rule {
-                Rule::Add => &mut policy.add,
-                Rule::Remove => &mut policy.remove,
-                Rule::Post => &mut policy.post,
-            } = who(admins_only);
-            wish(phone, &group, Wish::SetPolicy(policy))?
+                Rule::Add => &mut edit.add,
+                Rule::Remove => &mut edit.remove,
+                Rule::Post => &mut edit.post,
+            } = Some(who(admins_only));
+            wish(phone, &group, Wish::EditPolicy(edit))?
         }
         Request::Admins { group, people, admin } => {
-            let policy = current_policy(phone, group.parse()?)?;
-            if admin {
-                check_members(phone, group.parse()?, &people)?;
-            }
             let view = phone.device.group(group.parse()?).ok_or(CommandError::UnknownGroup)?;
-            let (promote, demote) = if admin { (people, vec![]) } else { (vec![], people) };
-            let policy = view.policy_with_admins(&promote, &demote).unwrap_or(policy);
-            if policy.admins.is_empty() {
+            if admin {
+                check_members(view, people.iter())?;
+            } else if view.admins().iter().all(|it| people.contains(it)) {
                 return Err(Error::LastAdmin);
             }
-            wish(phone, &group, Wish::SetPolicy(policy))?
+            let (promote, demote) = if admin { (people, vec![]) } else { (vec![], people) };
+            let edit = PolicyEdit { promote, demote, ..PolicyEdit::default() };
+            wish(phone, &group, Wish::EditPolicy(edit))?
         }
         Request::Read { group, position } => {
             let read = &mut phone.notes.habits_mut(group.parse()?).read;
@@ -216,21 +215,16 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
 }
 
 /// A misspelt name must not pass for a removal.
-fn check_members(phone: &Phone, group: GroupId, people: &[String]) -> Result<(), Error> {
-    let members = phone.device.group(group).ok_or(CommandError::UnknownGroup)?.members();
+fn check_members<'a>(
+    group: GroupView,
+    mut people: impl Iterator<Item = &'a String>,
+) -> Result<(), Error> {
+    let members = group.members();
     let members: BTreeSet<_> = members.iter().map(|peer| &peer.person).collect();
-    let stranger = people.iter().find(|person| !members.contains(person));
+    let stranger = people.find(|person| !members.contains(person));
     stranger.map_or(Ok(()), |person| Err(Error::Stranger(person.clone())))
 }
 
-fn current_policy(phone: &Phone, group: GroupId) -> Result<Policy, Error> {
-    let group = phone.device.group(group).ok_or(CommandError::UnknownGroup)?;
-    if phone.device.relay().is_none() || !group.is_caught_up() || group.wishes().next().is_some() {
-        return Err(Error::Behind);
-    }
-    Ok(group.policy().ok_or(CommandError::NotAMember)?.clone())
-}
-
-fn who(admins_only: bool) -> i32 {
-    if admins_only { Who::Admins } else { Who::Anyone }.into()
+fn who(admins_only: bool) -> Who {
+    if admins_only { Who::Admins } else { Who::Anyone }
 }

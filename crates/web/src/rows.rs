@@ -102,12 +102,14 @@ fn notice(kind: &Kind) -> Value {
             let Label { name, topic } = Label::parse(name);
             json!({ "kind": "renamed", "by": by.person, "name": name, "topic": topic })
         }
-        Kind::Failed { reason, payload } => {
+        Kind::Failed { reason, payload } | Kind::Unknown { reason, payload } => {
+            let kind = if let Kind::Failed { .. } = kind { "failed" } else { "unknown" };
             let payload = payload.as_deref().and_then(Payload::parse);
             let text = payload.as_ref().and_then(Payload::as_text);
             let file = payload.as_ref().and_then(Payload::as_file).map(file);
-            json!({ "kind": "failed", "reason": reason, "text": text, "file": file })
+            json!({ "kind": kind, "reason": reason, "text": text, "file": file })
         }
+        Kind::Overtaken { count } => json!({ "kind": "overtaken", "count": count }),
         Kind::Undecryptable { sender, .. } => {
             json!({ "kind": "undecryptable", "from": sender.person })
         }

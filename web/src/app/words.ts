@@ -103,6 +103,10 @@ export function notice(row: Notice): string {
       return `${row.by} set the name to “${row.name}”${row.topic && `, and the topic to “${row.topic}”`}`;
     case "failed":
       return `Not ${row.text === null ? "done" : "sent"}: ${row.reason}`;
+    case "unknown":
+      return `Perhaps ${row.text === null ? "done" : "sent"}, but ${row.reason}`;
+    case "overtaken":
+      return `Those whom you removed will not get ${row.count} of your earlier messages`;
     case "undecryptable":
       return `A message from ${row.from} could not be decrypted`;
     case "gap":

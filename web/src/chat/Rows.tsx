@@ -16,6 +16,8 @@ const SPECIALS = 100;
 const ALARMS: Notice["kind"][] = [
   "removed",
   "failed",
+  "unknown",
+  "overtaken",
   "undecryptable",
   "gap",
   "unconfirmed",
@@ -165,7 +167,7 @@ export function Remark({
   posting: boolean;
 }) {
   const [retried, setRetried] = useState(false);
-  if (notice.kind === "failed" && notice.text !== null) {
+  if ((notice.kind === "failed" || notice.kind === "unknown") && notice.text !== null) {
     const retry = () => attempt(call("send", { group, text: notice.text! })).then(setRetried);
     return (
       <article className="message mine opens failed" aria-label="You">

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::groups::Which;
 use super::session::Session;
-use super::text::{line, names};
+use super::text::{count, line, names};
 use crate::exit::usage;
 
 #[derive(clap::Args)]
@@ -48,18 +48,31 @@ pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
 
 pub(super) async fn remove(targets: Targets, session: &Session) -> Result<()> {
     let (group, people) = targets.resolve(session).await?;
-    check_members(group, &people, session).await?;
+    check_members(group, &not_being_added(group, &people, session).await?, session).await?;
+    let unsent = session.view(group, |it| it.unsent().count()).await?;
+    if unsent > 0 {
+        let unsent = count(unsent, "queued message");
+        eprintln!("hawser: a removal waits for nothing, so they may not get your {unsent}");
+    }
     let done = format!("Removed {}", names(&people));
     let ticket = session.client.wish(group, Wish::RemovePeople(people)).await?;
     session.announce(ticket, &done, "They were already out of the group.").await
 }
 
-/// A misspelt name must not pass for a removal.
-pub(super) async fn check_members(
+/// A removal calls off an addition that is still queued, so only the others need be members.
+pub(super) async fn not_being_added(
     group: GroupId,
     people: &[String],
     session: &Session,
-) -> Result<()> {
+) -> Result<Vec<String>> {
+    let people = people.to_vec();
+    session
+        .view(group, move |it| people.into_iter().filter(|person| !it.is_adding(person)).collect())
+        .await
+}
+
+/// A misspelt name must not pass for a removal.
+async fn check_members(group: GroupId, people: &[String], session: &Session) -> Result<()> {
     if check_known(group, people, session).await.is_ok() {
         return Ok(());
     }
@@ -114,7 +127,7 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
 
 pub(super) async fn rotate(group: GroupId, session: &Session) -> Result<()> {
     let ticket = session.client.wish(group, Wish::Rotate).await?;
-    session.announce(ticket, "This device has a new key", "This device is out of the group.").await
+    session.announce(ticket, "This device has a new key", "").await
 }
 
 /// Give a group a new name

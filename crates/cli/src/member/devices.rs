@@ -154,8 +154,12 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
     let client = &session.client;
     session.ask(client.catch_up()).await?;
     let lacking = move |it: &Device| -> Vec<GroupId> {
+        let me = it.id();
         let groups = it.groups().filter(|it| {
-            it.status() == Status::Member && !it.is_set_aside() && it.member(device).is_none()
+            it.status() == Status::Member
+                && !it.is_set_aside()
+                && !it.is_leaving(me)
+                && !it.is_staying(device)
         });
         groups.map(|group| group.id()).collect()
     };

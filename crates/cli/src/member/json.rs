@@ -72,6 +72,10 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
         Kind::Failed { reason, payload } => {
             json!({ "kind": "failed", "reason": reason, "text": payload.as_deref().and_then(text) })
         }
+        Kind::Unknown { reason, payload } => {
+            json!({ "kind": "unknown", "reason": reason, "text": payload.as_deref().and_then(text) })
+        }
+        Kind::Overtaken { count } => json!({ "kind": "overtaken", "count": count }),
         Kind::Undecryptable { record, sender } => {
             json!({ "kind": "undecryptable", "record": record, "sender": peer(sender) })
         }

@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use hawser_client::native::Error;
-use hawser_client::{CommandError, Wish};
-use hawser_protocol::wire::Who;
+use hawser_client::{CommandError, PolicyEdit, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, Who};
 
-use super::changes::check_members;
+use super::changes::check_known;
 use super::groups::Which;
 use super::session::Session;
 use super::{json, text};
@@ -49,38 +50,41 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         rules.iter().all(Option::is_none) && args.promote.is_empty() && args.demote.is_empty();
     match asking {
         true => session.freshen().await?,
-        // A policy is replaced whole, so one made from an old copy would undo others' changes.
+        // The names are checked against the group as it is.
         false => session.ask(session.client.catch_up()).await?,
     }
-    let (policy, mut admins) =
-        session.view(group, |it| (it.policy().cloned(), it.admins())).await?;
-    let mut policy = policy.ok_or(Error::Command(CommandError::NotAMember))?;
+    let (policy, admins) = shown(group, session).await?;
     if asking {
         return session.say(json::policy(&policy, &admins), text::policy(&policy, &admins));
     }
 
-    check_members(group, &args.promote, session).await?;
+    check_known(group, &args.promote, session).await?;
     if let Some(person) = args.demote.iter().find(|person| !admins.contains(person)) {
         return Err(usage(format!("nothing was done: {person} is not an admin")));
     }
-    for (rule, allowed) in
-        [&mut policy.add, &mut policy.remove, &mut policy.post].into_iter().zip(rules)
-    {
-        match allowed {
-            Some(Allowed::Anyone) => *rule = Who::Anyone.into(),
-            Some(Allowed::Admins) => *rule = Who::Admins.into(),
-            None => {}
-        }
-    }
-    admins.extend(args.promote.iter().cloned());
-    admins.retain(|admin| !args.demote.contains(admin));
-    let (promote, demote) = (args.promote, args.demote.clone());
-    let edited = session.view(group, move |it| it.policy_with_admins(&promote, &demote)).await?;
-    policy.admins = edited.ok_or(Error::Command(CommandError::NotAMember))?.admins;
-    if policy.admins.is_empty() && !args.demote.is_empty() {
+    let is_demoted = |person| args.demote.contains(person);
+    if !args.demote.is_empty() && admins.iter().chain(&args.promote).all(is_demoted) {
         return Err(usage("with no admin the rules could never change again; --promote someone"));
     }
-    let done = format!("Now {}", text::policy(&policy, &admins));
-    let ticket = session.client.wish(group, Wish::SetPolicy(policy)).await?;
+    let [add, remove, post] = rules.map(|rule| {
+        rule.map(|allowed| match allowed {
+            Allowed::Anyone => Who::Anyone,
+            Allowed::Admins => Who::Admins,
+        })
+    });
+    let edit = PolicyEdit { add, remove, post, promote: args.promote, demote: args.demote };
+    let ticket = session.client.wish(group, Wish::EditPolicy(edit)).await?;
+    session.finish(session.client.outcome(ticket)).await?;
+    // Others may have changed the rest of it meanwhile, or removed this device.
+    let done = match shown(group, session).await {
+        Ok((policy, admins)) => format!("Now {}", text::policy(&policy, &admins)),
+        Err(_) => "The rules are changed".into(),
+    };
     session.announce(ticket, &done, "Those are the rules already.").await
+}
+
+/// The policy, and the handles of its admins.
+async fn shown(group: GroupId, session: &Session) -> Result<(Policy, Vec<String>)> {
+    let (policy, admins) = session.view(group, |it| (it.policy().cloned(), it.admins())).await?;
+    Ok((policy.ok_or(Error::Command(CommandError::NotAMember))?, admins))
 }

@@ -20,6 +20,9 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 /// Quicker work than this shows no spinner.
 const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);
+/// The bookmark of the last entry that was searched for failures, and how many are read at once.
+const FAILURES: &str = "failures";
+const PAGE: usize = 256;
 
 pub(super) struct Session {
     pub(super) client: Client,
@@ -116,11 +119,41 @@ impl Session {
                 continue;
             }
             match self.wait(SHORT_PATIENCE, self.client.outcome(ticket)).await {
-                // A refusal is in the timeline, where `hawser read` shows it.
-                Some(Ok(_) | Err(Error::Refused(_))) => {}
+                // The user is told of a failure when the command ends.
+                Some(Ok(_) | Err(Error::Refused(_) | Error::Unknown(_))) => {}
                 Some(Err(error)) => return Err(error.into()),
                 None => break,
             }
+        }
+        Ok(())
+    }
+
+    /// Tells the user of each request that has failed since this was last done, as the command that
+    /// queued it may be long gone. Failures for the reason that this command `gives` are left to it.
+    pub(super) async fn report_failures(&self, gives: Option<&Error>) -> Result<()> {
+        let told = self.client.bookmark(FAILURES).await?;
+        let mut after = told;
+        loop {
+            let page = self.client.entries_after(None, after, PAGE).await?;
+            let Some((last, _)) = page.last() else { break };
+            after = *last;
+            for (_, Entry { group, ends, kind, .. }) in page {
+                let (fate, reason) = match kind {
+                    Kind::Failed { reason, .. } => ("has failed", reason),
+                    Kind::Unknown { reason, .. } => ("may have failed", reason),
+                    _ => continue,
+                };
+                if matches!(gives, Some(Error::Refused(it) | Error::Unknown(it)) if *it == reason) {
+                    continue;
+                }
+                let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
+                let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
+                let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
+                eprintln!("hawser: {}", super::text::line(&notice));
+            }
+        }
+        if after > told {
+            self.client.set_bookmark(FAILURES, after).await?;
         }
         Ok(())
     }

@@ -111,6 +111,14 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             (ALERT, format!("! Not sent, as {}: {}", line(reason), payload(bytes)))
         }
         Kind::Failed { reason, .. } => (ALERT, format!("! Not done: {}", line(reason))),
+        Kind::Unknown { reason, payload: Some(bytes) } => {
+            (ALERT, format!("! Perhaps sent, but {}: {}", line(reason), payload(bytes)))
+        }
+        Kind::Unknown { reason, .. } => (ALERT, format!("! Perhaps done, but {}", line(reason))),
+        Kind::Overtaken { count: unsent } => {
+            let unsent = count(*unsent, "message");
+            (ALERT, format!("! Those whom you removed will not get {unsent} that you had queued"))
+        }
         Kind::Undecryptable { sender, .. } => {
             (ALERT, format!("! A message from {} could not be decrypted", line(&sender.person)))
         }
@@ -230,7 +238,7 @@ pub(super) fn hold(hold: Hold) -> &'static str {
     match hold {
         Hold::Addition => "it waits until the people you asked for earlier are added",
         Hold::Revocation => "it waits until a device that has been revoked is out of the group",
-        Hold::Removal => "it waits until the people you asked to remove are gone",
+        Hold::Removal => "it waits until those who are leaving or being removed are gone",
     }
 }
 

@@ -136,7 +136,8 @@ impl Device {
     }
 
     /// Ends one of this person's devices for good, and has it removed from all its groups. It
-    /// ends in [`Revoked`](crate::Event::Revoked).
+    /// ends in [`Revoked`](crate::Event::Revoked). Meanwhile messages to those groups are held, and
+    /// they fail if it is refused.
     pub fn revoke(&mut self, device: DeviceId, now_ms: u64) {
         self.set_time(now_ms);
         self.account.revoke(device, &mut self.cx);

@@ -176,7 +176,7 @@ impl Device {
         self.connection.challenged(link, self.cx.now_ms);
         self.notice_disconnection();
         self.set_busy_ms(0);
-        self.debt_bytes = 0;
+        (self.debt_bytes, self.cx.hello_ms) = (0, self.cx.now_ms);
         self.shelf.rewind();
         self.shelf.repeat.reset();
         self.directory.rewind();
@@ -199,6 +199,7 @@ impl Device {
     fn handle_ready(&mut self, ready: Ready) {
         self.connection.accepted(&mut self.cx.chance, self.cx.now_ms);
         self.cx.connected = true;
+        self.cx.greeting_ms = self.cx.now_ms - self.cx.hello_ms;
         self.cx.skew_ms = ready.time_ms.checked_signed_diff(self.cx.now_ms).unwrap_or_default();
         if let Some(relay) = self.connection.relay() {
             self.cx.outlet.event(Event::Connected { relay });

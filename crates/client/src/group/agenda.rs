@@ -35,11 +35,14 @@ pub(super) struct Agenda<'a> {
 impl<'a> Agenda<'a> {
     pub(super) fn new(me: DeviceId, wishes: &'a Wishes, claims: &'a Claims, rotate: bool) -> Self {
         let mut agenda = Self { rotate, ..Self::default() };
-        for wish in wishes.begun().filter(|wish| wish.is_suspect()) {
+        // A suspect goes alone, but not ahead of a removal, as the relay may put it off.
+        let is_removing = wishes.begun().any(Pending::is_removing);
+        let may_lead = |wish: &&Pending| wish.is_removing() || !is_removing;
+        for wish in wishes.begun().filter(|wish| wish.is_suspect()).filter(may_lead) {
             agenda.alone = agenda.alone || agenda.take_on(me, wish, claims);
         }
         if !agenda.alone {
-            for wish in wishes.begun() {
+            for wish in wishes.begun().filter(|wish| !wish.is_suspect()) {
                 agenda.take_on(me, wish, claims);
             }
         }
@@ -56,6 +59,7 @@ impl<'a> Agenda<'a> {
                 }
                 None => return false,
             },
+            Aim::Remove(targets) if targets.devices.is_empty() => return false,
             Aim::Remove(targets) => {
                 self.remove.extend(&targets.devices);
                 self.remove_owners
@@ -63,7 +67,7 @@ impl<'a> Agenda<'a> {
             }
             Aim::Leave => self.remove.extend([me]),
             Aim::Rotate => self.rotate = true,
-            Aim::Policy(policy) => self.policy = Some(policy),
+            Aim::Policy(_) => self.policy = wish.draft.as_ref(),
         }
         if matches!(wish.aim, Aim::Remove(_) | Aim::Leave) {
             self.removals.push(wish.id);

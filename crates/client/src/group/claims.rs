@@ -14,7 +14,8 @@ use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Addition, Claim, Lookup};
 use hawser_protocol::{Denial, DeviceId};
 
-use super::wishes::{Targets, Wishes};
+use super::targets::Entrants;
+use super::wishes::Wishes;
 use crate::context::Scope;
 use crate::repeat::Repeat;
 use crate::roster::Roster;
@@ -64,7 +65,7 @@ impl Claims {
             return;
         }
         let asked: BTreeSet<&Question> = self.open.values().collect();
-        let lacking = wishes.additions().flat_map(|Targets { devices, people, .. }| {
+        let lacking = wishes.additions().flat_map(|Entrants { devices, people, .. }| {
             let unclaimed = devices.iter().filter(|device| !self.is_settled(device));
             let people = people.iter().cloned().map(Question::Devices);
             people.chain(unclaimed.copied().map(Question::Package))
@@ -110,7 +111,9 @@ impl Claims {
             roster.policy().may_add_others(identity.account())
                 && wishes.additions().any(|targets| targets.devices.contains(device))
         });
-        let untold = self.standing.iter_mut().filter(|(_, (_, told))| !told);
+        let may_be_barred = |device| wishes.additions().any(|it| it.may_be_barred(&device));
+        let untold =
+            self.standing.iter_mut().filter(|(it, (_, told))| !told && !may_be_barred(**it));
         let sign = |(device, (claim, told)): (&DeviceId, &mut (u64, bool))| {
             *told = true;
             let leaf_key = keys.own_member().encryption_key();
@@ -125,6 +128,11 @@ impl Claims {
     pub(super) fn deny(&mut self, device: DeviceId, denial: Denial) {
         self.spend(&[device]);
         self.denied.insert(device, denial);
+    }
+
+    /// Forgets the denials that no addition waits on, so that they do not refuse a later one.
+    pub(super) fn forget_denials(&mut self, wishes: &Wishes) {
+        self.denied.retain(|device, _| wishes.additions().any(|it| it.devices.contains(device)));
     }
 
     pub(super) fn is_denied(&self, device: &DeviceId) -> bool {
@@ -170,7 +178,7 @@ impl Claims {
     /// A package for each of the targets that is not denied, once there is one for all.
     pub(super) fn packages<'a>(
         &'a self,
-        targets: &'a Targets,
+        targets: &'a Entrants,
     ) -> Option<impl Iterator<Item = (DeviceId, &'a KeyPackage)>> {
         let held = |device: &DeviceId| Some((*device, self.packages.get(device)?));
         let whole =

@@ -188,8 +188,9 @@ impl Member {
         cx: &Scope,
     ) -> (Option<Policy>, Vec<Bytes>, Vec<Proposal>) {
         let (public, going) = (self.roster.public(), Vec::from_iter(going.iter().copied()));
-        let (wished, mut cited, mut newcomers) =
-            (agenda.policy.cloned(), cited.to_vec(), newcomers.to_vec());
+        // A policy that counts on an admin who goes is judged again after this commit.
+        let wished = agenda.policy.filter(|it| it.admins_among(public, &going).is_empty()).cloned();
+        let (mut cited, mut newcomers) = (cited.to_vec(), newcomers.to_vec());
         let policy = wished.as_ref().unwrap_or(self.roster.policy());
         if policy.admins_among(public, &going).is_empty() {
             return (wished, cited, newcomers);

@@ -17,6 +17,7 @@ use super::offers::Offers;
 use super::outbox::Echo;
 use super::reseat::Evidence;
 use super::senders::Senders;
+use super::wishes::losses;
 use super::{Group, Member, Standing};
 use crate::context::Scope;
 use crate::event::{GapCause, GroupEvent, Lie, Peer, Received, Via};
@@ -144,7 +145,7 @@ impl Group {
             self.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
         }
         self.senders.note(verdict, cx);
-        self.wishes.note(change, epoch, cx);
+        self.tell_wishes(verdict, record.time_ms, cx);
         // A relay serves no device that has expired, so this one has not.
         if verdict.expired.binary_search(&me).is_ok() {
             cx.alarm(record.number, Lie::UnwarrantedRemoval);
@@ -163,7 +164,11 @@ impl Group {
                 !self.has_current_keys() && change.reseated.binary_search(&me).is_err();
             self.evidence = self.evidence.filter(|_| is_left_out).map(|_| Evidence::new(epoch, cx));
         }
-        self.departing.retain(|device| verdict.next.contains(*device));
+        // The relay takes a commit that removes nobody only if nobody is departing, or to recover.
+        let is_plain =
+            change.removed.is_empty() && change.reseated.is_empty() && !verdict.is_rejoin;
+        self.departing.retain(|it| verdict.next.contains(*it) && (!is_plain || *it == me));
+        self.doubts_departure = !self.departing.is_empty();
         match &mut self.standing {
             _ if change.reseated.binary_search(&me).is_ok() => {
                 self.take_new_leaf(record, body, verdict, shelf, cx);
@@ -206,6 +211,29 @@ impl Group {
             self.evidence = Some(Evidence::new(verdict.next.epoch(), cx));
         }
         self.watch(verdict.next.clone(), record.number, cause, cx);
+    }
+
+    fn tell_wishes(&mut self, verdict: &Verdict, time_ms: u64, cx: &mut Scope) {
+        let Some(before) = self.roster().cloned() else { return };
+        let (change, me) = (&verdict.change, cx.device.id);
+        if self.wishes.heed_losses() && !change.removed.is_empty() {
+            let gone = change.removed.iter().copied().filter(|it| !self.departing.contains(it));
+            let stays =
+                |it: &Peer| verdict.next.devices_of(it).any(|it| !self.departing.contains(&it));
+            let warrants = Warrants::carried_by(&verdict.commit);
+            let losses = losses(gone, &before, stays, &warrants, change.committer == me, me);
+            self.wishes.note_losses(&losses, time_ms, cx);
+        }
+        for (wish, after) in self.wishes.served_by(change) {
+            let unsent =
+                self.view(cx.group).unsent().map(|(id, _)| id).take_while(|id| *id <= after);
+            let messages = Vec::from_iter(unsent.filter(|id| self.means_to_send(*id)));
+            if !messages.is_empty() {
+                cx.event(GroupEvent::Overtaken { wish, messages });
+            }
+        }
+        self.wishes.note(&before, verdict, time_ms, cx);
+        self.claims.forget_denials(&self.wishes);
     }
 
     /// Whether a commit removes a device by a request that was about an earlier seat of it, which
@@ -264,8 +292,14 @@ impl Group {
             return;
         }
         self.hear_of(&warrants.revocations, cx);
-        self.departing.extend(going);
+        let news = Vec::from_iter(going.into_iter().filter(|it| self.departing.insert(*it)));
+        if self.wishes.heed_losses() {
+            let stays = |it: &Peer| roster.devices_of(it).any(|it| !self.departing.contains(&it));
+            let losses = losses(news.into_iter(), roster, stays, warrants, false, cx.device.id);
+            self.wishes.note_losses(&losses, record.time_ms, cx);
+        }
         if self.departing.len() == roster.public().member_count() {
+            self.wishes.note_disbanding(roster.epoch() + 1, cx);
             self.unseat(roster.epoch() + 1, None, cx);
         }
     }
@@ -311,9 +345,9 @@ impl Member {
             Ok(false) | Err(Error::Missing(_)) => return Err(GapCause::Restored),
             Err(_) => return Err(GapCause::Unreadable),
         }
+        self.memory.note(&verdict.change, &self.roster);
         self.roster = verdict.next.clone();
         self.footing.window.advance(record.time_ms, verdict.closes_window);
-        self.memory.note(&verdict.change, verdict.next.epoch());
         Ok(())
     }
 

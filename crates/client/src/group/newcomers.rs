@@ -2,14 +2,15 @@
 //!
 //! An Addition outlives its epoch, so a relay could offer it again once its device has been added
 //! and removed. It could also give the asker back the leaf that signed it, by an old key package. A
-//! member therefore acts on one only if it remembers every removal since, and saw no reseat.
+//! member therefore acts on one only if it remembers every removal since, and saw no reseat. The
+//! removal of any device of the newcomer's account voids it, as that may have been of the person.
 
 use std::collections::BTreeMap;
 
 use hawser_mls::KeyPackage;
-use hawser_protocol::DeviceId;
 use hawser_protocol::rules::judge_addition;
 use hawser_protocol::wire::{Addition, Certificate, Newcomer, Turn};
+use hawser_protocol::{AccountId, DeviceId};
 
 use super::agenda::Agenda;
 use crate::context::Scope;
@@ -24,8 +25,8 @@ pub(super) struct Memory {
     /// It holds every removal by a commit that ended this epoch or a later one. None of those
     /// set the policy, or reseated anyone.
     since: u64,
-    /// Each with the epoch that its removal began.
-    removed: Vec<(u64, DeviceId)>,
+    /// Each with the epoch that its removal began, and its account.
+    removed: Vec<(u64, DeviceId, AccountId)>,
 }
 
 impl Memory {
@@ -33,15 +34,16 @@ impl Memory {
         Self { since: epoch, removed: Vec::new() }
     }
 
-    /// Notes the commit that began `epoch`.
-    pub(super) fn note(&mut self, change: &Change, epoch: u64) {
-        let reseats = !change.reseated.is_empty();
+    /// Notes the commit that ended this roster's epoch.
+    pub(super) fn note(&mut self, change: &Change, before: &Roster) {
+        let (epoch, reseats) = (before.epoch() + 1, !change.reseated.is_empty());
         if change.policy.is_some() || reseats || change.removed.len() > REMEMBERED {
             return *self = Self::since(epoch);
         }
         let surplus = (self.removed.len() + change.removed.len()).saturating_sub(REMEMBERED);
         self.since = self.removed.drain(..surplus).next_back().map_or(self.since, |it| it.0);
-        self.removed.extend(change.removed.iter().map(|device| (epoch, *device)));
+        let gone = change.removed.iter().filter_map(|device| before.peer(*device));
+        self.removed.extend(gone.map(|peer| (epoch, peer.device, peer.account)));
     }
 
     /// The key packages of those of a Turn's newcomers that this device may and should add.
@@ -60,20 +62,22 @@ impl Memory {
             let Addition { asker, device, .. } = *addition;
             let going = turn.remove.contains(&asker) || agenda.remove.contains(&asker);
             let wanted = !agenda.add.contains_key(&device) && !cx.device.revoked.contains(&device);
-            if going || !wanted || !self.is_current(addition) {
+            if going || !wanted {
                 return None;
             }
             judge_addition(roster.public(), addition).ok()?;
             let package = KeyPackage::from_bytes(key_package).ok()?;
             let owner = Certificate::in_leaf(&package.leaf_node);
-            (owner.device() == device).then_some((device, package))
+            (owner.device() == device && self.is_current(addition, owner.account()))
+                .then_some((device, package))
         };
         turn.newcomers.iter().filter_map(fit).collect()
     }
 
     /// Whether it is sure that nothing since has made it void.
-    fn is_current(&self, &Addition { epoch, asker, device, .. }: &Addition) -> bool {
-        let voids = |it: &(u64, DeviceId)| it.0 > epoch && [asker, device].contains(&it.1);
+    fn is_current(&self, &Addition { epoch, asker, .. }: &Addition, owner: AccountId) -> bool {
+        let voids =
+            |it: &(u64, DeviceId, AccountId)| it.0 > epoch && (it.1 == asker || it.2 == owner);
         self.since <= epoch && !self.removed.iter().any(voids)
     }
 }

@@ -323,10 +323,27 @@ impl Outbox {
         }
     }
 
+    /// The same for each of the user's letters that passes this test.
+    pub(super) fn withdraw_if(
+        &mut self,
+        test: impl Fn(&Letter) -> bool,
+        denial: &Denial,
+        cx: &mut Scope,
+    ) {
+        for letter in &mut self.letters {
+            if letter.id != AHEAD && letter.refused.is_none() && test(letter) {
+                (letter.refused, letter.sealed) = (Some(denial.clone()), None);
+                cx.touch(Part::Letter(letter.id));
+                self.posted = 0;
+            }
+        }
+    }
+
     /// Fails every letter. No ciphertext of theirs may be able to enter the log any more.
     pub(super) fn fail_all(&mut self, sent: &Failure, unsent: &Failure, cx: &mut Scope) {
         for Letter { id, fingerprints, .. } in std::mem::take(&mut self.letters) {
-            let failure = if fingerprints.is_empty() { unsent } else { sent }.clone();
+            let is_unsent = fingerprints.is_empty() && id > self.counters.copied_through;
+            let failure = if is_unsent { unsent } else { sent }.clone();
             report(id, GroupEvent::Failed { id, failure }, cx);
         }
         self.posted = 0;

@@ -35,7 +35,11 @@ impl Group {
     pub(crate) fn handle_claimed(&mut self, claimed: &Claimed, cx: &mut Scope) {
         let Some(Question::Package(device)) = self.claims.answered(claimed.id) else { return };
         match self.check_package(device, &claimed.key_package, cx) {
-            Ok(package) => self.claims.hold(device, package),
+            Ok(package) => {
+                let owner = Certificate::in_leaf(&package.leaf_node);
+                self.wishes.learn_owner(device, owner.handle(), cx);
+                self.claims.hold(device, package);
+            }
             // The device may have slept on the answer, so it claims once more.
             Err(denial) if denial.reason == Reason::Expired && self.claims.excuse(device) => {}
             Err(denial) => self.give_up(device, denial, cx),
@@ -109,6 +113,11 @@ impl Group {
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Scope) {
         let denial = refusal.reason().because(&refusal.detail);
         let epoch = self.roster().map(Roster::epoch);
+        if (refusal.subject(), denial.reason) == (Subject::Ask, Reason::NotAMember)
+            && self.is_over()
+        {
+            return self.wishes.end_leaves(cx);
+        }
         if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
             self.note_refusal(refusal);
         }
@@ -133,6 +142,9 @@ impl Group {
             }
             // A Turn or a commit is on its way.
             _ if matches!(denial.reason, Reason::Queued | Reason::WrongEpoch) => {}
+            (Subject::Ask, _) if self.is_over() => {
+                cx.device.put_off(refusal, &mut self.feed.repeat)
+            }
             _ => cx.device.put_off(refusal, &mut self.turns.repeat),
         }
     }

@@ -109,6 +109,7 @@ impl Group {
             feed: Feed::at(cursor),
             read_ms,
             current_ms,
+            doubts_departure: !departing.is_empty(),
             departing,
             evidence,
             ..Self::default()

@@ -109,10 +109,14 @@ impl Group {
         self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
         (self.read_ms, self.feed.last.time_ms) = (entry.time_ms, entry.time_ms);
         if lost {
+            if !matches!(self.standing, Standing::Lost { epoch } if epoch == entry.epoch) {
+                self.wishes.note_unread(entry.time_ms, cx);
+            }
             self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
             return None;
         }
         self.outbox.renumber(0, cx);
+        self.wishes.note_seat(entry.time_ms, cx);
         let signer = roster.signer_of(&entry.group_info);
         let Some((member, extensions)) =
             open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
@@ -172,7 +176,8 @@ impl Group {
     /// Ends everything that was waiting, and wipes the keys.
     pub(super) fn close(&mut self, epoch: u64, sent: &Failure, cx: &mut Scope) {
         self.outbox.fail_all(sent, &Failure::Moot, cx);
-        self.wishes.end_all(epoch, cx);
+        self.doubts_departure = false;
+        self.wishes.end_all(epoch, *sent == Failure::Unknown, cx);
         self.offers.clear(cx);
         self.departing.clear();
         self.remember(cx);

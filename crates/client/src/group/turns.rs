@@ -9,12 +9,10 @@ use hawser_protocol::wire::{Addition, Ask, Need, Propose, Turn};
 
 use super::agenda::Agenda;
 use super::draft::{Pass, external_commit};
-use super::wishes::Aim;
 use super::{Group, Standing};
 use crate::context::Scope;
 use crate::event::Lie;
 use crate::repeat::Repeat;
-use crate::roster::Roster;
 use crate::wish::WishId;
 
 #[derive(Debug, Default)]
@@ -98,14 +96,20 @@ impl Group {
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.footing.copied && self.outbox.first().is_some());
+        let awaits_departure = (self.outbox.first().is_some() && !self.departing.is_empty())
+            || self.wishes.await_departure(&member.roster, &self.departing);
+        // A commit of its own shows whether the relay counts those departures.
+        let due = due || (awaits_departure && self.doubts_departure);
+        let due = due && !self.departing.contains(&cx.device.id);
         let additions = self.claims.additions(&self.wishes, &member.roster, &member.keys, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);
         let is_own = |it: &DeviceId| {
             member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
         };
         agenda.remove.extend(member.revoked.devices().filter(is_own));
-        // A Post would make the same offer, but none is made while a revoked device could read it.
-        let volunteers = self.outbox.first().is_some() && !member.revoked.is_empty();
+        // A Post would make the same offer, but none is made while a device that is going could read it.
+        let volunteers = (self.outbox.first().is_some() && !member.revoked.is_empty())
+            || (awaits_departure && !self.departing.contains(&cx.device.id));
         let need = if volunteers && agenda.need() == Need::Nothing {
             Need::Departure
         } else {
@@ -162,13 +166,14 @@ impl Group {
 
     /// Declines every invitation, as a device that is in doubt must. All that it may do is leave.
     pub(super) fn stand_aside(&mut self, cx: &mut Scope) {
-        let Some(epoch) = self.roster().map(Roster::epoch) else { return };
+        let Some(roster) = self.roster().cloned() else { return };
+        let epoch = roster.epoch();
+        self.wishes.begin_leaves(&roster, cx);
         let (collect, turn) = self.turns.invitations(epoch);
         if collect || turn.is_some() {
             pass(cx);
         }
-        let leaving = self.wishes.pending.iter().any(|wish| matches!(wish.aim, Aim::Leave));
-        let remove = leaving.then_some(cx.device.id).into_iter().collect();
+        let remove = self.wishes.has_leave().then_some(cx.device.id).into_iter().collect();
         self.turns.ask(
             Need::Nothing,
             &Agenda { remove, ..Agenda::default() },

@@ -156,22 +156,6 @@ impl<'a> GroupView<'a> {
         BTreeSet::from_iter(admins).into_iter().collect()
     }
 
-    /// The policy with the members of these handles made admins, and those no longer, in O(n).
-    /// Admins who are not members any more are dropped too.
-    pub fn policy_with_admins(&self, promote: &[String], demote: &[String]) -> Option<Policy> {
-        let policy = self.policy()?;
-        let is_admin = |peer: &Peer| {
-            (policy.is_admin(peer.account) || promote.contains(&peer.person))
-                && !demote.contains(&peer.person)
-        };
-        let admins =
-            BTreeSet::from_iter(self.members().into_iter().filter(is_admin).map(|it| it.account));
-        // Those who stay keep their order, so that no change leaves an equal policy.
-        let staying = policy.admins.iter().filter(|it| admins.contains(it));
-        let promoted = admins.iter().filter(|it| !policy.is_admin(**it));
-        Some(Policy { admins: staying.chain(promoted).copied().collect(), ..policy.clone() })
-    }
-
     /// How many devices are members, in O(1).
     pub fn member_count(&self) -> usize {
         self.group.roster().map_or(0, |roster| roster.public().member_count())
@@ -190,6 +174,22 @@ impl<'a> GroupView<'a> {
     /// Whether the log says that this device is to be removed, and no commit has done so yet.
     pub fn is_departing(&self, device: DeviceId) -> bool {
         self.group.departing.contains(&device)
+    }
+
+    /// Whether this device is a member, and the log does not say that it is to be removed.
+    pub fn is_staying(&self, device: DeviceId) -> bool {
+        self.group.has_member(device) && !self.is_departing(device)
+    }
+
+    /// Whether the device whose view this is has asked to leave, or is departing. It then takes no
+    /// message and no wish but a removal.
+    pub fn is_leaving(&self, me: DeviceId) -> bool {
+        self.group.is_leaving(me)
+    }
+
+    /// Whether a wish to add this person has yet to end.
+    pub fn is_adding(&self, person: &str) -> bool {
+        self.group.wishes.is_adding(person)
     }
 
     /// The messages that are neither saved nor failed yet, in order.

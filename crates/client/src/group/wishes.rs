@@ -3,18 +3,28 @@
 //! A wish *begins* once the device is up to date and no earlier wish stands in its way. It is
 //! then judged against the roster, and from there on only the log moves it: each commit strikes
 //! out what it did, whoever made it.
+//!
+//! Begun or not, a wish never undoes a change that the log dates after it. Where the order cannot
+//! be told, the removal wins: an addition yields to a removal that *may* be later, and a removal
+//! only to an addition that *surely* is.
+
+mod records;
 
 use std::collections::BTreeSet;
 
 use hawser_protocol::wire::{Policy, Reason};
-use hawser_protocol::{AccountId, Denial, DeviceId};
+use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
+use super::asked::Asked;
+use super::edit::Edit;
+use super::targets::{Entrants, Leavers};
 use crate::context::Scope;
-use crate::event::{Change, GroupEvent, MessageId, Peer};
+use crate::event::{GroupEvent, MessageId, Peer};
 use crate::roster::Roster;
 use crate::store::Part;
 use crate::wish::{Hold, Outcome, Wish, WishId};
+pub(super) use records::losses;
 
 /// The most wishes that wait in one group.
 const WISHES: usize = 4096;
@@ -24,22 +34,11 @@ const STRIKES: u8 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Aim {
-    Add(Targets),
-    Remove(Targets),
+    Add(Entrants),
+    Remove(Leavers),
     Leave,
     Rotate,
-    Policy(Policy),
-}
-
-/// Those who are still to be added or removed.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Targets {
-    pub(super) devices: BTreeSet<DeviceId>,
-    /// People whose devices are not known yet.
-    pub(super) people: BTreeSet<String>,
-    /// The accounts of people who are being removed. A device of theirs that is added before the
-    /// last has gone becomes a target too.
-    pub(super) accounts: BTreeSet<AccountId>,
+    Policy(Edit),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,6 +47,7 @@ pub(super) struct Pending {
     pub(super) aim: Aim,
     /// The newest letter when it was made.
     after: MessageId,
+    asked: Asked,
     /// Set when it begins. A rotation counts only if it leads to a later epoch than this.
     begun: Option<u64>,
     /// Once some of it is done, an epoch by which all that has been struck out was.
@@ -55,14 +55,38 @@ pub(super) struct Pending {
     /// Why some of it cannot be done.
     #[serde(with = "crate::store::denial")]
     snag: Option<Denial>,
+    /// Whether this device, or another copy of it, may have sent anything for it.
+    may_be_sent: bool,
+    /// Whether commits that may be later than it have expired unread.
+    is_blind: bool,
     #[serde(skip)]
     strikes: u8,
+    /// For a change of policy, what it comes to in this epoch.
+    #[serde(skip)]
+    pub(super) draft: Option<Policy>,
+    /// Whether the relay has not been asked how far the log reaches since the wish was made.
+    #[serde(skip)]
+    is_unchecked: bool,
+    /// For a leave: the seat that is ending may have ended before the wish was made.
+    #[serde(skip)]
+    outlasts_seat: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Wishes {
     pub(super) last_id: WishId,
     pub(super) pending: Vec<Pending>,
+    /// The earliest removal that has just failed. The messages that it held must not be sent.
+    pub(super) failed_removal: Option<(WishId, Denial)>,
+}
+
+/// What a wish is judged against.
+pub(super) struct Grounds<'a> {
+    pub(super) roster: &'a Roster,
+    pub(super) departing: &'a BTreeSet<DeviceId>,
+    pub(super) first_letter: Option<MessageId>,
+    /// The last epoch for which this device has already made a key.
+    pub(super) keyed_epoch: u64,
 }
 
 impl Wishes {
@@ -71,22 +95,43 @@ impl Wishes {
     }
 
     pub(super) fn push(&mut self, wish: Wish, after: MessageId, cx: &mut Scope) -> WishId {
-        let devices =
-            |list: Vec<_>| Targets { devices: list.into_iter().collect(), ..Targets::default() };
-        let people =
-            |list: Vec<_>| Targets { people: list.into_iter().collect(), ..Targets::default() };
         let aim = match wish {
-            Wish::Add(list) => Aim::Add(devices(list)),
-            Wish::AddPeople(list) => Aim::Add(people(list)),
-            Wish::Remove(list) => Aim::Remove(devices(list)),
-            Wish::RemovePeople(list) => Aim::Remove(people(list)),
+            Wish::Add(devices) => Aim::Add(Entrants::new(devices, Vec::new())),
+            Wish::AddPeople(people) => Aim::Add(Entrants::new(Vec::new(), people)),
+            Wish::Remove(devices) => Aim::Remove(Leavers::new(devices, Vec::new())),
+            Wish::RemovePeople(people) => Aim::Remove(Leavers::new(Vec::new(), people)),
             Wish::Leave => Aim::Leave,
             Wish::Rotate => Aim::Rotate,
-            Wish::SetPolicy(policy) => Aim::Policy(policy),
+            Wish::SetPolicy(policy) => Aim::Policy(Edit::Whole(policy)),
+            Wish::EditPolicy(edit) => Aim::Policy(edit.into()),
         };
+        if let Aim::Remove(leavers) = &aim {
+            for earlier in &mut self.pending {
+                if let Aim::Add(entrants) = &mut earlier.aim
+                    && leavers.bar_from(entrants)
+                {
+                    earlier.drop_barred(|_, _| false);
+                    cx.touch(Part::Wish(earlier.id));
+                }
+            }
+        }
         self.last_id += 1;
-        let (id, (begun, done, snag, strikes)) = (self.last_id, Default::default());
-        self.pending.push(Pending { id, aim, after, begun, done, snag, strikes });
+        let id = self.last_id;
+        self.pending.push(Pending {
+            id,
+            aim,
+            after,
+            asked: Asked::now(cx),
+            begun: None,
+            done: None,
+            snag: None,
+            may_be_sent: false,
+            is_blind: false,
+            strikes: 0,
+            draft: None,
+            is_unchecked: true,
+            outlasts_seat: false,
+        });
         cx.touch(Part::Header);
         cx.touch(Part::Wish(id));
         id
@@ -97,8 +142,8 @@ impl Wishes {
     }
 
     /// The targets of the additions that have begun.
-    pub(super) fn additions(&self) -> impl Iterator<Item = &Targets> {
-        self.begun().filter_map(|wish| if let Aim::Add(to) = &wish.aim { Some(to) } else { None })
+    pub(super) fn additions(&self) -> impl Iterator<Item = &Entrants> {
+        self.begun().filter_map(Pending::entrants)
     }
 
     /// The earliest addition or removal that has not ended. Later messages wait for it.
@@ -106,26 +151,74 @@ impl Wishes {
         self.pending.iter().find_map(|wish| Some((wish.id, wish.hold()?)))
     }
 
-    /// Begins the wishes that can begin, and ends those that cannot go on. `keyed_epoch` is the
-    /// last epoch for which this device has already made a key.
-    pub(super) fn review(
-        &mut self,
-        roster: &Roster,
-        first_letter: Option<MessageId>,
-        keyed_epoch: u64,
-        cx: &mut Scope,
-    ) {
-        let mut index = 0;
+    pub(super) fn has_leave(&self) -> bool {
+        self.pending.iter().any(|wish| matches!(wish.aim, Aim::Leave))
+    }
+
+    pub(super) fn is_adding(&self, person: &str) -> bool {
+        self.pending.iter().filter_map(Pending::entrants).any(|it| it.names_person(person))
+    }
+
+    /// Whether an addition is waiting for a departure to be committed.
+    pub(super) fn await_departure(&self, roster: &Roster, departing: &BTreeSet<DeviceId>) -> bool {
+        self.pending.iter().any(|it| it.begun.is_none() && it.awaits_departure(roster, departing))
+    }
+
+    /// Whether a wish would be found to be so already, by a roster that may be older than the wish.
+    /// A link can be silent for a while before that is noticed.
+    pub(super) fn need_fresh_roster(&self, roster: &Roster) -> bool {
+        let seems_done = |wish: &Pending| match &wish.aim {
+            Aim::Add(entrants) => entrants.devices.iter().any(|it| roster.contains(*it)),
+            Aim::Remove(leavers) => leavers.names_outsider(roster),
+            Aim::Policy(edit) => edit.holds_in(roster),
+            Aim::Leave | Aim::Rotate => false,
+        };
+        self.pending.iter().any(|it| it.is_unchecked && it.begun.is_none() && seems_done(it))
+    }
+
+    /// The relay is being asked how far the log reaches.
+    pub(super) fn note_follow(&mut self) {
+        self.pending.iter_mut().for_each(|wish| wish.is_unchecked = false);
+    }
+
+    /// People may have changed phones since they were looked up.
+    pub(super) fn look_again(&mut self, roster: &Roster, cx: &mut Scope) {
+        let may_add = roster.policy().may_add_others(cx.device.identity.account());
+        for wish in self.pending.iter_mut().filter(|_| may_add) {
+            if let Aim::Add(entrants) = &mut wish.aim {
+                entrants.look_again();
+                cx.touch(Part::Wish(wish.id));
+            }
+        }
+    }
+
+    pub(super) fn mark_copied(&mut self, cx: &mut Scope) {
+        for wish in &mut self.pending {
+            wish.may_be_sent = true;
+            cx.touch(Part::Wish(wish.id));
+        }
+    }
+
+    /// Begins the wishes that can begin, and ends those that cannot go on.
+    pub(super) fn review(&mut self, grounds: &Grounds, cx: &mut Scope) {
+        let (mut index, count) = (0, self.pending.len());
         while index < self.pending.len() {
             let (earlier, rest) = self.pending.split_at_mut(index);
-            let wish = &mut rest[0];
-            if wish.begun.is_none() && !wish.must_wait(earlier, first_letter) {
-                wish.begin(roster, keyed_epoch, cx);
+            let Some((wish, later)) = rest.split_first_mut() else { break };
+            if wish.begun.is_none()
+                && !wish.must_wait(earlier, later, grounds.first_letter)
+                && !wish.awaits_departure(grounds.roster, grounds.departing)
+            {
+                wish.begin(grounds.roster, grounds.keyed_epoch, cx);
             }
-            match wish.begun.and_then(|_| wish.outcome(roster, cx)) {
-                Some(outcome) => self.pending.remove(index).end(outcome, cx),
+            match wish.outcome(earlier, grounds, cx) {
+                Some(outcome) => self.end(index, outcome, cx),
                 None => index += 1,
             }
+        }
+        if self.pending.len() < count && self.has_leave() {
+            // It may have been waiting for a later removal.
+            self.review(grounds, cx);
         }
     }
 
@@ -136,57 +229,18 @@ impl Wishes {
             let (earlier, rest) = self.pending.split_at_mut(index);
             let wish = &mut rest[0];
             let is_new = matches!(wish.aim, Aim::Rotate) && wish.begun.is_none();
-            if is_new && !wish.must_wait(earlier, None) {
+            if is_new && !wish.must_wait(earlier, &[], None) {
                 wish.begin(roster, keyed_epoch, cx);
             }
         }
     }
 
-    /// Strikes out what the commit that began `epoch` did.
-    pub(super) fn note(&mut self, change: &Change, epoch: u64, cx: &mut Scope) {
-        let me = cx.device.id;
-        let mut is_over = |wish: &mut Pending| {
-            let Some(begun) = wish.begun else { return false };
-            let (acted, over) = match &mut wish.aim {
-                Aim::Add(targets) => targets.strike_out(&change.added),
-                Aim::Remove(targets) => {
-                    let theirs = |peer: &&Peer| targets.accounts.contains(&peer.account);
-                    for peer in change.newcomers.iter().filter(theirs) {
-                        targets.devices.insert(peer.device);
-                        cx.touch(Part::Wish(wish.id));
-                    }
-                    targets.strike_out(&change.removed)
-                }
-                Aim::Leave => [change.removed.contains(&me); 2].into(),
-                Aim::Rotate => [epoch > begun && change.updated.contains(&me); 2].into(),
-                Aim::Policy(policy) => [change.policy.as_ref() == Some(policy); 2].into(),
-            };
-            if acted {
-                wish.done = Some(epoch);
-                cx.touch(Part::Wish(wish.id));
-            }
-            acted && over
-        };
-        let over: Vec<Pending> = self.pending.extract_if(.., &mut is_over).collect();
-        for wish in over {
-            let outcome = wish.conclusion();
-            wish.end(outcome, cx);
-        }
-    }
-
-    /// Commits have been missed, so each wish must be judged against the roster again.
-    pub(super) fn suspend(&mut self, cx: &mut Scope) {
+    /// Begins the leaves of a device that is in doubt, and so can do nothing else.
+    pub(super) fn begin_leaves(&mut self, roster: &Roster, cx: &mut Scope) {
         for wish in &mut self.pending {
-            wish.begun = None;
-            cx.touch(Part::Wish(wish.id));
-        }
-    }
-
-    /// The device lost its seat in `epoch`.
-    pub(super) fn end_all(&mut self, epoch: u64, cx: &mut Scope) {
-        for wish in std::mem::take(&mut self.pending) {
-            let left = matches!(wish.aim, Aim::Leave);
-            wish.end(if left { Outcome::Done { epoch } } else { Outcome::Moot }, cx);
+            if matches!(wish.aim, Aim::Leave) && wish.begun.is_none() {
+                wish.begin(roster, roster.epoch(), cx);
+            }
         }
     }
 
@@ -199,10 +253,14 @@ impl Wishes {
         cx: &mut Scope,
     ) {
         for wish in self.pending.iter_mut().filter(|wish| wish.begun.is_some()) {
-            let Aim::Add(targets) = &mut wish.aim else { continue };
-            if targets.people.remove(person) {
-                let devices = found.iter().flatten().map(|peer| peer.device);
-                targets.devices.extend(devices.filter(|device| !roster.contains(*device)));
+            let Aim::Add(entrants) = &mut wish.aim else { continue };
+            if entrants.people.remove(person) {
+                for Peer { device, .. } in found.iter().flatten() {
+                    if !roster.contains(*device) {
+                        entrants.devices.insert(*device);
+                        entrants.learn_owner(*device, person);
+                    }
+                }
                 // Others may have added these while the answer was on its way.
                 wish.done = wish.done.and(Some(roster.epoch()));
                 wish.snag = wish.snag.take().or(found.as_ref().err().cloned());
@@ -211,11 +269,22 @@ impl Wishes {
         }
     }
 
+    /// A key package has said whose a device is.
+    pub(super) fn learn_owner(&mut self, device: DeviceId, person: &str, cx: &mut Scope) {
+        for wish in &mut self.pending {
+            if let Aim::Add(entrants) = &mut wish.aim
+                && entrants.learn_owner(device, person)
+            {
+                cx.touch(Part::Wish(wish.id));
+            }
+        }
+    }
+
     /// Gives up adding one device.
     pub(super) fn give_up(&mut self, device: DeviceId, denial: &Denial, cx: &mut Scope) {
         for wish in self.pending.iter_mut().filter(|wish| wish.begun.is_some()) {
-            if let Aim::Add(targets) = &mut wish.aim
-                && targets.devices.remove(&device)
+            if let Aim::Add(entrants) = &mut wish.aim
+                && entrants.devices.remove(&device)
             {
                 wish.snag
                     .get_or_insert_with(|| denial.reason.because(format!("{device}: {denial}")));
@@ -232,20 +301,52 @@ impl Wishes {
         cx: &mut Scope,
     ) -> Vec<DeviceId> {
         let mut hopeless = Vec::new();
-        let is_out = |wish: &mut Pending| {
+        let judge = |wish: &mut Pending, _: &[Pending]| {
             wish.strikes = wish.strikes.saturating_add(carried.contains(&wish.id).into());
             match &wish.aim {
-                Aim::Add(targets) if wish.strikes >= STRIKES => {
-                    hopeless.extend(&targets.devices);
-                    false
+                _ if wish.strikes < STRIKES => None,
+                Aim::Add(entrants) => {
+                    hopeless.extend(&entrants.devices);
+                    None
                 }
-                _ => wish.strikes >= STRIKES,
+                _ => Some(Outcome::Refused(denial.clone())),
             }
         };
-        for wish in self.pending.extract_if(.., is_out) {
-            wish.end(Outcome::Refused(denial.clone()), cx);
-        }
+        self.end_if(judge, cx);
         hopeless
+    }
+
+    /// Ends each wish for which `judge`, given it and those before it, has an outcome.
+    fn end_if(
+        &mut self,
+        mut judge: impl FnMut(&mut Pending, &[Pending]) -> Option<Outcome>,
+        cx: &mut Scope,
+    ) {
+        let mut index = 0;
+        while index < self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            match judge(&mut rest[0], earlier) {
+                Some(outcome) => self.end(index, outcome, cx),
+                None => index += 1,
+            }
+        }
+    }
+
+    fn end(&mut self, index: usize, outcome: Outcome, cx: &mut Scope) {
+        let Pending { id, aim, .. } = self.pending.remove(index);
+        let reason = match &outcome {
+            Outcome::Refused(denial) => Some(denial.reason),
+            Outcome::Unknown => Some(Reason::Expired),
+            Outcome::Done { .. } | Outcome::Moot => None,
+        };
+        if let (Aim::Remove(_), Some(reason)) = (aim, reason)
+            && self.failed_removal.as_ref().is_none_or(|(first, _)| id < *first)
+        {
+            let denial = reason.because("the removal that it was waiting for has failed");
+            self.failed_removal = Some((id, denial));
+        }
+        cx.touch(Part::Wish(id));
+        cx.event(GroupEvent::Ended { wish: id, outcome });
     }
 }
 
@@ -253,6 +354,15 @@ impl Pending {
     /// Whether it may be why a commit was refused. One that is past its strikes adds nobody.
     pub(super) fn is_suspect(&self) -> bool {
         (1..STRIKES).contains(&self.strikes)
+    }
+
+    pub(super) fn is_removing(&self) -> bool {
+        matches!(&self.aim, Aim::Leave)
+            || matches!(&self.aim, Aim::Remove(it) if !it.devices.is_empty())
+    }
+
+    fn entrants(&self) -> Option<&Entrants> {
+        if let Aim::Add(entrants) = &self.aim { Some(entrants) } else { None }
     }
 
     fn hold(&self) -> Option<Hold> {
@@ -263,75 +373,120 @@ impl Pending {
         }
     }
 
-    fn must_wait(&self, earlier: &[Pending], first_letter: Option<MessageId>) -> bool {
-        let in_the_way = |other: &Pending| match (&other.aim, &self.aim) {
+    fn must_wait(&self, earlier: &[Self], later: &[Self], first_letter: Option<MessageId>) -> bool {
+        let in_the_way = |other: &Self| match (&other.aim, &self.aim) {
+            // A relay may put off anything but a removal, for as long as its disks are full.
+            (_, Aim::Remove(_)) | (Aim::Rotate, Aim::Leave) => false,
             (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,
-            // A message between the two waits for the other. If both went into one commit, this
-            // wish's devices would read what was written before they were asked for.
-            (Aim::Add(_) | Aim::Remove(_), Aim::Add(_)) if other.after < self.after => true,
-            (Aim::Add(one), Aim::Remove(two)) | (Aim::Remove(one), Aim::Add(two)) => {
-                one.may_meet(two)
-            }
+            (Aim::Remove(leavers), Aim::Add(entrants)) => leavers.may_meet(entrants),
+            // Giving up a device does so for every addition that has begun.
+            (Aim::Add(entrants), Aim::Add(_)) => entrants
+                .devices
+                .iter()
+                .any(|it| entrants.is_barred(it) || entrants.may_be_barred(it)),
             _ => false,
         };
         let unsent = first_letter.is_some_and(|letter| letter <= self.after);
-        (unsent && matches!(self.aim, Aim::Leave)) || earlier.iter().any(in_the_way)
+        let waits = match self.aim {
+            // Otherwise its devices would read what was written before they were asked for.
+            Aim::Add(_) => unsent,
+            // A device that is going removes nobody.
+            Aim::Leave => unsent || later.iter().any(|it| matches!(it.aim, Aim::Remove(_))),
+            _ => false,
+        };
+        waits || earlier.iter().any(in_the_way)
+    }
+
+    /// A device that has left is still in the roster, and can be added only once it is out.
+    fn awaits_departure(&self, roster: &Roster, departing: &BTreeSet<DeviceId>) -> bool {
+        let mut going = departing.iter().filter_map(|device| roster.peer(*device));
+        self.entrants().is_some_and(|entrants| going.any(|peer| entrants.names(&peer)))
     }
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
         self.begun = Some(keyed_epoch);
+        self.may_be_sent |= !self.is_blind;
         cx.touch(Part::Wish(self.id));
         // What it did before a gap may not be all, and the rest may have been done inside it.
         self.done = self.done.and(Some(roster.epoch()));
         match &mut self.aim {
-            Aim::Add(targets) => targets.devices.retain(|device| !roster.contains(*device)),
-            Aim::Remove(targets) => {
-                let people = std::mem::take(&mut targets.people);
-                if !(people.is_empty() && targets.accounts.is_empty()) {
-                    for peer in roster.peers() {
-                        if people.contains(&peer.person) || targets.accounts.contains(&peer.account)
-                        {
-                            targets.accounts.insert(peer.account);
-                            targets.devices.insert(peer.device);
-                        }
-                    }
-                }
-                targets
-                    .devices
-                    .retain(|device| *device != cx.device.id && roster.contains(*device));
-            }
+            Aim::Add(entrants) => entrants.devices.retain(|device| !roster.contains(*device)),
+            Aim::Remove(leavers) => leavers.resolve(roster, cx.device.id),
             Aim::Leave | Aim::Rotate | Aim::Policy(_) => {}
         }
     }
 
-    /// How a wish that has begun ends without a further commit, if it does.
-    fn outcome(&self, roster: &Roster, cx: &Scope) -> Option<Outcome> {
+    /// Gives up those who are barred, but for devices that a signed Addition could still bring in.
+    fn drop_barred(&mut self, is_void: impl Fn(DeviceId, Option<&String>) -> bool) {
+        let unsigned = self.begun.is_none();
+        if let Aim::Add(entrants) = &mut self.aim
+            && let Some(name) = entrants.drop_barred(|it, owner| unsigned || is_void(it, owner))
+        {
+            let denial = overtaken();
+            self.snag.get_or_insert(denial.reason.because(format!("{name}: {denial}")));
+        }
+    }
+
+    /// Whether nothing is left to do, or nothing more may be done.
+    fn is_over(&self, earlier: &[Self]) -> bool {
+        match &self.aim {
+            Aim::Add(entrants) => entrants.is_empty(),
+            Aim::Remove(leavers) => {
+                let mut additions =
+                    earlier.iter().filter(|it| it.begun.is_some()).filter_map(Self::entrants);
+                self.begun.is_some()
+                    && leavers.devices.is_empty()
+                    && !additions.any(|it| leavers.awaits(it, self.done.is_some()))
+            }
+            Aim::Leave | Aim::Rotate | Aim::Policy(_) => self.done.is_some() || self.snag.is_some(),
+        }
+    }
+
+    /// How a wish ends without a further commit, if it does.
+    fn outcome(&mut self, earlier: &[Self], grounds: &Grounds, cx: &Scope) -> Option<Outcome> {
+        if self.is_over(earlier) {
+            return Some(self.conclusion());
+        }
+        self.begun?;
+        let Grounds { roster, departing, .. } = *grounds;
         let (me, policy) = (cx.device.identity.account(), roster.policy());
-        let refused = |reason: Reason, why| Some(Outcome::Refused(reason.because(why)));
+        let refused = |why| Some(Outcome::Refused(Reason::Forbidden.because(why)));
         let is_protected = |device: &DeviceId| {
             roster.peer(*device).is_some_and(|peer| !policy.may_remove(me, peer.account))
         };
         match &self.aim {
-            Aim::Add(targets) | Aim::Remove(targets) if targets.is_empty() => {
-                Some(self.conclusion())
-            }
-            Aim::Add(targets)
+            Aim::Leave | Aim::Rotate => None,
+            Aim::Policy(_) if self.draft.is_some() => None,
+            Aim::Policy(edit) if edit.holds_in(roster) => Some(Outcome::Moot),
+            _ if self.is_blind => Some(self.cut_short(
+                Reason::Expired.because("it was asked for before changes that have expired unread"),
+            )),
+            Aim::Add(entrants)
                 if !policy.may_add_others(me)
-                    && targets.people.iter().any(|them| them != cx.device.identity.handle()) =>
+                    && entrants.people.iter().any(|them| them != cx.device.identity.handle()) =>
             {
-                refused(Reason::Forbidden, "only admins may add other people")
+                refused("only admins may add other people")
             }
-            Aim::Remove(targets)
-                if !policy.may_remove_others(me) && targets.devices.iter().any(is_protected) =>
+            Aim::Remove(leavers)
+                if !policy.may_remove_others(me) && leavers.devices.iter().any(is_protected) =>
             {
-                refused(Reason::Forbidden, "only admins may remove other people")
+                refused("only admins may remove other people")
             }
-            Aim::Policy(wished) if wished == policy => Some(Outcome::Moot),
-            Aim::Policy(_) if !policy.is_admin(me) => {
-                refused(Reason::Forbidden, "only admins may change the policy")
-            }
-            _ => None,
+            Aim::Add(_) | Aim::Remove(_) => None,
+            Aim::Policy(_) if !policy.is_admin(me) => refused("only admins may change the policy"),
+            Aim::Policy(edit) => match edit.apply(roster, departing) {
+                Ok(draft) => {
+                    self.draft = Some(draft);
+                    None
+                }
+                Err(denial) => Some(Outcome::Refused(denial)),
+            },
         }
+    }
+
+    /// How it ends if the device cannot go on with it, and has not read all that it may have caused.
+    fn cut_short(&self, denial: Denial) -> Outcome {
+        if self.may_be_sent { Outcome::Unknown } else { Outcome::Refused(denial) }
     }
 
     fn conclusion(&self) -> Outcome {
@@ -341,26 +496,9 @@ impl Pending {
             (None, None) => Outcome::Moot,
         }
     }
-
-    fn end(self, outcome: Outcome, cx: &mut Scope) {
-        cx.touch(Part::Wish(self.id));
-        cx.event(GroupEvent::Ended { wish: self.id, outcome });
-    }
 }
 
-impl Targets {
-    fn is_empty(&self) -> bool {
-        self.devices.is_empty() && self.people.is_empty()
-    }
-
-    fn may_meet(&self, other: &Self) -> bool {
-        [self, other].iter().any(|it| !(it.people.is_empty() && it.accounts.is_empty()))
-            || !self.devices.is_disjoint(&other.devices)
-    }
-
-    /// Returns whether any was struck out, and whether none is left.
-    fn strike_out(&mut self, devices: &[DeviceId]) -> (bool, bool) {
-        let struck = devices.iter().filter(|device| self.devices.remove(device)).count();
-        (struck > 0, self.is_empty())
-    }
+/// Why a wish yields to a later change.
+pub(super) fn overtaken() -> Denial {
+    Reason::WrongEpoch.because("it would undo a change that came after it was asked for")
 }

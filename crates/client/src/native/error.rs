@@ -38,6 +38,9 @@ pub enum Error {
     /// The relay or the group's rules turned it down.
     #[error("{0}")]
     Refused(String),
+    /// It may or may not have been done, and the device will never know.
+    #[error("this may or may not have been done: {0}")]
+    Unknown(String),
     /// The message has no file, or has been erased.
     #[error("that message has no file")]
     NoFile,

@@ -7,7 +7,7 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::{Cause, Entry, Errand, Kind, Message};
 use crate::device::Device;
-use crate::event::{Change, Entered, Event, GroupEvent, MessageId, Peer, Received, Via};
+use crate::event::{Change, Entered, Event, Failure, GroupEvent, MessageId, Peer, Received, Via};
 use crate::group::GroupView;
 use crate::wish::Outcome;
 
@@ -80,7 +80,10 @@ impl Scribe {
             GroupEvent::Failed { id, failure } => {
                 ends = Some(Errand::Message(*id));
                 let payload = self.unsent.remove(&(group, *id));
-                Kind::Failed { reason: failure.to_string(), payload }
+                match failure {
+                    Failure::Unknown => Kind::Unknown { reason: failure.to_string(), payload },
+                    _ => Kind::Failed { reason: failure.to_string(), payload },
+                }
             }
             &GroupEvent::Entered(Entered {
                 record,
@@ -102,6 +105,10 @@ impl Scribe {
                 match outcome {
                     Outcome::Done { epoch } => Kind::Done { epoch: Some(*epoch) },
                     Outcome::Moot => Kind::Done { epoch: None },
+                    Outcome::Unknown => {
+                        let reason = "this device cannot read the records that would tell".into();
+                        Kind::Unknown { reason, payload: None }
+                    }
                     Outcome::Refused(why) => {
                         Kind::Failed { reason: why.to_string(), payload: None }
                     }
@@ -121,6 +128,7 @@ impl Scribe {
             GroupEvent::Unconfirmed(doubt) => {
                 Kind::Unconfirmed { strangers: doubt.strangers.clone() }
             }
+            GroupEvent::Overtaken { messages, .. } => Kind::Overtaken { count: messages.len() },
             &GroupEvent::Declined { kept } => Kind::Declined { kept },
             GroupEvent::Progress { .. }
             | GroupEvent::Requested(_)

@@ -131,12 +131,15 @@ fn turmoil(seed: u64) {
     for step in 0..250 {
         // The first phone stays, as a witness and so that the group never ends.
         let (phone, other) = (world.below(PHONES), 1 + world.below(PHONES - 1));
-        let seated = world.view(phone, group).status() != Status::Removed;
+        // A device that is on its way out turns down what it could never do.
+        let (view, me) = (world.view(phone, group), world.id(phone));
+        let seated = view.status() != Status::Removed;
+        let (stays, may_remove) = (seated && !view.is_leaving(me), !view.is_departing(me));
         match world.below(40) {
-            0..=15 if seated => _ = world.send(phone, group, &format!("step {step}")),
-            16..=19 if seated => _ = world.wish(phone, group, Wish::Rotate),
-            20..=23 if seated => _ = world.wish(phone, group, Wish::Add(vec![world.id(other)])),
-            24 if seated && phone != other => {
+            0..=15 if stays => _ = world.send(phone, group, &format!("step {step}")),
+            16..=19 if stays => _ = world.wish(phone, group, Wish::Rotate),
+            20..=23 if stays => _ = world.wish(phone, group, Wish::Add(vec![world.id(other)])),
+            24 if seated && may_remove && phone != other => {
                 _ = world.wish(phone, group, Wish::Remove(vec![world.id(other)]))
             }
             25 if seated && phone != 0 => _ = world.wish(phone, group, Wish::Leave),

@@ -91,15 +91,19 @@ fn a_device_removed_and_added_again_while_offline_reads_each_seat_and_no_gap() {
 fn wishes_about_one_device_take_effect_in_order() {
     let (mut world, group) = World::with_group(3);
     let device = world.id(2);
-    let wishes = [
-        Wish::Remove(vec![device]),
-        Wish::Add(vec![device]),
-        Wish::RemovePeople(vec!["p2".into()]),
-    ];
-    let wishes = wishes.map(|wish| world.wish(1, group, wish));
+    let (out, back) = (Wish::Remove(vec![device]), Wish::Add(vec![device]));
+    let wishes = [&out, &back].map(|wish| world.wish(1, group, wish.clone()));
     world.verify(group);
     let outcomes = wishes.map(|wish| world.phones[1].outcome(group, wish).cloned());
-    assert_eq!(outcomes, [2, 3, 4].map(|epoch| Some(Outcome::Done { epoch })));
+    assert_eq!(outcomes, [2, 3].map(|epoch| Some(Outcome::Done { epoch })));
+
+    // A removal does not wait for an addition, but calls it off.
+    let wishes = [out, back, Wish::RemovePeople(vec!["p2".into()])];
+    let wishes = wishes.map(|wish| world.wish(1, group, wish));
+    world.verify(group);
+    let [first, second, third] = wishes.map(|wish| world.phones[1].outcome(group, wish).unwrap());
+    assert_eq!([first, third], [&Outcome::Done { epoch: 4 }; 2]);
+    assert_eq!(reason(second), Some(Reason::WrongEpoch));
     assert_eq!(world.view(2, group).status(), Status::Removed);
 }
 
@@ -112,7 +116,7 @@ fn a_wish_with_nothing_to_do_is_moot() {
     let rotation = world.wish(2, group, Wish::Rotate);
     world.grant(0, group, Wish::Remove(vec![world.id(2)]));
     world.verify(group);
-    assert_eq!(world.phones[2].outcome(group, rotation), Some(&Outcome::Moot));
+    assert_eq!(world.phones[2].outcome(group, rotation).and_then(reason), Some(Reason::NotAMember));
 }
 
 #[test]

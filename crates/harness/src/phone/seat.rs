@@ -11,6 +11,7 @@ use hawser_client::{
     Device, Entered, Failure, GapCause, GroupEvent, MessageId, Outcome, Received, Status, Via,
     Wish, WishId,
 };
+use hawser_protocol::wire::Reason;
 use hawser_workload::{Change, DeviceId, GroupId, RequestId};
 
 use super::input::Errand;
@@ -90,8 +91,9 @@ impl Seat {
     ) -> Option<Errand> {
         const TAKEN: &str = "a member's command is taken";
         while let Some(&(errand, least)) = self.held.front() {
-            let status = device.group(self.id)?.status();
-            if !matches!(status, Status::Member | Status::Rejoining) || self.epoch < least {
+            let view = device.group(self.id)?;
+            let is_seated = matches!(view.status(), Status::Member | Status::Rejoining);
+            if !is_seated || view.is_leaving(device.id()) || self.epoch < least {
                 return None;
             }
             self.held.pop_front();
@@ -175,16 +177,19 @@ impl Seat {
                     Outcome::Done { epoch } => {
                         around.counters.epochs[self.group.index()].fetch_max(*epoch, Relaxed);
                     }
+                    // The checker knows whether a seat was lost, or a later request came first.
+                    Outcome::Refused(why)
+                        if matches!(why.reason, Reason::NotAMember | Reason::WrongEpoch) => {}
                     Outcome::Refused(why) => {
                         self.note_failure(notes, format!("its request was refused: {why}"))
                     }
-                    Outcome::Moot => {}
+                    Outcome::Moot | Outcome::Unknown => {}
                 }
                 self.note_end(notes, around, |seat| {
                     let request = take(&mut seat.wishes, wish)?;
                     Some(match outcome {
                         Outcome::Done { epoch } => Event::Done { request, epoch },
-                        Outcome::Moot | Outcome::Refused(_) => Event::RequestMoot { request },
+                        _ => Event::RequestMoot { request },
                     })
                 });
             }
@@ -222,6 +227,7 @@ impl Seat {
             GroupEvent::Gap { .. } => self.lapsed = true,
             GroupEvent::CommitRefused { commit: None, .. }
             | GroupEvent::Held { .. }
+            | GroupEvent::Overtaken { .. }
             | GroupEvent::Troubled(_)
             | GroupEvent::Recovered
             | GroupEvent::Requested(_)

@@ -1,0 +1,37 @@
+//! What the command line says of requests that meet a group which has changed.
+
+use crate::fleet::Fleet;
+use crate::member::Member;
+
+/// Ana and Ben are the admins of a group with Cho, and Ben's device knows that.
+fn scene() -> (Fleet, [Member; 3]) {
+    let fleet = Fleet::start(1, "");
+    let [ana, ben, cho] = ["ana", "ben", "cho"].map(|person| Member::enrol(&fleet, person, 0));
+    ana.ok(&["create", "quay", "ben", "cho"]);
+    ana.ok(&["policy", "quay", "--promote=ben"]);
+    ben.ok(&["accept", "quay"]);
+    ben.sees("quay", "epoch", 2);
+    (fleet, [ana, ben, cho])
+}
+
+#[test]
+fn a_device_that_was_removed_claims_no_success() {
+    let (_fleet, [ana, ben, _]) = scene();
+    ana.ok(&["remove", "quay", "ben"]);
+    // Either words are true, and which it uses depends on when it reads of its removal.
+    ben.fails(&["remove", "quay", "ana"], 3, "the group");
+}
+
+#[test]
+fn a_queued_removal_that_is_refused_is_reported_and_its_messages_are_not_sent() {
+    let (mut fleet, [ana, ben, cho]) = scene();
+    fleet.end(0, "TERM");
+    ben.fails(&["remove", "quay", "cho", "--timeout=1s"], 4, "not confirmed");
+    ben.fails(&["send", "quay", "not for Cho", "--timeout=1s"], 4, "not confirmed");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    ana.ok(&["policy", "quay", "--demote=ben"]);
+    ben.fails(&["status"], 0, "a message that was queued for \"quay\" has failed: the removal");
+    ben.ok(&["send", "quay", "for all"]);
+    cho.expect("quay", &["ben: for all"]);
+}

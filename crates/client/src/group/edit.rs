@@ -1,0 +1,113 @@
+//! A change of policy, held against the group as it is when the commit is built.
+
+use std::collections::BTreeSet;
+
+use hawser_protocol::wire::{Policy, Reason};
+use hawser_protocol::{Denial, DeviceId};
+use serde::{Deserialize, Serialize};
+
+use super::targets::Loss;
+use crate::event::Peer;
+use crate::roster::Roster;
+use crate::wish::PolicyEdit;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Edit {
+    /// A copy of the policy that the device knew, with changes.
+    Whole(Policy),
+    Parts {
+        /// Who may add, remove and post, where that is to be set.
+        rules: [Option<i32>; 3],
+        promote: BTreeSet<String>,
+        demote: BTreeSet<String>,
+    },
+}
+
+impl From<PolicyEdit> for Edit {
+    fn from(PolicyEdit { add, remove, post, promote, demote }: PolicyEdit) -> Self {
+        let demote = BTreeSet::from_iter(demote);
+        let promote = promote.into_iter().filter(|it| !demote.contains(it)).collect();
+        Self::Parts { rules: [add, remove, post].map(|it| it.map(Into::into)), promote, demote }
+    }
+}
+
+impl Edit {
+    /// Whether the group is as wished.
+    pub(super) fn holds_in(&self, roster: &Roster) -> bool {
+        match self {
+            Self::Whole(policy) => policy == roster.policy(),
+            Self::Parts { rules: wished, promote, demote } => {
+                let admins = admins(roster);
+                let mut rules = wished.iter().zip(rules(roster));
+                rules.all(|(wished, rule)| wished.is_none_or(|it| it == rule))
+                    && promote.is_subset(&admins)
+                    && demote.is_disjoint(&admins)
+            }
+        }
+    }
+
+    /// The policy to commit. A device that is departing counts as gone.
+    pub(super) fn apply(
+        &self,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+    ) -> Result<Policy, Denial> {
+        let (wished, promote, demote) = match self {
+            Self::Whole(policy) => return Ok(policy.clone()),
+            Self::Parts { rules, promote, demote } => (rules, promote, demote),
+        };
+        let mut policy = roster.policy().clone();
+        for (rule, wished) in
+            [&mut policy.add, &mut policy.remove, &mut policy.post].into_iter().zip(wished)
+        {
+            *rule = wished.unwrap_or(*rule);
+        }
+        let is_named = |it: &Peer| policy.is_admin(it.account) || promote.contains(&it.person);
+        let staying = roster.peers().filter(|it| is_named(it) && !departing.contains(&it.device));
+        let admins = Vec::from_iter(staying.filter(|it| !demote.contains(&it.person)));
+        if let Some(person) = promote.iter().find(|it| admins.iter().all(|a| a.person != **it)) {
+            return Err(Reason::UnknownDevice.because(format!("{person} is not in the group")));
+        }
+        if admins.is_empty() {
+            return Err(Reason::Forbidden.because("that would leave the group with no admin"));
+        }
+        policy.admins.retain(|account| admins.iter().any(|it| it.account == *account));
+        for Peer { account, .. } in admins {
+            if !policy.is_admin(account) {
+                policy.admins.push(account);
+            }
+        }
+        Policy::of(&policy.to_extensions())
+    }
+
+    /// Whether making this edit would undo what took the policy from `before` to `after`.
+    pub(super) fn would_undo(&self, before: &Roster, after: &Roster) -> bool {
+        match self {
+            _ if before.policy() == after.policy() => false,
+            Self::Whole(policy) => policy != after.policy(),
+            Self::Parts { rules: wished, promote, demote } => {
+                let mut rules = wished.iter().zip(rules(before).into_iter().zip(rules(after)));
+                let (old, new) = (admins(before), admins(after));
+                rules.any(|(wished, (old, new))| old != new && *wished == Some(old))
+                    || old.difference(&new).any(|it| promote.contains(it))
+                    || new.difference(&old).any(|it| demote.contains(it))
+            }
+        }
+    }
+
+    /// Whether it promotes somebody who goes.
+    pub(super) fn is_voided_by(&self, loss: &Loss) -> bool {
+        matches!(self, Self::Parts { promote, .. } if promote.contains(&loss.peer.person))
+            && loss.is_last
+    }
+}
+
+fn rules(roster: &Roster) -> [i32; 3] {
+    let Policy { add, remove, post, .. } = *roster.policy();
+    [add, remove, post]
+}
+
+/// The handles of the admins who are members.
+fn admins(roster: &Roster) -> BTreeSet<String> {
+    roster.peers().filter(|it| roster.policy().is_admin(it.account)).map(|it| it.person).collect()
+}

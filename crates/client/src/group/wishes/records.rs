@@ -1,0 +1,248 @@
+//! What the log does to wishes: its commits and departures, a gap in it, and the end of the seat.
+
+use std::collections::BTreeSet;
+
+use hawser_protocol::DeviceId;
+use hawser_protocol::wire::{Reason, Warrants};
+
+use super::{Aim, Pending, Wishes, overtaken};
+use crate::context::Scope;
+use crate::event::{Change, MessageId, Peer};
+use crate::group::edit::Edit;
+use crate::group::targets::Loss;
+use crate::roster::{Roster, Verdict};
+use crate::store::Part;
+use crate::wish::{Outcome, WishId};
+
+/// What the going of these members of `roster` comes to, where `stays` says whether an account has
+/// another device.
+pub(in crate::group) fn losses(
+    going: impl Iterator<Item = DeviceId>,
+    roster: &Roster,
+    stays: impl Fn(&Peer) -> bool,
+    warrants: &Warrants,
+    is_own: bool,
+    me: DeviceId,
+) -> Vec<Loss> {
+    let revoked = BTreeSet::from_iter(warrants.revocations.iter().map(|it| it.device));
+    let own = warrants.removals.iter().filter(|it| it.asker == me).flat_map(|removal| {
+        removal.targets.iter().chain(removal.siblings.iter().map(|it| &it.device))
+    });
+    let own = BTreeSet::from_iter(own);
+    let loss = |peer: Peer| Loss {
+        is_last: !revoked.contains(&peer.device) && !stays(&peer),
+        is_own_doing: is_own || own.contains(&peer.device),
+        peer,
+    };
+    going.filter_map(|device| roster.peer(device)).map(loss).collect()
+}
+
+impl Wishes {
+    /// Whether any wish could undo a removal.
+    pub(in crate::group) fn heed_losses(&self) -> bool {
+        self.pending.iter().any(|wish| matches!(wish.aim, Aim::Add(_) | Aim::Policy(_)))
+    }
+
+    /// A record of this time is the first to say that these devices go.
+    pub(in crate::group) fn note_losses(&mut self, losses: &[Loss], time_ms: u64, cx: &mut Scope) {
+        for index in 0..self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let wish = &mut rest[0];
+            wish.draft = None;
+            if !wish.may_precede(time_ms, cx) {
+                continue;
+            }
+            let was_asked_first = |loss: &&Loss| {
+                let names = |other: &Pending| matches!(&other.aim, Aim::Remove(it) if it.devices.contains(&loss.peer.device));
+                loss.is_own_doing && earlier.iter().any(names)
+            };
+            for loss in losses.iter().filter(|loss| !was_asked_first(loss)) {
+                let is_news = match &mut wish.aim {
+                    Aim::Add(entrants) => {
+                        (entrants.names(&loss.peer) && entrants.bar_device(loss.peer.device))
+                            | (loss.is_last && entrants.bar_person(&loss.peer.person))
+                    }
+                    Aim::Policy(edit) if edit.is_voided_by(loss) => {
+                        wish.snag.replace(overtaken()).is_none()
+                    }
+                    _ => false,
+                };
+                if is_news {
+                    cx.touch(Part::Wish(wish.id));
+                }
+            }
+            wish.drop_barred(|_, _| false);
+        }
+    }
+
+    /// The removals that this commit serves, each with the newest letter when it was asked for.
+    pub(in crate::group) fn served_by(&self, change: &Change) -> Vec<(WishId, MessageId)> {
+        let is_served = |wish: &&Pending| match &wish.aim {
+            Aim::Remove(leavers) => change.removed.iter().any(|it| leavers.devices.contains(it)),
+            _ => false,
+        };
+        self.begun().filter(is_served).map(|wish| (wish.id, wish.after)).collect()
+    }
+
+    /// Strikes out what a commit did to `before`, and what it has made out of date.
+    pub(in crate::group) fn note(
+        &mut self,
+        before: &Roster,
+        verdict: &Verdict,
+        time_ms: u64,
+        cx: &mut Scope,
+    ) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let (change, after, me) = (&verdict.change, &verdict.next, cx.device.id);
+        let epoch = after.epoch();
+        let gone = Vec::from_iter(change.removed.iter().filter_map(|it| before.peer(*it)));
+        let gone_people = BTreeSet::from_iter(gone.iter().map(|it| &it.person));
+        // From the last to the first, so that each sees the earlier ones as they were.
+        for index in (0..self.pending.len()).rev() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let wish = &mut rest[0];
+            let (may_precede, precedes) =
+                (wish.may_precede(time_ms, cx), wish.asked.precedes(time_ms, cx));
+            let is_own_addition = |peer: &Peer| {
+                earlier.iter().filter_map(Pending::entrants).any(|entrants| entrants.names(peer))
+            };
+            let is_own_edit = |other: &Pending| {
+                matches!(&other.aim, Aim::Policy(edit) if edit.holds_in(after))
+                    && other.begun.is_some()
+                    && change.committer == me
+            };
+            let (mut acted, mut is_overtaken, mut is_changed) = (false, false, false);
+            match (&mut wish.aim, wish.begun) {
+                (Aim::Add(entrants), Some(_)) => {
+                    acted = strike_out(&mut entrants.devices, &change.added);
+                    is_changed = entrants.barred().next().is_some();
+                }
+                (Aim::Remove(leavers), Some(_)) => {
+                    for peer in &change.newcomers {
+                        if leavers.accounts.contains(&peer.account)
+                            || (leavers.names(peer) && is_own_addition(peer))
+                        {
+                            leavers.take(peer);
+                            is_changed = true;
+                        }
+                    }
+                    acted = strike_out(&mut leavers.devices, &change.removed);
+                    if acted && !leavers.accounts.is_empty() {
+                        // Whoever is out has been removed, and may be added again.
+                        let left = leavers.devices.iter().filter_map(|it| after.peer(*it));
+                        leavers.accounts = left.map(|peer| peer.account).collect();
+                    }
+                }
+                (Aim::Remove(leavers), None) if precedes => {
+                    for peer in &change.newcomers {
+                        if leavers.would_undo(peer, before) && !is_own_addition(peer) {
+                            leavers.spare(peer);
+                            is_overtaken = true;
+                        }
+                    }
+                }
+                (Aim::Leave, begun) if change.removed.contains(&me) => {
+                    acted = begun.is_some() || precedes;
+                    wish.outlasts_seat = !acted;
+                }
+                (Aim::Rotate, Some(begun)) => acted = epoch > begun && change.updated.contains(&me),
+                (Aim::Policy(edit), begun) if before.policy() != after.policy() => {
+                    acted = begun.is_some() && edit.holds_in(after);
+                    // A whole policy is a copy of the one that the device knew, however old.
+                    is_overtaken = (may_precede || matches!(edit, Edit::Whole(_)))
+                        && edit.would_undo(before, after)
+                        && !earlier.iter().any(is_own_edit);
+                }
+                _ => {}
+            }
+            wish.draft = None;
+            // No member acts on an Addition that is older than a removal from its device's account.
+            wish.drop_barred(|device, owner| {
+                change.removed.binary_search(&device).is_ok()
+                    || owner.is_some_and(|it| gone_people.contains(it))
+            });
+            if acted {
+                wish.done = Some(epoch);
+            }
+            if is_overtaken {
+                wish.snag.get_or_insert_with(overtaken);
+            }
+            if acted || is_overtaken || is_changed {
+                cx.touch(Part::Wish(wish.id));
+            }
+        }
+        self.end_if(|wish, earlier| wish.is_over(earlier).then(|| wish.conclusion()), cx);
+    }
+
+    /// Commits have been missed, so each wish must be judged against the roster again.
+    pub(in crate::group) fn suspend(&mut self, cx: &mut Scope) {
+        for wish in &mut self.pending {
+            (wish.begun, wish.draft) = (None, None);
+            cx.touch(Part::Wish(wish.id));
+        }
+    }
+
+    /// The device will never read the commits up to one of this time. Any of them may have
+    /// carried out a wish, and another undone it.
+    pub(in crate::group) fn note_unread(&mut self, time_ms: u64, cx: &mut Scope) {
+        for wish in &mut self.pending {
+            let is_copy = matches!(wish.aim, Aim::Policy(Edit::Whole(_)));
+            wish.is_blind |= is_copy || wish.asked.may_precede(time_ms, cx);
+            cx.touch(Part::Wish(wish.id));
+        }
+    }
+
+    /// The seat has ended at a time that is not known, and another has been offered.
+    pub(in crate::group) fn carry_leaves(&mut self) {
+        self.pending.iter_mut().for_each(|it| it.outlasts_seat = matches!(it.aim, Aim::Leave));
+    }
+
+    /// The device was given a seat at this time. An earlier leave was not about that one.
+    pub(in crate::group) fn note_seat(&mut self, time_ms: u64, cx: &mut Scope) {
+        let is_older =
+            |it: &&Pending| matches!(it.aim, Aim::Leave) && it.asked.precedes(time_ms, cx);
+        let older = Vec::from_iter(self.pending.iter().filter(is_older).map(|it| it.id));
+        self.end_if(|wish, _| older.contains(&wish.id).then_some(Outcome::Moot), cx);
+    }
+
+    /// The relay says that the device has no seat to leave.
+    pub(in crate::group) fn end_leaves(&mut self, cx: &mut Scope) {
+        self.end_if(|wish, _| matches!(wish.aim, Aim::Leave).then_some(Outcome::Moot), cx);
+    }
+
+    /// Every member is departing, so the removals that were asked for have come about.
+    pub(in crate::group) fn note_disbanding(&mut self, epoch: u64, cx: &mut Scope) {
+        let judge = |wish: &mut Pending, _: &[Pending]| {
+            let is_asked = matches!(&wish.aim, Aim::Remove(it) if !it.devices.is_empty());
+            (is_asked && wish.begun.is_some()).then_some(Outcome::Done { epoch })
+        };
+        self.end_if(judge, cx);
+    }
+
+    /// The device lost its seat in `epoch`. If it is `blind`, it has not read the log up to there.
+    pub(in crate::group) fn end_all(&mut self, epoch: u64, blind: bool, cx: &mut Scope) {
+        let denial = Reason::NotAMember.because("this device was out of the group by then");
+        let judge = |wish: &mut Pending, _: &[Pending]| match wish.aim {
+            Aim::Leave if std::mem::take(&mut wish.outlasts_seat) => None,
+            Aim::Leave => Some(Outcome::Done { epoch }),
+            _ if blind || wish.is_blind => Some(wish.cut_short(denial.clone())),
+            _ => Some(Outcome::Refused(denial.clone())),
+        };
+        self.end_if(judge, cx);
+        self.failed_removal = None;
+    }
+}
+
+impl Pending {
+    /// Whether a record of this time, which has just been read, may be later than the wish.
+    fn may_precede(&self, time_ms: u64, cx: &Scope) -> bool {
+        self.begun.is_some() || self.asked.may_precede(time_ms, cx)
+    }
+}
+
+/// Returns whether any was struck out.
+fn strike_out(targets: &mut BTreeSet<DeviceId>, devices: &[DeviceId]) -> bool {
+    devices.iter().filter(|device| targets.remove(device)).count() > 0
+}

@@ -1,0 +1,388 @@
+//! A request is an edit with a time, a removal waits for nothing, and every answer is true.
+
+use hawser_client::{
+    CommandError, Failure, GroupEvent, Hold, Outcome, PolicyEdit, Status, Wish, WishId,
+};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, Reason, Request, Subject, Who, request::Kind};
+
+use crate::world::{World, account};
+
+/// Only admins remove, and they are phones 0, 1 and 2. Phone 3 is a member, and phone 4 is not.
+fn scene() -> (World, GroupId) {
+    let mut world = World::new(1);
+    let admins = ["p0", "p1", "p2"].map(account).into();
+    let policy = Policy { remove: Who::Admins.into(), admins, ..Policy::default() };
+    let group = world.form_group(4, policy);
+    world.enrol("p4");
+    world.run(10_000);
+    (world, group)
+}
+
+fn add(person: &str) -> Wish {
+    Wish::AddPeople(vec![person.into()])
+}
+
+fn remove(person: &str) -> Wish {
+    Wish::RemovePeople(vec![person.into()])
+}
+
+fn promote(person: &str) -> Wish {
+    Wish::EditPolicy(PolicyEdit { promote: vec![person.into()], ..PolicyEdit::default() })
+}
+
+fn demote(person: &str) -> Wish {
+    Wish::EditPolicy(PolicyEdit { demote: vec![person.into()], ..PolicyEdit::default() })
+}
+
+fn let_add(who: Who) -> Wish {
+    Wish::EditPolicy(PolicyEdit { add: Some(who), ..PolicyEdit::default() })
+}
+
+fn is_done(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Done { .. })
+}
+
+fn reason(outcome: &Outcome) -> Option<Reason> {
+    if let Outcome::Refused(denial) = outcome { Some(denial.reason) } else { None }
+}
+
+fn is_in(world: &World, group: GroupId, phone: usize) -> bool {
+    world.view(0, group).member(world.id(phone)).is_some()
+}
+
+/// Phone 1 makes a wish while it is offline, and some time passes.
+fn queue(world: &mut World, group: GroupId, wish: Wish) -> WishId {
+    world.go_offline(1);
+    let wish = world.wish(1, group, wish);
+    world.run(10_000);
+    wish
+}
+
+/// Phone 1 comes back. Returns how its wish ends.
+fn come_back(world: &mut World, group: GroupId, wish: WishId) -> Outcome {
+    world.go_online(1);
+    world.settle();
+    world.phones[1].outcome(group, wish).unwrap().clone()
+}
+
+fn failure(world: &World, phone: usize, group: GroupId, message: u64) -> Option<&Failure> {
+    world.phones[phone].events(group).find_map(|event| match event {
+        GroupEvent::Failed { id, failure } if *id == message => Some(failure),
+        _ => None,
+    })
+}
+
+/// Puts off what a relay with full disks does, as far as it can tell without leading the group.
+fn fill_disks(world: &mut World) {
+    world.intercept = Box::new(|request: &mut Request| {
+        let must_wait = match request.kind.as_ref()? {
+            Kind::Claim(_) | Kind::Post(_) => true,
+            Kind::Ask(ask) => ask.removals.is_empty(),
+            _ => false,
+        };
+        must_wait.then(|| vec![request.about().refuse(Reason::Full.because("no room"))])
+    });
+}
+
+#[test]
+fn two_changes_of_policy_at_once_both_hold() {
+    for lead_ms in (0..200).step_by(20) {
+        let (mut world, group) = scene();
+        let first = world.wish(0, group, demote("p2"));
+        world.run(lead_ms);
+        assert!(is_done(&world.grant(1, group, let_add(Who::Admins))));
+        assert!(is_done(world.phones[0].outcome(group, first).unwrap()));
+        assert_eq!(world.view(3, group).admins(), ["p0", "p1"], "at a lead of {lead_ms} ms");
+        assert_eq!(world.view(3, group).policy().unwrap().add(), Who::Admins);
+    }
+}
+
+#[test]
+fn a_queued_change_of_policy_promotes_no_demoted_admin() {
+    for is_whole in [false, true] {
+        let (mut world, group) = scene();
+        let copy = world.view(1, group).policy().unwrap().clone();
+        let whole = Wish::SetPolicy(Policy { add: Who::Admins.into(), ..copy });
+        let wish = queue(&mut world, group, if is_whole { whole } else { let_add(Who::Admins) });
+        world.grant(0, group, demote("p2"));
+        let outcome = come_back(&mut world, group, wish);
+        assert_eq!(world.view(0, group).admins(), ["p0", "p1"], "whole: {is_whole}");
+        assert_eq!(is_done(&outcome), !is_whole);
+        assert_eq!(world.view(0, group).policy().unwrap().add() == Who::Admins, !is_whole);
+    }
+}
+
+#[test]
+fn a_queued_change_of_policy_undoes_no_later_one() {
+    let cases = [
+        (promote("p3"), [promote("p3"), demote("p3")]),
+        (promote("p3"), [remove("p3"), add("p3")]),
+        (demote("p2"), [demote("p2"), promote("p2")]),
+        (let_add(Who::Admins), [let_add(Who::Admins), let_add(Who::Anyone)]),
+    ];
+    for (queued, others) in cases {
+        // In the control, the others' changes come first, though the asker has not read them.
+        for is_later in [false, true] {
+            let (mut world, group) = scene();
+            world.go_offline(1);
+            let early = is_later.then(|| queue(&mut world, group, queued.clone()));
+            others.iter().for_each(|it| assert!(is_done(&world.grant(0, group, it.clone()))));
+            let policy = world.view(0, group).policy().cloned();
+            let wish = early.unwrap_or_else(|| queue(&mut world, group, queued.clone()));
+            assert_eq!(is_done(&come_back(&mut world, group, wish)), !is_later, "{queued:?}");
+            assert_eq!(world.view(0, group).policy() == policy.as_ref(), is_later);
+        }
+    }
+}
+
+#[test]
+fn a_devices_own_changes_of_policy_follow_each_other() {
+    let (mut world, group) = scene();
+    let wishes = [promote("p3"), demote("p3"), let_add(Who::Admins), let_add(Who::Anyone)];
+    for wish in wishes.map(|wish| queue(&mut world, group, wish)) {
+        assert!(is_done(&come_back(&mut world, group, wish)));
+    }
+}
+
+#[test]
+fn a_group_is_not_handed_over_to_somebody_who_has_left() {
+    let (mut world, group) = scene();
+    (0..3).for_each(|phone| world.go_offline(phone));
+    world.wish(3, group, Wish::Leave);
+    world.run(10_000);
+    let demote = ["p0", "p1", "p2"].map(String::from).into();
+    let edit = PolicyEdit { promote: vec!["p3".into()], demote, ..PolicyEdit::default() };
+    let wish = world.wish(1, group, Wish::EditPolicy(edit));
+    assert!(reason(&come_back(&mut world, group, wish)).is_some());
+    assert_eq!(world.view(1, group).admins(), ["p0", "p1", "p2"]);
+}
+
+#[test]
+fn an_addition_follows_a_removal_that_came_first_though_the_asker_had_not_read_it() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    world.grant(0, group, remove("p3"));
+    let wish = queue(&mut world, group, add("p3"));
+    assert!(is_done(&come_back(&mut world, group, wish)) && is_in(&world, group, 3));
+}
+
+#[test]
+fn a_queued_addition_of_a_device_does_not_bring_back_its_owner() {
+    for has_begun in [false, true] {
+        let (mut world, group) = scene();
+        let tablet = world.enrol_sibling(3);
+        if !has_begun {
+            world.go_offline(1);
+        }
+        // The relay keeps the signed Addition, for whichever member comes next.
+        [0, 2, 3].into_iter().for_each(|phone| world.go_offline(phone));
+        let wish = world.wish(1, group, Wish::Add(vec![world.id(tablet)]));
+        world.run(30);
+        world.go_offline(1);
+        world.wish(0, group, remove("p3"));
+        world.go_online(0);
+        world.run(30_000);
+        assert!(!is_in(&world, group, tablet), "begun: {has_begun}");
+        assert!(reason(&come_back(&mut world, group, wish)).is_some());
+        assert!(!is_in(&world, group, tablet) && !is_in(&world, group, 3));
+    }
+}
+
+#[test]
+fn a_queued_removal_does_not_undo_a_later_addition() {
+    for is_later in [false, true] {
+        let (mut world, group) = scene();
+        world.go_offline(1);
+        let early = is_later.then(|| queue(&mut world, group, remove("p3")));
+        world.grant(0, group, remove("p3"));
+        world.grant(0, group, add("p3"));
+        let wish = early.unwrap_or_else(|| queue(&mut world, group, remove("p3")));
+        world.send(1, group, "not for p3");
+        assert_eq!(is_done(&come_back(&mut world, group, wish)), !is_later);
+        assert_eq!(is_in(&world, group, 3), is_later);
+        assert_eq!(world.phones[3].heard(group), [""; 0]);
+    }
+}
+
+#[test]
+fn a_request_that_may_have_been_made_inside_a_gap_ends_as_unknown() {
+    let (mut world, group) = scene();
+    let records = world.relay.records(group).len();
+    let wish = world.wish(1, group, remove("p3"));
+    while world.relay.records(group).len() == records {
+        world.run(1);
+    }
+    world.go_offline(1);
+    world.settle();
+    world.grant(0, group, add("p3"));
+    world.skip_days(70);
+    assert_eq!(come_back(&mut world, group, wish), Outcome::Unknown);
+    assert!(is_in(&world, group, 3));
+}
+
+#[test]
+fn a_request_of_a_device_that_has_lost_its_seat_is_refused() {
+    for wish in [remove("p0"), add("p4"), demote("p0"), Wish::Rotate] {
+        let (mut world, group) = scene();
+        world.go_offline(1);
+        world.grant(0, group, remove("p1"));
+        let id = queue(&mut world, group, wish.clone());
+        assert_eq!(reason(&come_back(&mut world, group, id)), Some(Reason::NotAMember), "{wish:?}");
+    }
+}
+
+#[test]
+fn a_leave_ends_the_seat_that_the_device_had_when_it_asked() {
+    for (is_added_again, asks_first) in [(false, false), (true, false), (true, true)] {
+        let (mut world, group) = scene();
+        world.go_offline(1);
+        let early = asks_first.then(|| queue(&mut world, group, Wish::Leave));
+        world.grant(0, group, remove("p1"));
+        if is_added_again {
+            world.grant(0, group, add("p1"));
+        }
+        let wish = early.unwrap_or_else(|| queue(&mut world, group, Wish::Leave));
+        let outcome = come_back(&mut world, group, wish);
+        assert_eq!(is_in(&world, group, 1), asks_first, "{outcome:?}");
+        assert_eq!(world.view(1, group).status() == Status::Member, asks_first);
+        assert!(if is_added_again { is_done(&outcome) } else { outcome == Outcome::Moot });
+    }
+}
+
+#[test]
+fn a_name_that_the_group_would_ignore_is_reported_as_failed() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    world.grant(0, group, demote("p1"));
+    let id = world.phones[1].device.rename(group, "hoist", world.now_ms).unwrap();
+    world.go_online(1);
+    world.settle();
+    assert!(matches!(failure(&world, 1, group, id), Some(Failure::Refused(_))));
+    assert_eq!(world.view(0, group).name(), "dock 7");
+}
+
+#[test]
+fn a_device_that_is_leaving_takes_no_message() {
+    let (mut world, group) = scene();
+    (0..4).for_each(|phone| world.go_offline(phone));
+    world.wish(1, group, Wish::Leave);
+    for _ in 0..2 {
+        let sent = world.phones[1].device.send(group, "goodbye".into(), world.now_ms);
+        assert_eq!(sent, Err(CommandError::Leaving));
+        world.go_online(1);
+        world.run(10_000);
+    }
+    assert!(world.view(1, group).is_departing(world.id(1)));
+}
+
+#[test]
+fn a_removal_waits_for_nothing_that_the_relay_puts_off() {
+    for case in 0..5 {
+        let (mut world, group) = scene();
+        let tablet = world.enrol_sibling(3);
+        fill_disks(&mut world);
+        match case {
+            0 => world.wish(1, group, add("p4")),
+            1 => world.wish(1, group, Wish::Add(vec![world.id(4)])),
+            2 => world.wish(1, group, add("p3")),
+            3 => world.wish(1, group, let_add(Who::Admins)),
+            _ => world.send(1, group, "goodbye") + world.wish(1, group, Wish::Leave),
+        };
+        world.run(5000);
+        let wish = world.wish(1, group, remove("p3"));
+        world.run(1000);
+        assert!(world.phones[1].outcome(group, wish).is_some_and(is_done), "case {case}");
+        world.intercept = Box::new(|_| None);
+        world.settle();
+        assert!(!is_in(&world, group, 3) && !is_in(&world, group, tablet), "case {case}");
+    }
+}
+
+#[test]
+fn a_leave_does_not_wait_for_a_rotation() {
+    let (mut world, group) = scene();
+    fill_disks(&mut world);
+    world.wish(1, group, Wish::Rotate);
+    world.run(5000);
+    world.wish(1, group, Wish::Leave);
+    world.run(5000);
+    assert!(!is_in(&world, group, 1));
+}
+
+#[test]
+fn a_removal_calls_off_an_earlier_addition_however_far_that_has_come() {
+    for lead_ms in (0..200).step_by(10) {
+        let (mut world, group) = scene();
+        let addition = world.wish(1, group, add("p4"));
+        world.run(lead_ms);
+        let removal = world.wish(1, group, remove("p4"));
+        world.send(1, group, "not for p4");
+        world.run(30_000);
+        world.verify(group);
+        let was_in = world.phones[4].device.group(group).is_some();
+        let ended =
+            [addition, removal].map(|it| is_done(world.phones[1].outcome(group, it).unwrap()));
+        assert_eq!(ended, [was_in; 2], "at a lead of {lead_ms} ms");
+        assert!(!is_in(&world, group, 4) && world.phones[4].heard(group).is_empty());
+        assert_eq!(world.phones[0].heard(group), ["not for p4"]);
+    }
+}
+
+#[test]
+fn the_messages_that_were_held_for_a_refused_removal_fail() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    world.send(1, group, "before");
+    let wish = queue(&mut world, group, remove("p3"));
+    let held = world.send(1, group, "not for p3");
+    world.grant(0, group, demote("p1"));
+    assert_eq!(reason(&come_back(&mut world, group, wish)), Some(Reason::Forbidden));
+    world.send(1, group, "after");
+    world.verify(group);
+    assert_eq!(world.phones[3].heard(group), ["before", "after"]);
+    assert!(matches!(failure(&world, 1, group, held), Some(Failure::Refused(_))));
+}
+
+#[test]
+fn the_messages_that_were_held_for_a_refused_revocation_fail() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    // Nobody may revoke another person's device.
+    let other = world.id(3);
+    world.phones[1].device.revoke(other, world.now_ms);
+    let held = world.send(1, group, "not for p3");
+    world.crash(1);
+    world.go_online(1);
+    assert_eq!(world.view(1, group).hold(held), Some(Hold::Revocation));
+    world.verify(group);
+    assert_eq!(world.phones[3].heard(group), [""; 0]);
+    assert!(matches!(failure(&world, 1, group, held), Some(Failure::Refused(_))));
+}
+
+#[test]
+fn nothing_is_found_to_be_so_already_by_a_roster_that_is_older_than_the_request() {
+    let (mut world, group) = scene();
+    // Phone 1's link has gone silent, and it has not noticed.
+    world.tamper = Box::new(|phone, notice| if phone == 1 { vec![] } else { vec![notice] });
+    world.wish(0, group, add("p4"));
+    world.run(500);
+    let wish = world.wish(1, group, remove("p4"));
+    world.run(100);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    assert!(is_done(&come_back(&mut world, group, wish)) && !is_in(&world, group, 4));
+}
+
+#[test]
+fn an_addition_that_is_on_its_way_when_its_asker_declines_ends_as_unknown() {
+    let (mut world, group) = scene();
+    let wish = world.wish(1, group, add("p4"));
+    while world.requests.last().is_none_or(|(_, it)| it.about().subject != Subject::Commit)
+        || world.requests.last().is_some_and(|(phone, _)| *phone != 1)
+    {
+        world.run(1);
+    }
+    world.phones[1].device.decline(group, world.now_ms).unwrap();
+    world.settle();
+    assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Unknown));
+}

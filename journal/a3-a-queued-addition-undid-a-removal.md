@@ -1,0 +1,35 @@
+# A queued addition undid a removal
+
+Bug: A3
+
+**How it showed.** A member added somebody while offline. An admin added her too, and weeks later removed her. The member's next connection brought her
+back. After a gap or a restore one request took effect twice, and an addition that raced a removal left a tablet in the group and its phone out.
+
+**Cause.** A wish had no time. The device read past the removal, and then looked only at the roster.
+
+**Fix.** Each wish is saved with the time at which it was made, and never undoes a change that the log dates after it
+([`records.rs`](../crates/client/src/group/wishes/records.rs)).
+
+- A later removal or departure bars that device from an addition, and bars the person if it was their last device and not a revocation. A signed
+  Addition is taken back before the refusal is reported. Other members act on no Addition that is older than a removal from the same account.
+- A later addition makes a queued removal of that person fail, and with it the messages that it held.
+- If commits that may be later than a wish have expired unread, the wish ends as already so, as unknown, or, if nothing was sent for it, as refused.
+- The device's own earlier requests do not count as later changes.
+
+The time is an interval ([`asked.rs`](../crates/client/src/group/asked.rs)), from the device's idea of the relays' clock when it asked and when it
+reads the record. In doubt the removal wins. Either refusal is reported, and asking again works.
+
+**Cost.** The saved form of a wish has changed. A device whose clock is slow by some minutes may refuse an addition that follows a removal which it
+had not read by less than that. A removal that was queued for longer than retention, in a group that has changed, must be asked for again.
+
+**Limit.** An offline device has only its own clock. If that was ahead when the wish was made, and was set back before the device next connected, a
+removal within that error is taken to be the earlier of the two. Nothing that the device holds could tell it otherwise.
+
+**Tests.** `an_addition_that_was_queued_before_a_removal_does_not_undo_it`, `an_addition_is_not_made_a_second_time_after_a_gap`,
+`an_addition_is_not_made_a_second_time_by_a_restored_device`, `a_queued_addition_of_a_device_does_not_bring_back_its_owner`,
+`a_queued_removal_does_not_undo_a_later_addition` and `a_request_that_may_have_been_made_inside_a_gap_ends_as_unknown`.
+
+**Changed tests.** `a_person_who_is_added_and_removed_at_once_is_either_in_or_out` demanded that the addition be done at every timing, which only
+undoing the later removal could satisfy. It now demands that she ends with no device in the group, and that the addition is called done just when the
+tablet was seated. The simulator's checker accepts a refusal of this kind only if the log or the device's own commands hold such a change, and the load
+generator leaves it to its checker, which knows the plan.

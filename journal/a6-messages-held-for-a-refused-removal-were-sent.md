@@ -1,0 +1,16 @@
+# Messages that were held for a refused removal were sent
+
+Bug: A6
+
+**How it showed.** An admin who had been demoted while offline queued a removal and then a message. The removal was refused without a word, and the
+message went to the very person.
+
+**Cause.** The hold ended with the wish, whatever its outcome.
+
+**Fix.** When a removal ends as refused or unknown, every message that was queued after it is withdrawn in the same batch, and ends as failed. None of them has
+been encrypted. The command that finds out says so on standard error, and both apps show it in the timeline.
+
+**Cost.** The user must write those messages again. A blank takes each one's place in the log.
+
+**Tests.** `the_messages_that_were_held_for_a_refused_removal_fail`, and on real relays `a_queued_removal_that_is_refused_is_reported_and_its_messages_are_not_sent`.
+The simulator's checker now accepts such a failure, after a removal that has failed.
