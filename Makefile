@@ -37,6 +37,7 @@ test: setup
 
 test-build:
 	$(CARGO_TEST) --no-run --lib --bins --tests --examples
+	MAKEFLAGS= cargo build --workspace --locked --features planted-bugs --example crowd
 
 lane-runs lane-relays: lane-%: test-build
 	$(CARGO_TEST) --test $*
@@ -67,7 +68,7 @@ test-alerts:
 
 ## test-web: only the web app's tests, in Chromium against real relays
 test-web: web
-	cargo build --locked -p hawser-cli
+	cargo build --locked -p hawser-cli --bin hawser --example crowd
 	@$(BROWSER_TESTS)
 
 ## bench: a minute of the main job, on 32 cores; the report goes to target/bench

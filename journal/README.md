@@ -207,3 +207,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Adding somebody who had left added nobody](a11-adding-somebody-who-had-left-added-nobody.md)
 - [A device's own requests changed places](a18-a-devices-own-requests-changed-places.md)
 - [What had happened was called unsent or moot](a19-what-had-happened-was-called-unsent-or-moot.md)
+- [A browser took a slow tree for silence](m15-a-browser-took-a-slow-tree-for-silence.md)

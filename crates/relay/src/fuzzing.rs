@@ -19,7 +19,7 @@ const LIMIT: usize = 300;
 
 /// Gives the same bytes to each decoder. Any result will do but a panic or a large allocation.
 pub fn decode(data: &[u8]) {
-    if let upgrade::Verdict::Upgrade(_, len) = upgrade::judge(data, &Site::default()) {
+    if let upgrade::Verdict::Upgrade(_, len, _) = upgrade::judge(data, &Site::default()) {
         assert!(len <= data.len());
     }
     if let Ok(datagram) = Datagram::decode(Bytes::copy_from_slice(data)) {

@@ -107,6 +107,11 @@ impl Core {
         self.0.device.handle_frame(LinkId(link), frame.into(), now_ms as u64);
     }
 
+    /// Part of a frame has come.
+    pub fn handle_activity(&mut self, link: u32, now_ms: f64) {
+        self.0.device.handle_activity(LinkId(link), now_ms as u64);
+    }
+
     /// A dial has failed, or a connection has ended.
     pub fn handle_closed(&mut self, link: u32, now_ms: f64) {
         self.0.device.handle_closed(LinkId(link), now_ms as u64);

@@ -5,7 +5,7 @@
 
 import { Core, describe } from "../../core/core";
 import type { Answer, Args, News, Order } from "../model";
-import { type Action, Links } from "./links";
+import { type Action, type Arrival, Links } from "./links";
 import { Displaced } from "./seeds";
 import type { Batch, Saved, Store } from "./store";
 
@@ -26,7 +26,7 @@ export class Driver {
   private core: Core | null = null;
   private online = navigator.onLine;
   private orders: Order[] = [];
-  private reports: [link: number, frame: Uint8Array | null][] = [];
+  private reports: [link: number, frame: Arrival][] = [];
   private links = new Links((link, frame) => {
     this.reports.push([link, frame]);
     this.wake();
@@ -81,7 +81,8 @@ export class Driver {
     const began = performance.now();
     while (this.reports.length > 0 && performance.now() - began < ROUND_MS) {
       const [link, frame] = this.reports.shift()!;
-      if (frame) this.core?.handle_frame(link, frame, now());
+      if (frame === "part") this.core?.handle_activity(link, now());
+      else if (frame) this.core?.handle_frame(link, frame, now());
       else this.core?.handle_closed(link, now());
     }
     // What has come and is still unread must not look like silence.

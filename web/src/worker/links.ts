@@ -5,8 +5,9 @@ export type Action =
   | [verb: "send", link: number, frame: Uint8Array<ArrayBuffer>]
   | [verb: "close", link: number];
 
-/** A frame, or `null` once the link has ended. */
-export type Report = (link: number, frame: Uint8Array | null) => void;
+/** A frame, word that part of one has come, or `null` once the link has ended. */
+export type Arrival = Uint8Array | "part" | null;
+export type Report = (link: number, arrival: Arrival) => void;
 
 export class Links {
   private open = new Map<number, WebSocket>();
@@ -26,10 +27,15 @@ export class Links {
 
   private dial(link: number, address: string) {
     try {
-      const socket = new WebSocket(url(address));
+      // A browser shows nothing of a message until it is whole, so a tree must come in several.
+      const socket = new WebSocket(url(address), "pieces");
+      const pieces: Uint8Array[] = [];
       socket.binaryType = "arraybuffer";
       socket.onmessage = ({ data }) => {
-        if (data instanceof ArrayBuffer) this.report(link, new Uint8Array(data));
+        if (!(data instanceof ArrayBuffer)) return;
+        const piece = new Uint8Array(data);
+        pieces.push(piece.subarray(0, -1));
+        this.report(link, piece.at(-1) === 0 ? "part" : joined(pieces.splice(0)));
       };
       socket.onclose = () => this.open.delete(link) && this.report(link, null);
       this.open.set(link, socket);
@@ -46,6 +52,12 @@ export class Links {
     socket.onmessage = null;
     socket.close();
   }
+}
+
+function joined(pieces: Uint8Array[]): Uint8Array {
+  const frame = new Uint8Array(pieces.reduce((sum, it) => sum + it.length, 0));
+  pieces.reduce((at, piece) => (frame.set(piece, at), at + piece.length), 0);
+  return frame;
 }
 
 /** Only a page that came from this machine without TLS speaks to this machine without it. */

@@ -11,7 +11,7 @@ use rustls::ServerConnection;
 use super::channel::Channel;
 use super::site::Site;
 use super::upgrade::{self, Verdict};
-use super::websocket::{self, Received};
+use super::websocket::{self, Framing, Received};
 use crate::gateway::Gateway;
 use crate::link::SessionId;
 
@@ -51,6 +51,7 @@ pub(super) struct Connection {
     socket: TcpStream,
     channel: Channel,
     stage: Stage,
+    framing: Framing,
 }
 
 impl Connection {
@@ -67,6 +68,7 @@ impl Connection {
             socket,
             channel,
             stage,
+            framing: Framing::Whole,
         }
     }
 
@@ -153,7 +155,8 @@ impl Connection {
                 head.extend_from_slice(chunk);
                 match upgrade::judge(head, site) {
                     Verdict::Incomplete => {}
-                    Verdict::Upgrade(response, end) => {
+                    Verdict::Upgrade(response, end, framing) => {
+                        self.framing = framing;
                         (reply, chunk) = (response.into(), &chunk[end - had..]);
                         self.stage = Stage::Open(websocket::Reader::default());
                     }
@@ -204,7 +207,7 @@ impl Connection {
         let mut bytes = 0;
         for _ in 0..count {
             let fill = |out: &mut Vec<u8>| gateway.poll_fragment(self.id, out);
-            let Some(fragment) = websocket::fragment(buffer, fill) else { break };
+            let Some(fragment) = websocket::fragment(buffer, self.framing, fill) else { break };
             self.channel.seal(fragment)?;
             bytes += fragment.len();
         }

@@ -5,6 +5,7 @@ use hawser_protocol::{PATH, VERSION};
 use tungstenite::handshake::derive_accept_key;
 
 use super::site::Site;
+use super::websocket::Framing;
 
 const HEAD_BYTES: usize = 8 << 10;
 
@@ -12,8 +13,8 @@ const HEAD_BYTES: usize = 8 << 10;
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Incomplete,
-    /// Send this. The WebSocket begins after so many of the bytes.
-    Upgrade(String, usize),
+    /// Send this. The WebSocket begins after so many of the bytes, and is framed so.
+    Upgrade(String, usize, Framing),
     /// Send this head and body of a file, and close.
     Serve(String, Bytes),
     /// Send this, and close.
@@ -45,12 +46,16 @@ pub(crate) fn judge(head: &[u8], site: &Site) -> Verdict {
     let websocket = header("upgrade").is_some_and(|value| value.eq_ignore_ascii_case(b"websocket"));
     match (websocket, header("sec-websocket-version"), header("sec-websocket-key")) {
         (true, Some(b"13"), Some(key)) => {
+            let (framing, agreed) = match header("sec-websocket-protocol") {
+                Some(b"pieces") => (Framing::Pieces, "Sec-WebSocket-Protocol: pieces\r\n"),
+                _ => (Framing::Whole, ""),
+            };
             let response = format!(
                 "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
-                 Sec-WebSocket-Accept: {}\r\n\r\n",
+                 Sec-WebSocket-Accept: {}\r\n{agreed}\r\n",
                 derive_accept_key(key)
             );
-            Verdict::Upgrade(response, len)
+            Verdict::Upgrade(response, len, framing)
         }
         _ => respond("426 Upgrade Required\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13"),
     }
@@ -75,7 +80,9 @@ mod tests {
         let judge = |head: &[u8]| judge(head, &Site::default());
         let request = "GET /v1 HTTP/1.1\r\nHost: x\r\nUpgrade: WebSocket\r\nConnection: Upgrade\r\n\
             Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n";
-        let Verdict::Upgrade(response, len) = judge(format!("{request}more").as_bytes()) else {
+        let Verdict::Upgrade(response, len, Framing::Whole) =
+            judge(format!("{request}more").as_bytes())
+        else {
             panic!("not upgraded")
         };
         assert!(response.contains("s3pPLMBiTxaQ9kYGzzhZRbK+xOo=") && len == request.len());

@@ -24,6 +24,16 @@ pub(crate) enum Received {
     Close,
 }
 
+/// How the relay's frames go into WebSocket messages.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Framing {
+    /// Each frame is one message.
+    Whole,
+    /// Each fragment is a message, with one more byte that is 1 if it ends its frame. A browser
+    /// shows nothing of a message until it is whole, and would take a long one for silence.
+    Pieces,
+}
+
 /// Puts a device's messages together, from bytes however they are cut.
 #[derive(Debug, Default)]
 pub(crate) struct Reader {
@@ -115,11 +125,16 @@ impl Reader {
 /// Frames whatever `fill` appends to `buffer`, which is under 64 KiB, without moving it.
 pub(super) fn fragment(
     buffer: &mut Vec<u8>,
+    framing: Framing,
     fill: impl FnOnce(&mut Vec<u8>) -> Option<Fragment>,
 ) -> Option<&[u8]> {
     buffer.clear();
     buffer.resize(OUR_HEADER_BYTES, 0);
-    let Fragment { first, last } = fill(buffer)?;
+    let Fragment { mut first, mut last } = fill(buffer)?;
+    if framing == Framing::Pieces {
+        buffer.push(last.into());
+        (first, last) = (true, true);
+    }
     let opcode = OpCode::Data(if first { Data::Binary } else { Data::Continue });
     let header = FrameHeader { is_final: last, opcode, ..FrameHeader::default() };
     let len = (buffer.len() - OUR_HEADER_BYTES) as u64;
