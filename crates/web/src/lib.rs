@@ -60,7 +60,7 @@ impl Core {
         Ok(Self(Phone::new(device, notes, now_ms as u64)))
     }
 
-    /// Takes back the stored entries, the first of which is at position 1.
+    /// Takes back the next of the stored entries, which begin at position 1.
     pub fn restore(&mut self, entries: Vec<Uint8Array>) -> Result<(), JsError> {
         Ok(entries.iter().try_for_each(|entry| self.0.restore(&entry.to_vec()))?)
     }

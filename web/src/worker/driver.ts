@@ -49,7 +49,7 @@ export class Driver {
   async run(saved: Saved | null): Promise<never> {
     if (saved) {
       this.core = Core.load(saved.keys, saved.values, saved.notes, seed(), now());
-      this.core.restore(saved.entries);
+      for await (const entries of this.store.entries()) this.core.restore(entries);
       this.core.set_online(this.online, now());
       saved = null;
     }

@@ -11,6 +11,8 @@ import type { Vault } from "./vault";
 const PAGE_PLACES = 32;
 /** A larger value has a page to itself, or each change of a neighbour would write it again. */
 const SHARED_BYTES = 16 << 10;
+/** A page of the longest messages is 4 MiB. */
+const STEP_PAGES = 4;
 const [PAIRS, LARGE, ENTRIES, NOTES, FILE] = ["pairs/", "large/", "entries/", "notes", "file/"];
 const DRAFT = "draft/";
 
@@ -24,7 +26,6 @@ export type Batch = [
 export interface Saved {
   keys: Bytes[];
   values: Bytes[];
-  entries: Bytes[];
   notes: string;
 }
 
@@ -41,12 +42,10 @@ export class Store {
   constructor(private vault: Vault) {}
 
   async load(): Promise<Saved | null> {
-    const [pairs, large, entries] = await Promise.all(
-      [PAIRS, LARGE, ENTRIES].map((it) => this.vault.list(it)),
-    );
+    const [pairs, large] = await Promise.all([PAIRS, LARGE].map((it) => this.vault.list(it)));
     if (pairs.length === 0) return null;
     this.notes = new TextDecoder().decode((await this.vault.read(NOTES))!);
-    const saved: Saved = { keys: [], values: [], entries: [], notes: this.notes };
+    const saved: Saved = { keys: [], values: [], notes: this.notes };
     for (const [name, page] of [...pairs, ...large]) {
       for (const [place, value] of decode(page)) {
         const key = Uint8Array.from(name.slice(name.indexOf("/") + 1), (it) => it.charCodeAt(0));
@@ -55,9 +54,15 @@ export class Store {
         saved.values.push(value);
       }
     }
-    // A page keeps the order in which its places were filled.
-    for (const [, page] of entries) saved.entries.push(...decode(page).values());
     return saved;
+  }
+
+  /** The timeline, in order, and only a little of it at a time. */
+  async *entries(): AsyncGenerator<Bytes[]> {
+    for await (const pages of this.vault.listInSteps(ENTRIES, STEP_PAGES)) {
+      // A page keeps the order in which its places were filled.
+      yield pages.flatMap(([, page]) => [...decode(page).values()]);
+    }
   }
 
   async save([pairs, entries, notes, files]: Batch): Promise<void> {

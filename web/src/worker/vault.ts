@@ -67,6 +67,15 @@ export class Vault {
     return this.within(IDBKeyRange.bound(start, `${start}\uffff`));
   }
 
+  /** The same, so many at a time. */
+  async *listInSteps(start: string, count: number) {
+    const names = [...this.slots.keys()].filter((name) => name.startsWith(start)).sort();
+    for (let at = 0; at < names.length; at += count) {
+      const step = names.slice(at, at + count);
+      yield await this.within(IDBKeyRange.bound(step[0], step.at(-1)));
+    }
+  }
+
   /** `null` deletes. One save must end before the next begins. */
   async save(changes: Map<string, Bytes | null>): Promise<void> {
     const puts = [...changes].filter((change): change is [string, Bytes] => change[1] !== null);
