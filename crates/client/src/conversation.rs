@@ -10,8 +10,9 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Attachment, Payload, payload};
+use hawser_protocol::wire::{Attachment, Payload, Text, payload};
 
 use crate::event::Peer;
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
@@ -27,6 +28,8 @@ pub struct Conversation {
     items: Vec<Item>,
     by_record: BTreeMap<u64, Position>,
     expiries: BTreeSet<(u64, Position)>,
+    /// The notices that hold an unsent message which is to disappear.
+    unsent: BTreeMap<Position, Source>,
     erasures: Vec<(Position, Entry)>,
 }
 
@@ -53,8 +56,8 @@ pub enum Body {
 impl Conversation {
     /// One with no entries yet.
     pub fn new(group: GroupId) -> Self {
-        let (items, by_record, expiries, erasures) = Default::default();
-        Self { group, items, by_record, expiries, erasures }
+        let (items, by_record, expiries, unsent, erasures) = Default::default();
+        Self { group, items, by_record, expiries, unsent, erasures }
     }
 
     /// Takes the group's next entry. Returns the item that it adds, if it adds one.
@@ -67,7 +70,16 @@ impl Conversation {
                 return None;
             }
             kind if is_bookkeeping(&kind) => return None,
-            kind => Body::Notice(kind),
+            mut kind => {
+                let payload = unsent(&mut kind).and_then(|it| Payload::parse(it.as_ref()?));
+                if let Some(payload::Kind::Text(text)) = payload.and_then(|it| it.kind)
+                    && let Some(time_ms) = expiry_ms(source, &text)
+                {
+                    self.expiries.insert((time_ms, position));
+                    self.unsent.insert(position, source);
+                }
+                Body::Notice(kind)
+            }
         };
         self.items.push(Item { position, time_ms: entry.time_ms, body });
         self.items.last()
@@ -81,7 +93,18 @@ impl Conversation {
         if due.is_empty() {
             return;
         }
-        let gone: Vec<_> = self.items.extract_if(.., |it| due.contains(&it.position)).collect();
+        // The notice that a message was not sent stays, without its words.
+        for source in due.iter().filter_map(|it| self.unsent.remove(it)).collect::<Vec<_>>() {
+            let index = self.items.binary_search_by_key(&source.position, |item| item.position);
+            let mut kind = None;
+            if let Ok(Body::Notice(notice)) = index.map(|index| &mut self.items[index].body) {
+                unsent(notice).and_then(Option::take);
+                kind = Some(notice.clone());
+            }
+            kind.into_iter().for_each(|kind| self.erase(source, kind));
+        }
+        let is_gone = |it: &mut Item| it.said().is_some() && due.contains(&it.position);
+        let gone: Vec<_> = self.items.extract_if(.., is_gone).collect();
         for said in gone.iter().filter_map(Item::said) {
             said.record.and_then(|record| self.by_record.remove(&record));
             said.sources.iter().for_each(|source| self.erase(*source, BLANK));
@@ -143,12 +166,10 @@ impl Conversation {
         match Payload::parse(&message.payload).and_then(|it| it.kind) {
             None => {}
             Some(payload::Kind::Text(text)) => {
+                said.expires_ms = expiry_ms(source, &text);
                 said.words = Words::Text(text.body);
                 said.file = text.file.filter(Attachment::is_sound).map(Box::new);
                 said.reply_to = (text.reply_to != 0).then_some(text.reply_to);
-                let lifetime_ms = u64::from(text.lifetime_s) * 1000;
-                said.expires_ms =
-                    (lifetime_ms != 0).then(|| source.time_ms.saturating_add(lifetime_ms));
             }
             // This is what an erasure leaves of a deleted message.
             Some(payload::Kind::Deletion(it)) if it.record == message.record.unwrap_or(0) => {
@@ -252,6 +273,19 @@ impl Item {
 
 /// What stands in for an entry of which nothing is left.
 const BLANK: Kind = Kind::Done { epoch: None };
+
+fn expiry_ms(source: Source, text: &Text) -> Option<u64> {
+    let lifetime_ms = u64::from(text.lifetime_s) * 1000;
+    (lifetime_ms != 0).then(|| source.time_ms.saturating_add(lifetime_ms))
+}
+
+/// Where a notice keeps a message of this device that the log may not have.
+fn unsent(kind: &mut Kind) -> Option<&mut Option<Bytes>> {
+    match kind {
+        Kind::Failed { payload, .. } => Some(payload),
+        _ => None,
+    }
+}
 
 fn is_bookkeeping(kind: &Kind) -> bool {
     match kind {

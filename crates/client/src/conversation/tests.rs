@@ -1,6 +1,5 @@
 //! What each kind of entry does to a conversation.
 
-use hawser_protocol::wire::Text;
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::*;
@@ -97,6 +96,19 @@ fn a_message_disappears_on_time_with_its_edits() {
     assert!(holds(&entries, "secret"));
     assert_eq!(words(&read(&mut entries, 61_000)), [Some("Noted")]);
     assert!(!holds(&entries, "secret"));
+}
+
+#[test]
+fn a_disappearing_message_that_was_not_sent_leaves_only_its_failure() {
+    let text = Text { body: "secret".into(), reply_to: 0, lifetime_s: 60, file: None };
+    let failed = |payload| Kind::Failed { reason: "refused".into(), payload };
+    let (ends, kind) =
+        (Some(crate::timeline::Errand::Message(1)), failed(Some(Payload::from(text).to_bytes())));
+    let mut entries = [Entry { group: GROUP, time_ms: 1000, ends, kind }];
+    read(&mut entries, 60_999);
+    assert!(holds(&entries, "secret"));
+    assert_eq!(read(&mut entries, 61_000).items()[0].body, Body::Notice(failed(None)));
+    assert_eq!((entries[0].ends, &entries[0].kind), (ends, &failed(None)));
 }
 
 #[test]
