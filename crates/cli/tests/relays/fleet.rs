@@ -256,11 +256,14 @@ impl Fleet {
         disk_bytes(&self.path(node, "data").join(folder))
     }
 
-    pub(crate) fn metric(&self, node: usize, name: &str) -> u64 {
+    pub(crate) fn metrics(&self, node: usize) -> String {
         // A node that is too busy to be visited says 503.
         let page = || Some(self.get(node, "/metrics").unwrap()).filter(|(code, _)| *code != 503);
-        let (_, text) = eventually("the metrics", page);
-        let prefix = format!("hawser_{name} ");
+        eventually("the metrics", page).1
+    }
+
+    pub(crate) fn metric(&self, node: usize, name: &str) -> u64 {
+        let (text, prefix) = (self.metrics(node), format!("hawser_{name} "));
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 }

@@ -17,7 +17,7 @@ fn metrics(text: &str) -> BTreeSet<&str> {
 
 #[test]
 fn every_metric_that_is_named_exists() {
-    let (_, exported) = Fleet::start(1, "").get(0, "/metrics").unwrap();
+    let exported = Fleet::start(1, "").metrics(0);
     let samples = exported.lines().filter(|line| !line.starts_with('#'));
     let exported: BTreeSet<_> = samples.flat_map(metrics).collect();
     for named in [ALERTS, ALERT_TESTS, DASHBOARD, MANUAL].map(metrics) {
