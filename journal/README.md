@@ -208,3 +208,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A device's own requests changed places](a18-a-devices-own-requests-changed-places.md)
 - [What had happened was called unsent or moot](a19-what-had-happened-was-called-unsent-or-moot.md)
 - [A browser took a slow tree for silence](m15-a-browser-took-a-slow-tree-for-silence.md)
+- [`relay --check` did not read the directory key](r19-the-check-skipped-the-directory-key.md)

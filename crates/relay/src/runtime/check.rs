@@ -23,6 +23,7 @@ const DAY_S: u64 = 86_400;
 pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
     let certificate = Certificate::load(config)?;
+    config.directory_key()?;
     Site::load(&file.web)?;
     check_writable(&file.data_dir)
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
