@@ -87,4 +87,6 @@ pub(crate) struct Transition {
     pub(crate) joins_sibling: Vec<(DeviceId, DeviceId)>,
     /// The members of a new group.
     pub(crate) founders: Vec<DeviceId>,
+    /// The account of a new group's creator, which this shard's own directory may not hold.
+    pub(crate) maker: Option<AccountId>,
 }

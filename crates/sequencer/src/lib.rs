@@ -32,6 +32,7 @@ mod sequencer;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod state;
+mod steps;
 mod trees;
 
 pub use continuity::{Rollback, StampKey, StampVerdict};

@@ -10,6 +10,7 @@ use hawser_protocol::wire::Notice;
 use hawser_protocol::{Authority, DeviceId, GroupId};
 
 pub use self::entries::{Entries, Entry};
+pub use crate::steps::steps;
 use crate::{DirectoryKeys, Layout, Now, Origin, Output, Published, Sequencer, Snapshot, Stream};
 
 const LAYOUT: Layout = Layout { regions: 1, shards_per_region: 1 };

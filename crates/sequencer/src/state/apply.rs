@@ -152,6 +152,9 @@ impl Shard {
             (None, Some(transition)) => {
                 founded = Arc::new(Group::found(&record, transition)?);
                 self.groups.insert(id, founded.clone());
+                if let Some(maker) = founded.maker {
+                    self.made.insert(maker, self.made.get(&maker).map_or(1, |count| count + 1));
+                }
                 &founded
             }
             (None, None) => return Err(super::stranger()),

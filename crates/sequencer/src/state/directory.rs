@@ -64,6 +64,7 @@ impl Directory {
 
     /// An account, in time proportional to its list.
     pub(crate) fn account(&self, id: AccountId) -> Account {
+        crate::steps::count(self.entries(id).len());
         Account::replay(id, self.entries(id)).unwrap_or_else(|_| Account::new(id))
     }
 
@@ -90,7 +91,8 @@ impl Directory {
         &'a self,
         skeleton: &str,
     ) -> impl Iterator<Item = (&'a str, AccountId)> + use<'a> {
-        self.handles.iter_from(skeleton).map(|(skeleton, id)| (&**skeleton, *id))
+        let handles = self.handles.iter_from(skeleton).inspect(|_| crate::steps::count(1));
+        handles.map(|(skeleton, id)| (&**skeleton, *id))
     }
 
     /// The accounts that may have an open invitation, from this one on.

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use hawser_protocol::wire::{
     CommitBody, MessageBody, Policy, Reason, Record, Removal, Sibling, Warrants, record::Body,
 };
-use hawser_protocol::{Denial, DeviceId, Window};
+use hawser_protocol::{AccountId, Denial, DeviceId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoints::Checkpoints;
@@ -56,6 +56,8 @@ pub(crate) struct Group {
     reseats: Option<Box<Reseats>>,
     /// For each member whose account was in the group before it: since which epoch, without a break.
     account_epochs: BTreeMap<DeviceId, u64>,
+    /// The creator's account, for as long as the group counts against its allowance.
+    pub(super) maker: Option<AccountId>,
 }
 
 impl Group {
@@ -79,6 +81,7 @@ impl Group {
             window: Window::new(creation.epoch),
             reseats: None,
             account_epochs: BTreeMap::new(),
+            maker: transition.maker,
             seats: transition.founders.iter().map(|device| (*device, seat)).collect(),
         })
     }

@@ -106,6 +106,7 @@ impl Memberships {
         let pages = pages.take_while(move |(least, _)| least.device <= first.device);
         let pages = pages.filter(move |(_, page)| page.may_hold(first.device));
         let entries = pages.flat_map(move |(_, page)| page.entries_from(first));
+        let entries = entries.inspect(|_| crate::steps::count(1));
         entries.take_while(move |entry| wanted(entry.key)).filter_map(
             |Entry { key, epoch, end }| {
                 let (group, last_record) =

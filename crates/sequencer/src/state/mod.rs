@@ -75,6 +75,8 @@ pub(crate) struct Shard {
     pub(crate) retention: Retention,
     pub(crate) continuity: Continuity,
     groups: PagedMap<GroupId, Arc<Group>>,
+    /// For each account, how many of those groups have it as their `maker`.
+    made: PagedMap<AccountId, usize>,
     memberships: Memberships,
     pub(crate) directory: Directory,
     known_endings: KnownEndings,
@@ -171,6 +173,12 @@ impl State {
             }
             _ => denial,
         })
+    }
+
+    /// How many groups a person has made whose creator still has its first membership, or had it
+    /// within retention.
+    pub(crate) fn groups_made_by(&self, person: AccountId) -> usize {
+        self.shards.iter().filter_map(|shard| shard.made.get(&person)).sum()
     }
 
     /// The groups in which a device now has a seat.

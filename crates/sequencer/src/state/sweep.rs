@@ -109,6 +109,16 @@ impl Shard {
                     work += 1;
                 }
             }
+            if let Some(maker) = group.maker
+                && group.find_seat(group.creator).is_none_or(|seat| seat.record != 0)
+                && !self.memberships.within(group.creator, id).any(|span| span.record == 0)
+            {
+                Arc::make_mut(group).maker = None;
+                match self.made.get(&maker) {
+                    Some(&count @ 2..) => self.made.insert(maker, count - 1),
+                    _ => self.made.remove(&maker),
+                };
+            }
             let pinned_ms = group.checkpoints.pinned_ms();
             progress.unneeded_before_ms = progress.unneeded_before_ms.min(pinned_ms);
             work += 1;

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_mls::{Group, Padding, SigningKey};
-use hawser_protocol::limits::{CREDENTIAL_BYTES, HANDLE_BYTES, PERSON_GROUPS, TREE_BYTES};
+use hawser_protocol::limits::{
+    CREDENTIAL_BYTES, HANDLE_BYTES, PERSON_DEVICES, PERSON_GROUPS, TREE_BYTES,
+};
 use hawser_protocol::wire::{Claim, Create, Policy, Post, Reason, Stock, notice::Kind};
 use hawser_protocol::{AccountId, GroupId, Identity, Terms, sequence_data};
+use hawser_sequencer::sim::steps;
 
 use crate::dock::Dock;
 use crate::phone::{GROUP, Phone};
@@ -126,6 +129,49 @@ fn a_person_founds_only_so_many_groups_whatever_their_devices() {
     assert!((1..=PERSON_GROUPS).all(|number| found([1, twin][number % 2], number).is_none()));
     assert_eq!([found(1, 0), found(twin, 0)], [Some(Reason::TooLarge); 2]);
     assert_eq!(found(0, 0), None);
+}
+
+/// The largest account, in as many groups of its own making as it may have.
+#[test]
+fn a_frame_of_empty_creates_does_not_hang_a_leader() {
+    let mut dock = Dock::open(2);
+    (1..PERSON_DEVICES).for_each(|_| _ = dock.sponsor(1));
+    let refusals_and_steps = |dock: &mut Dock| {
+        let create = |low| Create { group: GroupId { high: 1, low }, ..Create::default() };
+        let before = steps();
+        let refusals = Vec::from_iter((0..19_000).filter_map(|low| dock.refusal(1, create(low))));
+        (refusals, steps() - before)
+    };
+    let (refusals, at_first) = refusals_and_steps(&mut dock);
+    assert!(refusals.len() == 19_000 && !refusals.contains(&Reason::TooLarge));
+    for number in 1..=PERSON_GROUPS {
+        let group = new_group(&mut dock, 1, number);
+        assert_eq!(dock.refusal(1, creation(&group)), None);
+    }
+    dock.node.fail_over();
+    let (refusals, at_the_limit) = refusals_and_steps(&mut dock);
+    assert!(refusals == [Reason::TooLarge; 19_000]);
+    assert_eq!([at_first, at_the_limit], [0, 0], "no Create visits a membership or a device list");
+}
+
+#[test]
+fn a_group_stops_counting_against_its_maker_once_retention_has_passed_since_they_left() {
+    // Phone 0 made the dock's own group, and leaves it. Phone 1 stays.
+    let mut dock = Dock::open(2);
+    let mut numbers = 1..;
+    let mut found = |dock: &mut Dock| {
+        let group = new_group(dock, 0, numbers.next().unwrap());
+        dock.refusal(0, creation(&group))
+    };
+    assert!((1..PERSON_GROUPS).all(|_| found(&mut dock).is_none()));
+    dock.ask_to_remove(1, 0);
+    let turn = dock.only_turn();
+    dock.take(turn);
+    dock.node.skip_days(29.9);
+    assert_eq!(found(&mut dock), Some(Reason::TooLarge));
+    // One sweep forgets the membership, and the next at the latest gives the group back.
+    (0..2).for_each(|_| dock.node.skip_days(0.2));
+    assert_eq!([found(&mut dock), found(&mut dock)], [None, Some(Reason::TooLarge)]);
 }
 
 #[test]
