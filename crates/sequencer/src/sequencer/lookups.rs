@@ -1,5 +1,8 @@
 //! Reading the directory. Any node can, as far as it has applied the logs.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use bytes::Bytes;
 use hawser_protocol::limits::{FOUND_ACCOUNTS, HANDLE_BYTES, LIST_BYTES};
 use hawser_protocol::wire::{DeviceList, Found, Lookup, Reason};
@@ -45,11 +48,17 @@ pub(super) fn accounts_from<'a>(
     skeleton: &str,
     limit: usize,
 ) -> Vec<(&'a str, AccountId)> {
-    let each = state.directories().flat_map(|it| it.accounts_from(skeleton).take(limit));
-    let mut accounts = Vec::from_iter(each);
-    accounts.sort_unstable();
-    accounts.truncate(limit);
-    accounts
+    // A k-way merge, which visits one handle in each shard and one more for each result.
+    let mut shards = Vec::from_iter(state.directories().map(|it| it.accounts_from(skeleton)));
+    let firsts =
+        shards.iter_mut().enumerate().filter_map(|(at, it)| Some(Reverse((it.next()?, at))));
+    let mut heap = BinaryHeap::from_iter(firsts);
+    let merged = std::iter::from_fn(|| {
+        let Reverse((least, at)) = heap.pop()?;
+        heap.extend(shards[at].next().map(|next| Reverse((next, at))));
+        Some(least)
+    });
+    merged.take(limit).collect()
 }
 
 /// As many of an account's entries from this position on as fit in a notice.

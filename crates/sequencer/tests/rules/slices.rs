@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::{CommitBody, Offers, Record, record::Body};
-use hawser_protocol::{DeviceId, GroupId};
-use hawser_sequencer::sim::{Entries, Entry};
-use hawser_sequencer::{Layout, OfferScan, Output, Snapshot};
+use hawser_protocol::limits::FOUND_ACCOUNTS;
+use hawser_protocol::wire::{
+    Certificate, CommitBody, Grant, Lookup, Offers, Record, notice, record::Body,
+};
+use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
+use hawser_sequencer::sim::{Entries, Entry, steps};
+use hawser_sequencer::{Layout, OfferScan, Origin, Output, Sequencer, Snapshot};
 
 use crate::dock::Dock;
 use crate::phone::GROUP;
@@ -64,6 +67,35 @@ fn readers(dock: &Dock, place: u64) -> u64 {
 
 fn snapshot(dock: &Dock) -> bytes::Bytes {
     dock.node.host.sequencer.snapshot(0).encode()
+}
+
+#[test]
+fn a_search_visits_one_handle_in_each_shard_and_one_for_each_result() {
+    let dock = Dock::open(1);
+    let (layout, now) = (Layout { regions: 3, shards_per_region: 14 }, dock.node.host.now);
+    let mut sequencer = Sequencer::new(now, layout, (&dock.authority).into());
+    let handles = Vec::from_iter((0..10_000).map(|number| format!("docker {number}")));
+    for handle in &handles {
+        let account = AccountId::from_seed(handle, &[]);
+        let key = bytes::Bytes::copy_from_slice(&[account.to_bytes(); 2].concat());
+        let grant = Grant { account, handle: handle.clone(), key: key.clone(), ..<_>::default() };
+        let grant = Grant { enrol_by_ms: u64::MAX, valid_until_ms: u64::MAX, ..grant };
+        let certificate = Certificate { grant, device_key: key, ..<_>::default() };
+        let (shard, entry) = Entries { layout, time_ms: now.wall_ms }.enrol(&certificate);
+        sequencer.apply(now, shard, &entry).unwrap();
+    }
+    while sequencer.poll().is_some() {}
+
+    let (origin, before) =
+        (Origin { node: 0, session: 0, device: dock.id(0), near: true }, steps());
+    sequencer.handle_request(now, origin, Lookup { prefix: true, ..Lookup::default() }.into());
+    assert_eq!(steps() - before, 42 + FOUND_ACCOUNTS + 1);
+    let Some(Output::Notify { notice, .. }) = sequencer.poll() else { panic!("no answer") };
+    let Some(notice::Kind::Found(found)) = notice.kind else { panic!("{notice:?}") };
+    let mut first = handles;
+    first.sort_by_key(|handle| handle::skeleton(handle));
+    let first = first[..FOUND_ACCOUNTS].iter().map(|handle| AccountId::from_seed(handle, &[]));
+    assert!(found.more && found.lists.iter().map(|list| list.account).eq(first));
 }
 
 #[test]
