@@ -149,7 +149,8 @@ impl Accounts {
     }
 
     pub(super) fn revoke(&self, id: DeviceId) -> Result<()> {
-        let report = self.amend(self.owner(id)?.account, Action::Revoke(id), |report| {
+        let order = self.authority()?.amend(self.owner(id)?.account, Action::Revoke(id));
+        let report = self.carry_out(&Order::Amend(order), &AccountQuery::Device(id), |report| {
             report.devices.iter().any(|device| device.device == id && device.is_shut_out)
         })?;
         self.show_device(&report, id)
@@ -249,15 +250,18 @@ impl Accounts {
         is_done: impl Fn(&AccountReport) -> bool,
     ) -> Result<AccountReport> {
         let (began, mut resend_at) = (Instant::now(), Instant::now());
+        let mut pause = POLL_INTERVAL;
         while began.elapsed() < TIMEOUT {
             if resend_at <= Instant::now() {
                 self.console.order::<()>(&self.node, order)?;
                 resend_at = Instant::now() + RESEND_INTERVAL;
             }
-            sleep(POLL_INTERVAL);
+            sleep(pause);
             if let Some(report) = self.find(query)?.filter(&is_done) {
                 return Ok(report);
             }
+            // A large account is slow to describe, and the node needs its time for the order.
+            pause = (began.elapsed() / 4).clamp(POLL_INTERVAL, RESEND_INTERVAL);
         }
         bail!(
             anyhow::Error::from(Stop::Offline)
@@ -318,6 +322,9 @@ fn describe(report: &DeviceReport) -> String {
     let mut text = format!("Device {device}, of {handle:?}: {state}");
     text += &format!("\n  enrolled {}, {how}", date(report.enrolled_ms));
     text.extend(groups.iter().map(|group| format!("\n  in group {group}")));
+    if report.more_groups {
+        text += "\n  and perhaps in more groups, which are not listed";
+    }
     text
 }
 
@@ -343,6 +350,7 @@ fn shape_device(report: &DeviceReport) -> Value {
         "revoked": report.ended == Some(Ending::Revoked),
         "expired": report.ended == Some(Ending::Expired),
         "groups": Value::from_iter(report.groups.iter().map(|group| group.to_string())),
+        "more_groups": report.more_groups,
     })
 }
 

@@ -66,8 +66,10 @@ pub struct DeviceReport {
     pub valid_until_ms: u64,
     /// How it ended, if it has.
     pub ended: Option<Ending>,
-    /// The groups of which it is still a member.
+    /// The groups of which it is still a member, as far as the answer has room.
     pub groups: Vec<GroupId>,
+    /// Whether it may be in others too.
+    pub more_groups: bool,
     /// Whether it has ended, none of those takes a message that it could read, and no other will add it.
     pub is_shut_out: bool,
 }
@@ -106,7 +108,7 @@ pub struct InvitationReport {
 pub enum AccountQuery {
     /// The one with this id.
     Id(AccountId),
-    /// The one with this device.
+    /// The one with this device. Only that device's groups are listed.
     Device(DeviceId),
     /// The one whose handle is this, or looks like it.
     Handle(String),
@@ -118,6 +120,13 @@ pub enum AccountQuery {
 
 /// How many accounts are described at once.
 const PAGE: usize = 200;
+/// The most groups that are listed for an account's valid devices, and again for its others. A page
+/// ends with the account that brings it to this many, so no account makes an answer too large to send.
+const GROUPS: usize = 1 << 14;
+/// A device, or an invitation, takes the room of this many groups.
+const DEVICE_ROOM: usize = 16;
+/// How many memberships are visited for each group that there is room for, as most may have ended.
+const VISITS: usize = 8;
 
 impl Sequencer {
     /// Whether this node leads the group, and waits for a commit that removes somebody from it.
@@ -178,21 +187,50 @@ impl Sequencer {
             }
         };
         let accounts = ids.into_iter().map(|id| state.account(id));
-        accounts.filter(|it| !it.entries().is_empty()).map(|it| self.describe(&it)).collect()
+        let (mut page, mut size) = (Vec::new(), 0);
+        for account in accounts.filter(|it| !it.entries().is_empty()) {
+            let share = GROUPS / account.valid_devices().count().max(1);
+            let report = self.describe(&account, |device| match query {
+                AccountQuery::Device(asked) if *asked == device.id => GROUPS,
+                AccountQuery::Device(_) => 0,
+                _ if device.ended.is_none() => share,
+                _ => GROUPS / account.devices().len(),
+            });
+            size += DEVICE_ROOM * (report.devices.len() + report.invitations.len());
+            size += report.devices.iter().map(|device| device.groups.len()).sum::<usize>();
+            page.push(report);
+            if size >= GROUPS {
+                break;
+            }
+        }
+        page
     }
 
-    fn describe(&self, account: &Account) -> AccountReport {
-        let device = |listed: &ListedDevice| DeviceReport {
-            device: listed.id,
-            account: account.id(),
-            handle: account.handle().into(),
-            sponsor: listed.sponsor,
-            invitation: listed.invitation.to_vec(),
-            enrolled_ms: listed.enrolled_ms,
-            valid_until_ms: listed.valid_until_ms,
-            ended: listed.ended.map(|(ending, _)| ending),
-            groups: self.state.groups_of(listed.id).collect(),
-            is_shut_out: self.state.is_shut_out(listed.id),
+    /// At most this many of a device's groups, and whether it may have more.
+    fn list_groups(&self, device: DeviceId, room: usize) -> (Vec<GroupId>, bool) {
+        let mut spans = self.state.spans(device);
+        let current = spans.by_ref().take(VISITS * room).filter(|it| it.last_record.is_none());
+        let groups = current.map(|span| span.group).take(room).collect();
+        (groups, spans.next().is_some())
+    }
+
+    /// `room` gives the most groups to list for a device.
+    fn describe(&self, account: &Account, room: impl Fn(&ListedDevice) -> usize) -> AccountReport {
+        let device = |listed: &ListedDevice| {
+            let (groups, more_groups) = self.list_groups(listed.id, room(listed));
+            DeviceReport {
+                device: listed.id,
+                account: account.id(),
+                handle: account.handle().into(),
+                sponsor: listed.sponsor,
+                invitation: listed.invitation.to_vec(),
+                enrolled_ms: listed.enrolled_ms,
+                valid_until_ms: listed.valid_until_ms,
+                ended: listed.ended.map(|(ending, _)| ending),
+                groups,
+                more_groups,
+                is_shut_out: self.state.is_shut_out(listed.id),
+            }
         };
         let invitation = |(listed, state): (&ListedInvitation, _)| InvitationReport {
             key: listed.key.to_vec(),

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use hawser_protocol::limits::FOUND_ACCOUNTS;
+use hawser_protocol::limits::{FOUND_ACCOUNTS, PERSON_DEVICES, PERSON_GROUPS};
 use hawser_protocol::wire::{
     Certificate, CommitBody, Grant, Lookup, Offers, Record, notice, record::Body,
 };
 use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
 use hawser_sequencer::sim::{Entries, Entry, steps};
-use hawser_sequencer::{Layout, OfferScan, Origin, Output, Sequencer, Snapshot};
+use hawser_sequencer::{AccountQuery, Layout, OfferScan, Origin, Output, Sequencer, Snapshot};
 
 use crate::dock::Dock;
 use crate::phone::GROUP;
@@ -96,6 +96,33 @@ fn a_search_visits_one_handle_in_each_shard_and_one_for_each_result() {
     first.sort_by_key(|handle| handle::skeleton(handle));
     let first = first[..FOUND_ACCOUNTS].iter().map(|handle| AccountId::from_seed(handle, &[]));
     assert!(found.more && found.lists.iter().map(|list| list.account).eq(first));
+}
+
+#[test]
+fn an_operators_report_of_the_largest_account_is_bounded_and_says_what_it_leaves_out() {
+    let mut dock = Dock::open(3);
+    let siblings = Vec::from_iter((1..PERSON_DEVICES).map(|_| dock.sponsor(1)));
+    let devices = Vec::from_iter([1].into_iter().chain(siblings).map(|phone| dock.id(phone)));
+    for low in 0..PERSON_GROUPS as u64 {
+        let entry = log(&dock).create(GroupId { high: 0, low }, devices.clone());
+        follow(&mut dock, entry);
+    }
+    let mut ask = |query| {
+        let (host, before) = (&mut dock.node.host, steps());
+        let page = host.sequencer.inspect_accounts(host.now, &query);
+        assert!(steps() - before < 20_000, "{query:?} took {} steps", steps() - before);
+        page
+    };
+    let one = ask(AccountQuery::Device(devices[5])).remove(0);
+    let own = one.devices.iter().find(|it| it.device == devices[5]).unwrap();
+    assert_eq!((own.groups.len(), own.more_groups), (PERSON_GROUPS, false));
+    let all = ask(AccountQuery::Id(one.account)).remove(0);
+    assert!(all.devices.iter().all(|it| it.groups.len() == 256 && it.more_groups));
+
+    let mut everyone = ask(AccountQuery::After(None));
+    assert_eq!(everyone.last(), Some(&all), "it fills its page");
+    everyone.extend(ask(AccountQuery::After(Some(all.handle))));
+    assert_eq!(everyone.len(), 3);
 }
 
 #[test]
