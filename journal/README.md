@@ -209,3 +209,10 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [What had happened was called unsent or moot](a19-what-had-happened-was-called-unsent-or-moot.md)
 - [A browser took a slow tree for silence](m15-a-browser-took-a-slow-tree-for-silence.md)
 - [`relay --check` did not read the directory key](r19-the-check-skipped-the-directory-key.md)
+- [R19: `relay --check` did not read the directory key](r19-the-check-skipped-the-directory-key.md)
+- [H1: Strangers filled a relay's memory with Pongs](h1-strangers-hoarded-pongs.md)
+- [H2: One frame of empty Creates hung a leader](h2-empty-creates-hung-leaders.md)
+- [H5: A frame swelled sixty times when it was decoded](h5-frames-swelled-when-decoded.md)
+- [H6: One device's searches kept out everybody's messages](h6-searches-kept-out-messages.md)
+- [H7: One device's Hellos took 8 MiB each](h7-hellos-were-not-metered.md)
+- [A9: The operator could not revoke a person who was in many groups](a9-large-accounts-could-not-be-revoked.md)

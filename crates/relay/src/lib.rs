@@ -28,6 +28,7 @@ pub mod link;
 pub mod node;
 mod overload;
 mod runtime;
+mod shares;
 pub mod sizing;
 
 pub use config::Config;
@@ -35,3 +36,4 @@ pub use file::FileError;
 pub use hawser_sequencer::{DAILY_BYTES, Layout, Now, StampKey};
 pub use overload::Refusals;
 pub use runtime::{Relay, RelayError, Remote, check};
+pub use shares::Charge;

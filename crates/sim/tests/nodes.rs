@@ -5,9 +5,9 @@ use std::time::Duration;
 use hawser_cluster::sim::Hardware;
 use hawser_cluster::{Config, Done, Job, NodeId, Timing};
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::Lookup;
+use hawser_protocol::wire::{Ask, Lookup};
 use hawser_protocol::{Authority, DeviceId};
-use hawser_relay::link::{Caller, Command, SessionId};
+use hawser_relay::link::{Caller, Command, SessionId, Update};
 use hawser_relay::node::{Node, Settings};
 use hawser_relay::{Layout, Now};
 
@@ -180,4 +180,46 @@ fn a_node_keeps_replicating_while_a_worker_decodes_its_snapshot_and_serves_only_
 
     run(&mut hardware, &mut nodes, 2, true);
     assert!(nodes[2].is_serving() && nodes[2].stats().entries >= missed);
+}
+
+/// Otherwise a flood that came through another node would escape the bound on the leader's rounds.
+#[test]
+fn forwarded_requests_and_waiting_lookups_are_answered_only_when_they_are_given_their_turn() {
+    let mut hardware = Hardware::new(1, |_, _| Duration::from_millis(5));
+    let start = Now { instant: hardware.now(), wall_ms: 1 << 40 };
+    let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
+    let (mut deferred, mut until) = (Vec::new(), start.instant);
+    // Runs for ten seconds, and counts the answers.
+    let mut run = |nodes: &mut [Node; 3], deferred: &mut Vec<_>| {
+        let mut answers = 0;
+        until += Duration::from_secs(10);
+        while let Some((id, input)) = hardware.next(until) {
+            let (node, instant) = (&mut nodes[usize::from(id.0)], hardware.now());
+            input.give_to(node.cluster_mut(), instant);
+            let wall_ms = start.wall_ms + (instant - start.instant).as_millis() as u64;
+            node.handle_time(Now { instant, wall_ms });
+            deferred.extend(node.take_deferred().unwrap().into_iter().map(|it| (id, it)));
+            node.advance().unwrap();
+            let updates = std::iter::from_fn(|| node.poll_update());
+            answers += updates.filter(|it| matches!(it, Update::Notify(..))).count();
+            hardware.collect(node.cluster_mut());
+        }
+        answers
+    };
+    run(&mut nodes, &mut deferred);
+
+    let caller = Caller { session: SessionId(1), device: DeviceId::default() };
+    for node in &mut nodes {
+        node.handle_command(Command::Request(caller, Ask::default().into()));
+        node.handle_command(Command::Request(caller, Lookup::default().into()));
+    }
+    // Only the leader's own Ask is answered.
+    assert_eq!((run(&mut nodes, &mut deferred), deferred.len()), (1, 5));
+    deferred.drain(..).for_each(|(id, it)| nodes[usize::from(id.0)].handle_deferred(it));
+    assert_eq!((run(&mut nodes, &mut deferred), deferred.len()), (5, 0));
+
+    // One person gets half of the places for Lookups, and leaves the rest to others.
+    (0..5000)
+        .for_each(|_| nodes[0].handle_command(Command::Request(caller, Lookup::default().into())));
+    assert_eq!((run(&mut nodes, &mut deferred), deferred.len()), (5000 - 2048, 2048));
 }

@@ -84,6 +84,7 @@ impl Feed {
         while let Some(last) = session.subscriptions.last() {
             self.unsubscribe(session, last.group);
         }
+        session.subscriptions.shrink_to_fit();
     }
 
     /// Takes the node's word on where a cursor stands, and tells the device.

@@ -3,6 +3,7 @@
 mod admission;
 mod feed;
 mod frame;
+mod holdings;
 mod lanes;
 mod limits;
 mod outbox;
@@ -21,13 +22,14 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::limits::FRAME_BYTES;
 use hawser_protocol::wire::{Notice, Reason, Refusal, Relays, Retention, Subject};
-use hawser_protocol::{About, Denial, DeviceId, Trust};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, Trust};
 use hawser_sequencer::Now;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
 use self::admission::Admission;
 use self::feed::Feed;
+use self::holdings::{Holder, Holdings};
 pub use self::lanes::Lane;
 use self::lanes::Lanes;
 pub use self::limits::Limits;
@@ -37,6 +39,7 @@ use self::service::{Service, unavailable};
 use self::session::{Phase, Sessions};
 pub use self::stats::Stats;
 use crate::link::{Command, SessionId};
+use crate::shares::{Charge, Shares};
 
 /// The largest frame from a device that has not been greeted.
 const HELLO_BYTES: usize = 256 << 10;
@@ -70,7 +73,8 @@ pub struct Settings {
 /// - **Connections.** [`open`](Self::open) a session for each, pass on its frames, and
 ///   [`close`](Self::close) it when it ends for any reason.
 /// - **The node.** Send it whatever [`poll_command`](Self::poll_command) gives, and pass on its
-///   updates, both in order.
+///   updates, both in order. If commands may have to wait, take them with
+///   [`poll_charged`](Self::poll_charged).
 /// - **Writing.** [`poll_session`](Self::poll_session) lends you a session with something to send.
 ///   Take as many [fragments](Self::poll_fragment) as you like, and [`release`](Self::release) it
 ///   once its socket has taken them. A session that is not released is owed nothing more than a
@@ -94,16 +98,24 @@ pub struct Gateway {
     devices: HashMap<DeviceId, Vec<SessionId>>,
     /// How many sessions those are.
     proven: usize,
+    /// Each device's sessions that were open and are now closing, oldest first.
+    lingering: HashMap<DeviceId, VecDeque<SessionId>>,
+    /// Sessions that it has given up on since the last tick.
+    abandoned: Vec<SessionId>,
+    holdings: Holdings,
+    shares: Shares,
     /// Each device's requests that reach the node. Reconnecting does not renew its allowance.
     meters: HashMap<DeviceId, Meter>,
     /// The same for its files, so that they cannot use up what its messages need.
     file_meters: HashMap<DeviceId, Meter>,
+    /// The same for the cursors in its Hellos.
+    hello_meters: HashMap<DeviceId, Meter>,
     /// The slot that was last advised to move.
     last_referred: usize,
     admission: Admission,
     feed: Feed,
     lanes: Lanes,
-    commands: VecDeque<Command>,
+    commands: VecDeque<(Command, Option<Charge>)>,
     next_tick: Instant,
     ticks: usize,
     stats: Stats,
@@ -123,8 +135,13 @@ impl Gateway {
             sessions: Sessions::default(),
             devices: HashMap::default(),
             proven: 0,
+            lingering: HashMap::default(),
+            abandoned: Vec::new(),
+            holdings: Holdings::default(),
+            shares: Shares::default(),
             meters: HashMap::default(),
             file_meters: HashMap::default(),
+            hello_meters: HashMap::default(),
             last_referred: 0,
             admission: Admission::new(now.instant, &settings.limits),
             feed: Feed::new(settings.limits.page_cache_mib << 20),
@@ -161,6 +178,16 @@ impl Gateway {
     /// Forgets a session whose connection has ended.
     pub fn close(&mut self, id: SessionId) {
         self.detach(id);
+        let Some(session) = self.sessions.get(id) else { return };
+        session.uncount(&mut self.holdings);
+        if let Some(device) = session.lingers_for
+            && let Some(lingering) = self.lingering.get_mut(&device)
+        {
+            lingering.retain(|other| *other != id);
+            if lingering.is_empty() {
+                self.lingering.remove(&device);
+            }
+        }
         self.sessions.remove(id);
     }
 
@@ -174,6 +201,12 @@ impl Gateway {
         self.sessions.get(id).is_some_and(|session| session.is_open())
     }
 
+    /// Whose device a session was greeted as.
+    pub fn person(&mut self, id: SessionId) -> Option<AccountId> {
+        let Holder::Person(person) = self.sessions.get(id)?.holder else { return None };
+        Some(person)
+    }
+
     /// The largest frame that a session may send at present.
     pub fn frame_limit(&mut self, id: SessionId) -> usize {
         if self.is_open(id) { FRAME_BYTES } else { HELLO_BYTES }
@@ -184,6 +217,12 @@ impl Gateway {
         self.congested = congested;
     }
 
+    /// Says whether commands take more of the node's memory than they should. If so, only people
+    /// who have little waiting may add to it.
+    pub fn set_short_of_memory(&mut self, is_short: bool) {
+        self.shares.is_short = is_short;
+    }
+
     /// Says how long a write to a device may be held. Each is told along with its next one.
     pub fn set_busy_ms(&mut self, busy_ms: u32) {
         self.busy_ms = busy_ms;
@@ -191,11 +230,21 @@ impl Gateway {
 
     /// The next thing to send to the node.
     pub fn poll_command(&mut self, now: Now) -> Option<Command> {
+        self.poll_charged(now).map(|(command, _)| command)
+    }
+
+    /// The same, with a charge if a device asked for it. Keep that until the node has taken it.
+    pub fn poll_charged(&mut self, now: Now) -> Option<(Command, Option<Charge>)> {
         self.commands.pop_front().or_else(|| {
             let (group, from) = self.feed.pages.poll_read(now.instant)?;
             self.stats.reads += 1;
-            Some(Command::Read { gateway: self.settings.index, group, from })
+            Some((Command::Read { gateway: self.settings.index, group, from }, None))
         })
+    }
+
+    /// A session that it has given up on, and that need not wait for a tick to be closed.
+    pub fn poll_abandoned(&mut self) -> Option<SessionId> {
+        std::iter::from_fn(|| self.abandoned.pop()).find(|id| self.sessions.get(*id).is_some())
     }
 
     /// No fewer than the sessions that wait in a lane.
@@ -232,6 +281,7 @@ impl Gateway {
     pub fn release(&mut self, now: Now, id: SessionId) -> bool {
         let Some(session) = self.sessions.get(id) else { return false };
         session.held = false;
+        session.recount(&mut self.holdings);
         session.touch(now.instant);
         session.schedule(&mut self.lanes);
         !(matches!(session.phase, Phase::Closing(_)) && session.outbox.is_empty())
@@ -252,6 +302,9 @@ impl Gateway {
         self.ticks = (self.ticks + 1) % TICKS_A_SWEEP;
         self.feed.handle_timeout(now.instant);
         self.file_meters.retain(|_, meter| !meter.is_rested(now.instant));
+        self.hello_meters.retain(|_, meter| !meter.is_rested(now.instant));
+        self.shares.forget_idle();
+        self.abandoned.clear();
         self.admission.review(now.instant);
         self.meters.retain(|_, meter| !meter.is_rested(now.instant));
         let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);
@@ -326,10 +379,35 @@ impl Gateway {
             Some(session) => session.schedule(&mut self.lanes),
             None => {}
         }
+        self.enforce_budgets(now, id);
+    }
+
+    /// Counts what a session now holds, and ends sessions until no budget is exceeded.
+    fn enforce_budgets(&mut self, now: Now, id: SessionId) {
+        let Some(session) = self.sessions.get(id) else { return };
+        let (holder, is_news) = (session.holder, session.recount(&mut self.holdings));
+        while is_news && let Some(largest) = self.holdings.excess(holder) {
+            match self.sessions.get(largest).map(|it| &it.phase) {
+                Some(Phase::Closing(_)) => self.abandon(largest),
+                _ => {
+                    let why = "this person's connections hold too much of the relay's memory";
+                    self.refuse(now, largest, Reason::Overloaded.because(why));
+                }
+            }
+        }
+    }
+
+    /// Gives a closing session no more time to read.
+    fn abandon(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.get(id) else { return };
+        (session.phase, session.outbox) = (Phase::Closing(Duration::ZERO), <_>::default());
+        session.uncount(&mut self.holdings);
+        self.abandoned.push(id);
     }
 
     /// Makes a refusal the next thing that a session is sent, and the last.
     fn dismiss(&mut self, now: Now, id: SessionId, refusal: Refusal) {
+        let greeted = self.sessions.get(id).filter(|it| it.is_open()).and_then(|it| it.device);
         self.detach(id);
         let Some(session) = self.sessions.get(id) else { return };
         if !matches!(session.phase, Phase::Closing(_)) {
@@ -340,6 +418,17 @@ impl Gateway {
             session.outbox.discard();
             session.push_notice(refusal);
             session.schedule(&mut self.lanes);
+            session.recount(&mut self.holdings);
+            session.lingers_for = greeted;
+        }
+        // A greeted session has given up its address's place, so it must count against its device.
+        if let Some(device) = greeted {
+            let lingering = self.lingering.entry(device).or_default();
+            lingering.push_back(id);
+            let is_over = lingering.len() > self.settings.limits.connections_per_device;
+            if let Some(oldest) = lingering.pop_front_if(|_| is_over) {
+                self.abandon(oldest);
+            }
         }
     }
 

@@ -32,12 +32,26 @@ struct Piece {
     bare: bool,
     /// The notice goes on in the next piece.
     continued: bool,
+    kind: Kind,
+    /// Its memory, which is held until all of it has gone.
+    held: u32,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Kind {
+    /// Encoded for this session alone.
+    Notice,
+    /// A tree or a Welcome, which those who join together share.
+    Entry,
+    Record,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     pieces: VecDeque<Piece>,
     bytes: usize,
+    /// The pieces' memory, by [`Kind`].
+    held: [usize; 3],
     mid_frame: bool,
 }
 
@@ -56,10 +70,20 @@ impl Outbox {
         self.bytes + self.pieces.len() * size_of::<Piece>()
     }
 
+    /// The memory of the notices that no other session shares.
+    pub(super) fn notice_bytes(&self) -> usize {
+        self.held[Kind::Notice as usize]
+    }
+
+    /// That of the trees and Welcomes, which others may.
+    pub(super) fn entry_bytes(&self) -> usize {
+        self.held[Kind::Entry as usize]
+    }
+
     /// Queues an encoded Record, and returns its size in a frame.
     pub(super) fn push_record(&mut self, record: Bytes) -> usize {
         let notice_len = 1 + prost::length_delimiter_len(record.len()) + record.len();
-        self.push(Piece { bytes: record, bare: true, continued: false });
+        self.push(record, Kind::Record, false);
         1 + prost::length_delimiter_len(notice_len) + notice_len
     }
 
@@ -73,7 +97,7 @@ impl Outbox {
             _ => {
                 head.reserve_exact(notice.encoded_len());
                 notice.encode_raw(&mut head);
-                self.push(Piece { bytes: head.into(), bare: false, continued: false });
+                self.push(head.into(), Kind::Notice, false);
             }
         }
         self.bytes - before
@@ -88,16 +112,19 @@ impl Outbox {
         entry.encode_raw(&mut head);
         for (tag, bytes) in shared.into_iter().filter(|(_, bytes)| !bytes.is_empty()) {
             put_field(tag, bytes.len(), &mut head);
-            for bytes in [std::mem::take(&mut head).into(), bytes] {
-                self.push(Piece { bytes, bare: false, continued: true });
-            }
+            self.push(std::mem::take(&mut head).into(), Kind::Notice, true);
+            self.push(bytes, Kind::Entry, true);
         }
-        self.push(Piece { bytes: head.into(), bare: false, continued: false });
+        self.push(head.into(), Kind::Notice, false);
     }
 
-    fn push(&mut self, piece: Piece) {
-        self.bytes += piece.bytes.len();
-        self.pieces.push_back(piece);
+    fn push(&mut self, bytes: Bytes, kind: Kind, continued: bool) {
+        // An allocation of its own, and its place in the queue.
+        let held = (bytes.len() + 2 * size_of::<Piece>()) as u32;
+        self.bytes += bytes.len();
+        self.held[kind as usize] += held as usize;
+        let bare = matches!(kind, Kind::Record);
+        self.pieces.push_back(Piece { bytes, bare, continued, kind, held });
     }
 
     /// Drops all that has not begun to be sent.
@@ -105,6 +132,9 @@ impl Outbox {
         let end = self.pieces.iter().position(|piece| !piece.continued);
         self.pieces.truncate(end.filter(|_| self.mid_frame).map_or(0, |end| end + 1));
         self.bytes = self.pieces.iter().map(|piece| piece.bytes.len()).sum();
+        self.pieces.shrink_to(8);
+        self.held = <_>::default();
+        self.pieces.iter().for_each(|it| self.held[it.kind as usize] += it.held as usize);
     }
 
     /// Appends the next fragment to `out`.
@@ -131,6 +161,7 @@ impl Outbox {
                 break;
             }
             self.mid_frame = piece.continued;
+            self.held[piece.kind as usize] -= piece.held as usize;
             self.pieces.pop_front();
         }
         if self.is_empty() {
@@ -189,7 +220,7 @@ mod tests {
             }
         }
         assert_eq!(drain(&mut outbox, Vec::new()), (expected, charged));
-        assert_eq!(outbox.weight(), 0);
+        assert_eq!((outbox.weight(), outbox.held), (0, [0; 3]));
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! What a gateway does with a device's frames.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_protocol::limits::LIST_EVENT_BYTES;
 use hawser_protocol::wire::{
-    Challenge, Follow, Hello, Pong, Reason, Request, Subject, request::Kind,
+    Challenge, Follow, Hello, Message, Offers, Pong, Reason, Request, Subject, request::Kind,
 };
 use hawser_protocol::{About, Denial, VERSION};
 use hawser_sequencer::Now;
@@ -12,14 +14,20 @@ use hawser_sequencer::Now;
 use super::Gateway;
 use super::admission::Letter;
 use super::frame::next_request;
+use super::holdings::Holder;
 use super::limits::Meter;
 use super::seats::SeatLimit;
 use super::session::Phase;
 use crate::link::{Command, SessionId};
 use crate::overload::{Overload, is_removal};
+use crate::shares::{Payer, Pool, footprint};
 
 /// Answering an Offers visits every membership of the device, so it counts as a large request.
 const OFFERS_WEIGHT_BYTES: usize = 512 << 10;
+/// So does a search by prefix, which visits every shard and hundreds of accounts.
+const SEARCH_WEIGHT_BYTES: usize = 256 << 10;
+/// What each cursor in a Hello counts as, since it is located and answered as a Follow is.
+const CURSOR_WEIGHT_BYTES: usize = 1 << 10;
 
 impl Gateway {
     /// Takes one DeviceFrame, of at most [`frame_limit`](Self::frame_limit) bytes.
@@ -52,13 +60,16 @@ impl Gateway {
         let (Some(session), limits) = (self.sessions.get(id), &self.settings.limits) else {
             return Ok(());
         };
-        match (&request.kind, &session.phase, session.caller()) {
+        let bytes = bytes.max(footprint(&request));
+        let sender = session.caller().zip(session.payer(Pool::Requests));
+        match (&request.kind, &session.phase, sender) {
             (None, ..) => return Err(Reason::Malformed.because("a request of no known kind")),
             (Some(Kind::Hello(hello)), Phase::Challenged(nonce), _) => {
                 let challenge = challenge(&self.settings.node, nonce.clone());
-                if let Err(denial) = self.handle_hello(id, hello.clone(), &challenge) {
+                if let Err(denial) = self.handle_hello(now, id, hello, &challenge) {
                     self.dismiss(now, id, About::subject(Subject::Hello).refusal(denial));
                 }
+                self.enforce_budgets(now, id);
             }
             (
                 Some(kind @ (Kind::Credit(_) | Kind::Ping(_) | Kind::Unfollow(_) | Kind::Hello(_))),
@@ -68,6 +79,8 @@ impl Gateway {
                 match kind {
                     Kind::Credit(credit) => session.grant(credit.bytes),
                     Kind::Unfollow(unfollow) => self.feed.unsubscribe(session, unfollow.group),
+                    // Whatever a stranger has yet to read shows as well that the relay is running.
+                    Kind::Ping(_) if !session.is_open() && !session.outbox.is_empty() => {}
                     Kind::Ping(_) => {
                         self.stats.pings += 1;
                         self.tell(now, id, Pong {}.into());
@@ -75,15 +88,22 @@ impl Gateway {
                     _ => {}
                 }
             }
-            (Some(Kind::Offers(asked)), Phase::Open, Some(caller)) => {
+            (Some(Kind::Offers(asked)), Phase::Open, Some((caller, payer))) => {
                 let weight = bytes.max(OFFERS_WEIGHT_BYTES);
                 session.noise.charge(now.instant, weight, limits).map_err(|_| flooding())?;
-                self.commands.push_back(Command::Offers(caller, asked.clone()));
+                let payer = Payer { pool: Pool::Cursors, ..payer };
+                if !self.shares.admits(payer, 0) {
+                    return Err(flooding());
+                }
+                self.command(payer, Command::Offers(caller, asked.clone()));
             }
-            (Some(kind), Phase::Open, Some(caller)) => {
+            (Some(kind), Phase::Open, Some((caller, payer))) => {
                 let over_rate = |wait| (Overload::DeviceRate, wait);
                 let admitted = match self.congested && !is_removal(&request, caller.device) {
                     true => Err((Overload::NodeThread, Duration::from_secs(1))),
+                    false if !self.shares.admits(payer, bytes) => {
+                        Err((Overload::Person, Duration::from_secs(1)))
+                    }
                     false if matches!(kind, Kind::Upload(_) | Kind::Fetch(_)) => {
                         let meter = self
                             .file_meters
@@ -94,7 +114,9 @@ impl Gateway {
                     false => {
                         let meter =
                             self.meters.entry(caller.device).or_insert(Meter::new(now.instant));
-                        meter.charge(now.instant, bytes, limits).map_err(over_rate)
+                        let is_search = matches!(kind, Kind::Lookup(it) if it.prefix);
+                        let least = if is_search { SEARCH_WEIGHT_BYTES } else { 0 };
+                        meter.charge(now.instant, bytes.max(least), limits).map_err(over_rate)
                     }
                 };
                 let admitted = admitted.and_then(|()| match kind {
@@ -111,8 +133,10 @@ impl Gateway {
                         let denial = Reason::Unavailable.because("this node is out of touch");
                         self.tell(now, id, request.about().refuse(denial));
                     }
-                    (Ok(()), Kind::Follow(follow)) => self.follow(now, id, vec![*follow]),
-                    (Ok(()), _) => self.commands.push_back(Command::Request(caller, request)),
+                    (Ok(()), Kind::Follow(follow)) => {
+                        self.follow(now, id, vec![*follow], Pool::Requests)
+                    }
+                    (Ok(()), _) => self.command(payer, Command::Request(caller, request)),
                     (Err((why, wait)), _) => {
                         self.stats.throttled += 1;
                         session.noise.charge(now.instant, bytes, limits).map_err(|_| flooding())?;
@@ -128,8 +152,9 @@ impl Gateway {
 
     fn handle_hello(
         &mut self,
+        now: Now,
         id: SessionId,
-        hello: Hello,
+        hello: &Hello,
         challenge: &Challenge,
     ) -> Result<(), Denial> {
         if hello.version != VERSION {
@@ -143,13 +168,21 @@ impl Gateway {
         if !certificate.is_proved_by(challenge, &hello.proof) {
             return Err(Reason::BadCredential.because("the proof does not answer this challenge"));
         }
+        let link_bytes = hello.link.as_ref().map_or(0, Message::encoded_len);
+        if hello.certificate.len() + link_bytes > LIST_EVENT_BYTES {
+            return Err(Reason::TooLarge.because("the certificate and its link are too large"));
+        }
         let device = certificate.device();
+        let weight = (hello.cursors.len() + hello.unfollowed.len()) * CURSOR_WEIGHT_BYTES;
+        let meter = self.hello_meters.entry(device).or_insert(Meter::new(now.instant));
+        meter.charge(now.instant, weight, &self.settings.limits).map_err(|_| reconnecting())?;
 
         let Some(session) = self.sessions.get(id) else { return Ok(()) };
         session.grant(hello.credit);
         session.device = Some(device);
         session.seats = SeatLimit::new(certificate.account());
-        session.phase = Phase::Greeting(Box::new(hello));
+        session.holder = Holder::Claimant(certificate.account());
+        session.phase = Phase::Greeting(Box::new(hello.clone()));
         self.devices.entry(device).or_default().push(id);
         self.proven += 1;
         self.greet(id);
@@ -160,33 +193,65 @@ impl Gateway {
     pub(super) fn greet(&mut self, id: SessionId) {
         if let Some(session) = self.sessions.get(id)
             && let (Phase::Greeting(hello), Some(caller)) = (&session.phase, session.caller())
+            && let Some(payer) = session.payer(Pool::Hellos)
+            && self.shares.admits(payer, 0)
         {
             let Hello { version, list_length, .. } = **hello;
             let (certificate, link) = (hello.certificate.clone(), hello.link.clone());
             let hello = Hello { version, certificate, link, list_length, ..Hello::default() };
-            self.commands.push_back(Command::Request(caller, hello.into()));
+            self.command(payer, Command::Request(caller, hello.into()));
         }
     }
 
-    /// Subscribes a session from these cursors, as far as its limit allows.
-    pub(super) fn follow(&mut self, now: Now, id: SessionId, all: Vec<Follow>) {
-        let mut cursors = Vec::with_capacity(all.len());
+    /// Queues a command for the node, and charges its sender until it has been taken.
+    pub(super) fn command(&mut self, payer: Payer, command: Command) {
+        let bytes = match &command {
+            Command::Request(_, request) => footprint(request),
+            Command::Locate { cursors, .. } | Command::Offers(_, Offers { cursors, .. }) => {
+                size_of_val(&cursors[..])
+            }
+            Command::Read { .. } | Command::Present { .. } => 0,
+        };
+        self.commands.push_back((command, Some(self.shares.charge(payer, bytes))));
+    }
+
+    /// Subscribes a session from these cursors, as far as its limit allows. Of several cursors in
+    /// one group, the last counts.
+    pub(super) fn follow(&mut self, now: Now, id: SessionId, all: Vec<Follow>, pool: Pool) {
+        let Some(session) = self.sessions.get(id).filter(|it| it.is_open()) else { return };
+        let limit = self.settings.limits.subscriptions;
+        let mut room = limit.saturating_sub(session.subscriptions.len());
+        let (mut cursors, mut places, mut refused) = (Vec::new(), BTreeMap::new(), Vec::new());
         for cursor in all {
-            let Some(session) = self.sessions.get(id).filter(|it| it.is_open()) else { return };
-            let limit = self.settings.limits.subscriptions;
-            if session.subscriptions.len() < limit || session.find(cursor.group).is_ok() {
-                self.feed.subscribe(session, cursor.group, cursor.next);
+            let is_new = session.find(cursor.group).is_err();
+            if let Some(place) = places.get(&cursor.group) {
+                cursors[*place] = cursor;
+            } else if room > 0 || !is_new {
+                room -= usize::from(is_new);
+                places.insert(cursor.group, cursors.len());
                 cursors.push(cursor);
             } else {
-                let about = About { subject: Subject::Follow, group: cursor.group, number: 0 };
-                let detail = format!("a connection may follow at most {limit} groups");
-                self.tell(now, id, about.refuse(Reason::TooLarge.because(detail)));
+                refused.push(cursor.group);
             }
         }
-        if let Some(caller) = self.sessions.get(id).and_then(|session| session.caller()) {
-            self.commands.push_back(Command::Locate { caller, cursors });
+        // In order of group, so that a Hello's subscriptions are only ever appended.
+        for (group, place) in places {
+            self.feed.subscribe(session, group, cursors[place].next);
         }
+        if let Some((caller, payer)) = session.caller().zip(session.payer(pool)) {
+            self.command(payer, Command::Locate { caller, cursors });
+        }
+        for group in refused {
+            let about = About { subject: Subject::Follow, group, number: 0 };
+            let detail = format!("a connection may follow at most {limit} groups");
+            self.tell(now, id, about.refuse(Reason::TooLarge.because(detail)));
+        }
+        self.enforce_budgets(now, id);
     }
+}
+
+pub(super) fn reconnecting() -> Denial {
+    Reason::Overloaded.because("this device is connecting too often")
 }
 
 fn flooding() -> Denial {

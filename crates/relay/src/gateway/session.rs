@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Busy, Hello, Notice};
+use hawser_protocol::wire::{Busy, Follow, Hello, Notice};
 use hawser_protocol::{DeviceId, GroupId};
 
+use super::holdings::{Held, Holder, Holdings};
 use super::lanes::{Lane, Lanes};
 use super::limits::Meter;
 use super::outbox::Outbox;
 use super::seats::SeatLimit;
 use crate::link::{Caller, SessionId};
+use crate::shares::{Payer, Pool};
 
 /// A session with more than this to send waits behind those with less.
 const LIVE_BYTES: usize = 12 << 10;
@@ -21,6 +23,8 @@ const BACKED_UP_BYTES: usize = 1 << 20;
 const HISTORY_BYTES: usize = 48 << 10;
 /// How many of a session's groups may be waiting for history at once.
 const READS_AT_ONCE: usize = 4;
+/// The memory for a subscription, if it is the only one to its group.
+const SUBSCRIPTION_BYTES: usize = 128;
 
 #[derive(Debug)]
 pub(super) enum Phase {
@@ -63,6 +67,11 @@ pub(super) struct Session {
     pub(super) phase: Phase,
     /// Who has proved to be here, and until when its certificate holds.
     pub(super) device: Option<DeviceId>,
+    pub(super) holder: Holder,
+    /// As what it is in the gateway's [`Holdings`], if it is.
+    counted: Option<(Holder, Held)>,
+    /// The device against whose connections it counts, now that it is closing.
+    pub(super) lingers_for: Option<DeviceId>,
     /// When the phase began or, once open, when the device last said or took anything.
     pub(super) since: Instant,
     /// Requests that do not reach the node, the refused included. Past its limit, the session is ended.
@@ -94,6 +103,9 @@ impl Session {
             id,
             phase: Phase::Challenged(nonce),
             device: None,
+            holder: Holder::Stranger,
+            counted: None,
+            lingers_for: None,
             since: now,
             noise: Meter::new(now),
             seats: SeatLimit::default(),
@@ -112,6 +124,35 @@ impl Session {
 
     pub(super) fn caller(&self) -> Option<Caller> {
         self.device.map(|device| Caller { session: self.id, device })
+    }
+
+    pub(super) fn payer(&self, pool: Pool) -> Option<Payer> {
+        let (Holder::Claimant(person) | Holder::Person(person)) = self.holder else { return None };
+        Some(Payer { person, device: self.device?, pool })
+    }
+
+    /// Brings its entry in the holdings up to date. Returns whether it has a new one.
+    pub(super) fn recount(&mut self, holdings: &mut Holdings) -> bool {
+        let cursors = match &self.phase {
+            Phase::Greeting(hello) => hello.cursors.capacity() + hello.unfollowed.capacity(),
+            _ => 0,
+        };
+        let unread = self.outbox.notice_bytes() + cursors * size_of::<Follow>();
+        let following = self.subscriptions.len() * SUBSCRIPTION_BYTES;
+        let held = Held { unread, total: unread + following + self.outbox.entry_bytes() };
+        let counted = held.is_counted().then_some((self.holder, held));
+        if counted == self.counted {
+            return false;
+        }
+        self.uncount(holdings);
+        self.counted = counted;
+        counted.inspect(|(holder, held)| holdings.insert(*holder, self.id, *held)).is_some()
+    }
+
+    pub(super) fn uncount(&mut self, holdings: &mut Holdings) {
+        if let Some((holder, _)) = self.counted.take() {
+            holdings.remove(holder, self.id);
+        }
     }
 
     pub(super) fn is_open(&self) -> bool {

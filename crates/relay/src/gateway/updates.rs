@@ -12,12 +12,15 @@ use rand::seq::IteratorRandom;
 use super::Gateway;
 use super::admission::Letter;
 use super::feed::{Outcome, offer};
+use super::holdings::Holder;
+use super::requests::reconnecting;
 use super::service::Service;
 use super::session::{Phase, Progress};
 use crate::link::{
     Caller, Command, Content, Page, Publication, Seating, SessionId, Update, has_entered,
 };
 use crate::overload::Overload;
+use crate::shares::Pool;
 
 /// A session with this much unsent is given no more large answers.
 const ANSWER_BYTES: usize = 2 << 20;
@@ -92,7 +95,8 @@ impl Gateway {
         for (id, outcome) in changed {
             match (outcome, self.sessions.get(id)) {
                 (Outcome::Reached(next), _) => {
-                    self.follow(now, id, vec![Follow { group, next, ..Follow::default() }]);
+                    let cursor = Follow { group, next, ..Follow::default() };
+                    self.follow(now, id, vec![cursor], Pool::Requests);
                 }
                 (_, Some(session)) => self.feed.unsubscribe(session, group),
                 (_, None) => {}
@@ -143,7 +147,8 @@ impl Gateway {
         let Some(session) = self.sessions.get(id).filter(|it| it.caller() == Some(caller)) else {
             return;
         };
-        let backed_up = session.outbox.weight() > ANSWER_BYTES;
+        let backed_up = session.outbox.weight() > ANSWER_BYTES
+            || !self.holdings.takes_large_answers(session.holder);
         let about = match (&notice.kind, &session.phase) {
             (Some(Kind::Ready(_)), Phase::Greeting(_)) => return self.welcome(now, caller, notice),
             (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
@@ -178,9 +183,15 @@ impl Gateway {
     /// Opens a session whose Hello the node has accepted.
     fn welcome(&mut self, now: Now, caller: Caller, mut ready: Notice) {
         let Some(session) = self.sessions.get(caller.session) else { return };
+        let payer = session.payer(Pool::Cursors);
+        let Some(payer) = payer.filter(|payer| self.shares.admits(*payer, 0)) else {
+            let refusal = About::subject(Subject::Hello).refusal(reconnecting());
+            return self.dismiss(now, caller.session, refusal);
+        };
         let Phase::Greeting(hello) = std::mem::replace(&mut session.phase, Phase::Open) else {
             return;
         };
+        session.holder = Holder::Person(payer.person);
         session.touch(now.instant);
         self.stats.greetings += 1;
         // It is added here, or a change could fall between the node's answer and the session's opening.
@@ -193,8 +204,8 @@ impl Gateway {
         }
         let cursors = [&hello.cursors[..], &hello.unfollowed].concat();
         let accepted = hello.accepted.min(hello.cursors.len() as u32);
-        self.follow(now, caller.session, hello.cursors);
-        self.commands.push_back(Command::Offers(caller, Offers { cursors, accepted, id: 0 }));
+        self.follow(now, caller.session, hello.cursors, Pool::Cursors);
+        self.command(payer, Command::Offers(caller, Offers { cursors, accepted, id: 0 }));
 
         // Only an accepted session displaces another.
         let others = self.sessions_of(caller.device);
@@ -239,7 +250,7 @@ impl Gateway {
         });
         let callers = ready.sample(&mut self.rng, count);
         if !callers.is_empty() {
-            self.commands.push_back(Command::Present { asker, group, callers });
+            self.commands.push_back((Command::Present { asker, group, callers }, None));
         }
     }
 

@@ -5,21 +5,22 @@
 //! once it has applied them all. Lookups that come meanwhile
 //! share the next round, which bounds what they can add to the logs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use hawser_protocol::AccountId;
 use hawser_protocol::limits::HANDLE_BYTES;
 use hawser_protocol::wire::{Lookup, Request};
 use hawser_sequencer::Origin;
 
-use super::Node;
 use super::datagram::Datagram;
+use super::{Deferred, Node};
 use crate::overload::Overload;
 
 /// The least time between rounds, and the wait before a mark is asked for again.
 const REST: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(500);
-/// The most Lookups that wait for the next round.
+/// The most Lookups that wait for the next round. A person may have fewer than there are places free.
 const WAITING: usize = 4096;
 
 pub(super) struct Lookups {
@@ -29,13 +30,15 @@ pub(super) struct Lookups {
     unmarked: BTreeSet<u16>,
     round: Vec<(Origin, Lookup)>,
     next: Vec<(Origin, Lookup)>,
+    /// How many of `next` each person has.
+    askers: BTreeMap<Option<AccountId>, usize>,
     asked: Option<Instant>,
 }
 
 impl Lookups {
     pub(super) fn new(seed: u64) -> Self {
-        let (unmarked, round, next) = Default::default();
-        Self { mark: seed, unmarked, round, next, asked: None }
+        let (unmarked, round, next, askers) = Default::default();
+        Self { mark: seed, unmarked, round, next, askers, asked: None }
     }
 
     /// When marks are next to be asked for, if any are wanted.
@@ -49,8 +52,11 @@ impl Node {
     /// A search by prefix promises nothing of what is recent, so it does not wait.
     pub(super) fn look_up(&mut self, origin: Origin, lookup: Lookup) {
         if lookup.prefix || lookup.handle.len() > HANDLE_BYTES {
-            self.answer_lookup(origin, lookup);
-        } else if self.lookups.next.len() < WAITING {
+            return self.handle_deferred(admitted(origin, lookup));
+        }
+        let own = self.lookups.askers.entry(self.sequencer.person(origin.device)).or_default();
+        if *own < WAITING - self.lookups.next.len() {
+            *own += 1;
             self.lookups.next.push((origin, lookup));
         } else {
             self.turn_away(origin, Request::from(lookup).about(), Overload::Lookups);
@@ -67,6 +73,7 @@ impl Node {
             lookups.mark = lookups.mark.wrapping_add(1);
             lookups.unmarked = (0..self.settings.layout.shards()).collect();
             lookups.round = std::mem::take(&mut lookups.next);
+            lookups.askers.clear();
         }
         lookups.asked = Some(now);
         let mark = lookups.mark;
@@ -86,13 +93,12 @@ impl Node {
             && lookups.unmarked.is_empty()
         {
             for (origin, lookup) in std::mem::take(&mut lookups.round) {
-                self.answer_lookup(origin, lookup);
+                self.defer(admitted(origin, lookup));
             }
         }
     }
+}
 
-    fn answer_lookup(&mut self, origin: Origin, lookup: Lookup) {
-        self.sequencer.handle_request(self.now, origin, lookup.into());
-        self.drain_sequencer();
-    }
+fn admitted(origin: Origin, lookup: Lookup) -> Deferred {
+    Deferred { origin, request: lookup.into(), is_admitted: true }
 }

@@ -4,6 +4,7 @@ mod balance;
 mod capture;
 mod clock;
 pub(crate) mod datagram;
+mod deferred;
 mod error;
 mod files;
 mod job;
@@ -37,6 +38,7 @@ use self::balance::Balance;
 pub use self::balance::Load;
 use self::clock::LocalClock;
 use self::datagram::Datagram;
+pub use self::deferred::Deferred;
 pub use self::error::NodeError;
 pub use self::files::FileLimits;
 use self::files::Files;
@@ -82,7 +84,8 @@ struct Shard {
 /// 1. give the [cluster](Self::cluster_mut) its input, but leave its events alone;
 /// 2. call [`handle_time`](Self::handle_time);
 /// 3. pass on gateways' [commands](Self::handle_command) and jobs' [results](Self::handle_done);
-/// 4. call [`advance`](Self::advance);
+/// 4. call [`advance`](Self::advance), after [`take_deferred`](Self::take_deferred) if requests
+///    are to take turns;
 /// 5. drain [`poll_update`](Self::poll_update), [`poll_job`](Self::poll_job) and the cluster's
 ///    frames and jobs.
 pub struct Node {
@@ -116,6 +119,8 @@ pub struct Node {
     updates: VecDeque<Update>,
     /// `None` until somebody asks for them.
     unpublished: Option<Vec<Publication>>,
+    /// Likewise.
+    deferred: Option<Vec<Deferred>>,
     jobs: VecDeque<Job>,
     stats: Stats,
 }
@@ -151,6 +156,7 @@ impl Node {
             next_tick: now.instant,
             updates: VecDeque::new(),
             unpublished: None,
+            deferred: None,
             jobs: VecDeque::new(),
             stats: Stats::default(),
             settings,
@@ -269,11 +275,23 @@ impl Node {
         }
     }
 
+    /// Acts on the cluster's events, and returns the requests that they brought, for the caller to
+    /// [hand back](Self::handle_deferred) in each device's order. Until the first call, the node
+    /// handles such requests at once.
+    pub fn take_deferred(&mut self) -> Result<Vec<Deferred>, NodeError> {
+        self.check_clock()?;
+        self.deferred.get_or_insert_default();
+        self.drain_events()?;
+        Ok(self.deferred.replace(Vec::new()).unwrap_or_default())
+    }
+
+    fn check_clock(&self) -> Result<(), NodeError> {
+        self.clock.went_back().map_or(Ok(()), |setback| Err(NodeError::ClockWentBack(setback)))
+    }
+
     /// Acts on the cluster's events, and on whatever has fallen due.
     pub fn advance(&mut self) -> Result<(), NodeError> {
-        if let Some(setback) = self.clock.went_back() {
-            return Err(NodeError::ClockWentBack(setback));
-        }
+        self.check_clock()?;
         self.advance_restores()?;
         self.drain_events()?;
         if self.sequencer.deadline() <= self.now.instant {
@@ -298,7 +316,7 @@ impl Node {
 
     /// When the node must next be woken, the cluster's own timers apart.
     pub fn deadline(&self) -> Instant {
-        if self.has_restore_work() {
+        if self.has_restore_work() || self.deferred.as_ref().is_some_and(|it| !it.is_empty()) {
             return self.now.instant;
         }
         let timers = [self.sequencer.deadline(), self.started + self.archive.deadline()];
@@ -410,7 +428,8 @@ impl Node {
                     Stage::Forward,
                     Duration::from_millis(took_ms.unsigned_abs().into()),
                 );
-                self.route(self.origin(from, caller), request)
+                let origin = self.origin(from, caller);
+                self.defer(Deferred { origin, request, is_admitted: false });
             }
             Ok(Datagram::Notice(caller, notice)) => self.tell(caller, notice),
             Ok(Datagram::Canvass(group)) => {

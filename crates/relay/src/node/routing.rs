@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use hawser_cluster::{NodeId, SendError, ShardId};
 use hawser_protocol::About;
-use hawser_protocol::wire::{Message, Notice, Reason, Request, Retry, Subject, request::Kind};
+use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Kind};
 use hawser_sequencer::{Origin, Route};
 
 use super::Node;
 use super::datagram::Datagram;
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
+use crate::shares::footprint;
 
 /// How long a request may wait for a leader, and how many bytes of them may wait in a shard.
 const HOLD: Duration = Duration::from_secs(1);
@@ -40,7 +41,7 @@ impl Traffic {
     pub(super) fn forget_old(&mut self, now: Instant) {
         while self.recent.pop_front_if(|(at, _)| *at + RECENT < now).is_some() {}
         while let Some((.., request)) = self.held.pop_front_if(|(at, ..)| *at + HOLD < now) {
-            self.held_bytes -= request.encoded_len();
+            self.held_bytes -= held_bytes(&request);
         }
     }
 }
@@ -84,7 +85,7 @@ impl Node {
             // A Retry will bring it again, and it must not take the room of a Post.
             _ if matches!(request.kind, Some(Kind::Upload(_))) => {}
             _ if state.traffic.held_bytes < HELD_BYTES => {
-                state.traffic.held_bytes += request.encoded_len();
+                state.traffic.held_bytes += held_bytes(&request);
                 state.traffic.held.push_back((now, origin, request));
             }
             _ => {}
@@ -183,6 +184,10 @@ impl Node {
         callers.into_iter().for_each(|caller| self.tell(caller, Retry {}.into()));
         held.into_iter().for_each(|(_, origin, request)| self.route(origin, request));
     }
+}
+
+fn held_bytes(request: &Request) -> usize {
+    size_of::<Request>() + footprint(request)
 }
 
 fn caller(origin: Origin) -> Caller {

@@ -1,28 +1,35 @@
-//! Requests that the node's thread had no time for in their round.
+//! What devices have asked of the node's thread, whichever node they came through.
 //!
-//! A round that took them all could outlast an election timeout, and the node's peers would give it
-//! up just when it is needed most. So rounds are bounded, and only what shuts a device out, or
-//! lets one read, is never kept waiting.
+//! A round that took it all could outlast an election timeout, and the node's peers would give it
+//! up just when it is needed most. So rounds are bounded, and people [take turns](super::fair_queue).
+//! What shuts a device out, or lets one read, is urgent, and does not wait for the rest.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use super::fair_queue::FairQueue;
 use super::shared::Shared;
 use crate::latency::Stage;
 use crate::link::Command;
-use crate::node::Node;
-use crate::overload::is_removal;
+use crate::node::{Deferred, Node};
+use crate::overload::{Overload, is_removal};
+use crate::shares::{Charge, NODE_BYTES, Shares, footprint};
 
-/// The time in each round for requests that can wait.
-const SHARE: Duration = Duration::from_millis(20);
-/// While requests wait longer than this, gateways refuse new ones.
+/// While people wait longer than this for a first turn, new requests are refused.
 const PATIENCE: Duration = Duration::from_millis(300);
-/// How many requests are taken between looks at the clock, and so the fewest in a round.
-const RUN: usize = 64;
+
+enum Work {
+    Command(Command),
+    Deferred(Deferred),
+}
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    waiting: VecDeque<(Instant, Command)>,
+    waiting: FairQueue<(Work, Charge)>,
+    /// For deferred requests, with their weight in all. Each gateway has its own for its commands.
+    shares: Shares,
+    deferred_bytes: usize,
+    next_tidying: Option<Instant>,
+    is_late: bool,
 }
 
 impl Backlog {
@@ -30,45 +37,60 @@ impl Backlog {
         self.waiting.is_empty()
     }
 
-    pub(super) fn push(
-        &mut self,
-        now: Instant,
-        command: Command,
-        node: &mut Node,
-        shared: &Shared,
-    ) {
-        if matches!(&command, Command::Request(from, request) if !is_removal(request, from.device))
-        {
-            return self.waiting.push_back((now, command));
+    /// Queues a command that a device asked for.
+    pub(super) fn push(&mut self, now: Instant, command: Command, charge: Charge) {
+        let is_urgent = match &command {
+            Command::Request(from, request) => is_removal(request, from.device),
+            _ => true,
+        };
+        self.waiting.push(now, charge.payer, is_urgent, (Work::Command(command), charge));
+    }
+
+    /// Queues a deferred request, or refuses it by the rules that gateways go by.
+    pub(super) fn defer(&mut self, now: Instant, deferred: Deferred, node: &mut Node) {
+        let (payer, bytes) = (node.payer(&deferred), footprint(deferred.request()));
+        let is_urgent = is_removal(deferred.request(), payer.device);
+        self.shares.is_short = self.deferred_bytes > NODE_BYTES;
+        if self.is_late && !is_urgent {
+            node.refuse_deferred(&deferred, Overload::NodeThread);
+        } else if !self.shares.admits(payer, bytes) {
+            node.refuse_deferred(&deferred, Overload::Person);
+        } else {
+            let charge = self.shares.charge(payer, bytes);
+            self.deferred_bytes += charge.weight();
+            self.waiting.push(now, payer, is_urgent, (Work::Deferred(deferred), charge));
         }
-        // Unless there is a crowd, it keeps its place.
-        if self.waiting.len() <= RUN {
-            self.run(node, shared);
-        }
-        shared.obey(&command);
-        node.handle_command(command);
     }
 
     /// Gives the node one round's share.
     pub(super) fn serve(&mut self, began: Instant, node: &mut Node, shared: &Shared) {
-        if let Some((since, _)) = self.waiting.front() {
-            node.record_latency(Stage::Request, began - *since);
+        if let Some(since) = self.waiting.waiting_since() {
+            node.record_latency(Stage::Request, began - since);
         }
-        self.run(node, shared);
-        while !self.is_empty() && began.elapsed() < SHARE {
-            self.run(node, shared);
+        let mut last = Instant::now();
+        self.waiting.serve(|(work, charge)| {
+            match work {
+                Work::Command(command) => {
+                    shared.obey(Some(&charge));
+                    node.handle_command(command);
+                }
+                Work::Deferred(deferred) => {
+                    self.deferred_bytes -= charge.weight();
+                    node.handle_deferred(deferred);
+                }
+            }
+            let before = std::mem::replace(&mut last, Instant::now());
+            last - before
+        });
+        if self.next_tidying.is_none_or(|due| due <= began) {
+            self.next_tidying = Some(began + PATIENCE);
+            self.shares.forget_idle();
         }
     }
 
     /// Tells gateways, at the end of a round, whether the node has fallen behind.
-    pub(super) fn judge(&self, began: Instant, shared: &Shared) {
-        shared.set_late(self.waiting.front().is_some_and(|(since, _)| began - *since > PATIENCE));
-    }
-
-    fn run(&mut self, node: &mut Node, shared: &Shared) {
-        for (_, command) in self.waiting.drain(..self.waiting.len().min(RUN)) {
-            shared.obey(&command);
-            node.handle_command(command);
-        }
+    pub(super) fn judge(&mut self, began: Instant, shared: &Shared) {
+        self.is_late = self.waiting.waiting_since().is_some_and(|since| began - since > PATIENCE);
+        shared.set_late(self.is_late);
     }
 }

@@ -43,6 +43,12 @@ impl Lobby {
     }
 }
 
+impl Place {
+    pub(super) fn address(&self) -> IpAddr {
+        self.address
+    }
+}
+
 impl Drop for Place {
     fn drop(&mut self) {
         let mut waiting = lock(&self.waiting);

@@ -11,6 +11,7 @@ mod backlog;
 mod check;
 pub(crate) mod devices;
 mod error;
+mod fair_queue;
 mod kernel;
 mod listener;
 mod lobby;

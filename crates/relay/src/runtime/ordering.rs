@@ -63,7 +63,11 @@ pub(super) fn run(
         shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {
-                NodeMail::Command(command, at) => backlog.push(at, command, &mut node, shared),
+                NodeMail::Command(command, Some(charge), at) => backlog.push(at, command, charge),
+                NodeMail::Command(command, None, _) => {
+                    shared.obey(None);
+                    node.handle_command(command);
+                }
                 NodeMail::Done(done) => node.handle_done(*done),
                 NodeMail::DiskSpace(space) => node.handle_disk_space(space),
                 NodeMail::Visit(visit) => visit(&mut node),
@@ -74,6 +78,9 @@ pub(super) fn run(
                     leaving_since.get_or_insert_with(Instant::now);
                 }
             }
+        }
+        for deferred in node.take_deferred()? {
+            backlog.defer(began, deferred, &mut node);
         }
         backlog.serve(began, &mut node, shared);
         node.advance()?;

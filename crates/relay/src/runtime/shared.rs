@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
-use hawser_protocol::wire::Message;
 use hawser_sequencer::Now;
 
 use super::lobby::Place;
@@ -13,10 +12,12 @@ use super::mailbox::Mailbox;
 use crate::flow::Class;
 use crate::latency::Latencies;
 use crate::link::{Command, Publication, Update};
+use crate::shares::{COMMAND_BYTES, Charge, NODE_BYTES};
 use crate::{gateway, node};
 
-/// With commands of this weight waiting for the node, gateways refuse requests.
-const CONGESTION: usize = 48 << 20;
+/// With commands of this weight waiting for the node, gateways refuse everybody's requests. No one
+/// person's shares add up to it.
+const CONGESTION: usize = 1 << 30;
 
 /// A node that takes longer than this to get to a visit is stuck.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -36,9 +37,10 @@ pub(super) struct Shared {
     stopped: AtomicBool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all mail is commands")]
 pub(super) enum NodeMail {
     /// With when the gateway passed it on.
-    Command(Command, Instant),
+    Command(Command, Option<Charge>, Instant),
     Done(Box<node::Done>),
     DiskSpace(hawser_archive::DiskSpace),
     Visit(Box<dyn FnOnce(&mut node::Node) + Send>),
@@ -107,12 +109,23 @@ impl Shared {
     }
 
     /// Sends commands to the node, and returns whether it has fallen behind.
-    pub(super) fn command(&self, now: Instant, commands: &mut Vec<Command>) -> bool {
+    pub(super) fn command(
+        &self,
+        now: Instant,
+        commands: &mut Vec<(Command, Option<Charge>)>,
+    ) -> bool {
         if !commands.is_empty() {
-            self.commanded.fetch_add(commands.iter().map(weight).sum(), Ordering::Relaxed);
-            self.node.post(commands.drain(..).map(|it| NodeMail::Command(it, now)));
+            let weights = commands.iter().map(|(_, charge)| weight(charge.as_ref()));
+            self.commanded.fetch_add(weights.sum(), Ordering::Relaxed);
+            self.node
+                .post(commands.drain(..).map(|(it, charge)| NodeMail::Command(it, charge, now)));
         }
         self.commanded.load(Ordering::Relaxed) > CONGESTION || self.late.load(Ordering::Relaxed)
+    }
+
+    /// Whether the gateways' commands take more memory than they should.
+    pub(super) fn is_short_of_memory(&self) -> bool {
+        self.commanded.load(Ordering::Relaxed) > NODE_BYTES
     }
 
     /// That of the slowest gateway.
@@ -144,8 +157,8 @@ impl Shared {
     }
 
     /// The node is carrying out a command.
-    pub(super) fn obey(&self, command: &Command) {
-        self.commanded.fetch_sub(weight(command), Ordering::Relaxed);
+    pub(super) fn obey(&self, charge: Option<&Charge>) {
+        self.commanded.fetch_sub(weight(charge), Ordering::Relaxed);
     }
 
     /// Runs something on the node's thread. `None` if that is stuck, though it may still be run.
@@ -184,9 +197,8 @@ impl GatewayPost {
     }
 }
 
-/// A command's bytes, and enough for its time that a queue of small ones is short too.
-fn weight(command: &Command) -> usize {
-    2048 + if let Command::Request(_, request) = command { request.encoded_len() } else { 0 }
+fn weight(charge: Option<&Charge>) -> usize {
+    charge.map_or(COMMAND_BYTES, Charge::weight)
 }
 
 pub(super) fn now() -> Now {

@@ -3,5 +3,6 @@
 
 mod delivery;
 mod files;
+mod hoards;
 mod rig;
 mod sessions;

@@ -70,9 +70,13 @@ impl Rig {
     }
 
     pub(crate) fn identity(&mut self) -> Identity {
+        self.device_of("ana")
+    }
+
+    pub(crate) fn device_of(&mut self, person: &str) -> Identity {
         let federation =
             Federation { authority_key: self.authority.public_key(), ..Default::default() };
-        let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", 0);
+        let terms = Terms::new(AccountId::from_seed(person, &[]), person, 0);
         let invitation = self.authority.invite(federation, terms, &mut self.rng).unwrap();
         Identity::enrol(&invitation, SigningKey::from_seed(&self.rng.random())).unwrap()
     }

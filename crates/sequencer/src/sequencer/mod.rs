@@ -30,7 +30,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
-use hawser_protocol::{About, Denial, DeviceId, GroupId};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
 
 pub use self::halts::{
     DepartureReport, FailedTurns, HaltCause, HaltCounts, HaltReport, NamedDevice,
@@ -343,6 +343,11 @@ impl Sequencer {
     /// The same for one group, which is quicker.
     pub fn seats_in(&self, device: DeviceId, group: GroupId) -> Vec<Span> {
         self.state.spans_in(device, group).collect()
+    }
+
+    /// Whose device this is, if this node knows of it.
+    pub fn person(&self, device: DeviceId) -> Option<AccountId> {
+        self.state.person(device)
     }
 
     /// The latest time on any entry that this node has applied.

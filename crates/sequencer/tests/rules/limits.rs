@@ -169,8 +169,12 @@ fn a_group_stops_counting_against_its_maker_once_retention_has_passed_since_they
     dock.take(turn);
     dock.node.skip_days(29.9);
     assert_eq!(found(&mut dock), Some(Reason::TooLarge));
-    // One sweep forgets the membership, and the next at the latest gives the group back.
-    (0..2).for_each(|_| dock.node.skip_days(0.2));
+    // One sweep forgets the membership, and the next at the latest gives the group back. Each
+    // waits until the silent groups' trees have been stored afresh.
+    for _ in 0..2 {
+        dock.node.wait(Duration::from_secs(120));
+        dock.node.skip_days(0.2);
+    }
     assert_eq!([found(&mut dock), found(&mut dock)], [None, Some(Reason::TooLarge)]);
 }
 

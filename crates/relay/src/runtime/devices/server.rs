@@ -4,7 +4,7 @@
 //! that can wait: large frames, catching up, and handshakes. So none of those, in any amount,
 //! delays a small message by more than a round.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,6 +25,7 @@ use crate::link::{Command, SessionId};
 use crate::runtime::lobby::Place;
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::shared::{Figures, GatewayMail, Shared, now};
+use crate::shares::Charge;
 
 const WAKER: Token = Token(usize::MAX);
 /// The least time in each round for each kind of work that can wait.
@@ -91,7 +92,7 @@ pub(in crate::runtime) struct Server {
     partial_bytes: [usize; 2],
     closed: usize,
     mail: Vec<GatewayMail>,
-    commands: Vec<Command>,
+    commands: Vec<(Command, Option<Charge>)>,
     input: Vec<u8>,
     output: Vec<u8>,
     figures: Figures,
@@ -192,6 +193,9 @@ impl Server {
         self.admit(now, share);
         post.spent.store(self.budget.spent(), Relaxed);
 
+        while let Some(id) = self.gateway.poll_abandoned() {
+            self.close(id.slot());
+        }
         if self.gateway.deadline() <= now.instant {
             self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
             self.figures.queued = self.arrivals.len() as u64;
@@ -232,9 +236,10 @@ impl Server {
     }
 
     fn send_commands(&mut self, now: Now, shared: &Shared) {
-        self.commands.extend(std::iter::from_fn(|| self.gateway.poll_command(now)));
+        self.commands.extend(std::iter::from_fn(|| self.gateway.poll_charged(now)));
         let congested = shared.command(now.instant, &mut self.commands);
         self.gateway.set_congested(congested);
+        self.gateway.set_short_of_memory(shared.is_short_of_memory());
     }
 
     fn open(&mut self, now: Now, socket: std::net::TcpStream, place: Place) {
@@ -366,10 +371,21 @@ impl Server {
         self.flush(now, slot);
     }
 
-    /// Refusing the latest frame instead would let a few unfinished ones keep out all others.
+    /// Drops the largest unfinished frame of the person, or the stranger's address, that holds most.
+    /// Dropping the latest or the largest of all would let one sender keep out everybody else's.
     fn drop_largest_frame(&mut self, now: Now, greeted: bool) {
-        let alike = self.slots.iter_mut().flatten().filter(|slot| slot.counted.0 == greeted);
-        if let Some(slot) = alike.max_by_key(|slot| slot.counted.1) {
+        let mut holders = BTreeMap::<_, (usize, (usize, usize))>::new();
+        let alike =
+            self.slots.iter().flatten().filter(|it| it.counted.0 == greeted && it.counted.1 > 0);
+        for Slot { connection, counted: (_, bytes), place, .. } in alike.map(Box::as_ref) {
+            let address = place.as_ref().filter(|_| !greeted).map(Place::address);
+            let (total, largest) =
+                holders.entry((self.gateway.person(connection.id), address)).or_default();
+            (*total, *largest) = (*total + bytes, (*bytes, connection.id.slot()).max(*largest));
+        }
+        if let Some((_, (_, slot))) = holders.into_values().max()
+            && let Some(slot) = &mut self.slots[slot]
+        {
             let denial = Reason::Overloaded.because("too many large frames are arriving at once");
             self.gateway.refuse(now, slot.connection.id, denial);
             slot.connection.deafen();

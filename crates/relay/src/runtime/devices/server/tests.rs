@@ -5,7 +5,8 @@ use std::net::{TcpListener, TcpStream};
 
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{
-    DeviceFrame, Federation, Follow, Hello, Message, Ready, RelayFrame, notice::Kind,
+    Commit, DeviceFrame, Federation, Follow, Hello, Message, Ready, RelayFrame, Request,
+    notice::Kind, request,
 };
 use hawser_protocol::{AccountId, Authority, GroupId, Identity, PATH, Terms, VERSION};
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -28,6 +29,8 @@ struct Bench {
     shared: Shared,
     now: Now,
     authority: Authority,
+    /// How many Commits have reached the node.
+    commits: usize,
     /// Only so that a failure ends.
     patience: Instant,
 }
@@ -36,7 +39,7 @@ impl Bench {
     fn new() -> Self {
         let (authority, now) = (Authority::new(SigningKey::from_seed(&[7; 32])), now());
         let (trust, limits) = (authority.trust(), Limits::default());
-        let settings = Settings { index: 0, node: "one".into(), trust, connections: 100, limits };
+        let settings = Settings { index: 0, node: "one".into(), trust, connections: 1000, limits };
         let mut gateway = Gateway::new(now, settings, [0; 32]);
         gateway.handle_update(now, Update::Serving(true));
         let tls = ServerConfig::builder_with_provider(default_provider().into())
@@ -48,7 +51,8 @@ impl Bench {
         let (poll, mailbox) = poll().unwrap();
         let server = Server::new(0, gateway, poll, tls.into(), site.into());
         let shared = Shared::new(Mailbox::new(|| ()), vec![mailbox]);
-        Self { server, shared, now, authority, patience: now.instant + Duration::from_secs(60) }
+        let patience = now.instant + Duration::from_secs(600);
+        Self { server, shared, now, authority, commits: 0, patience }
     }
 
     /// One round, and the answers of a node whose only group has one record.
@@ -58,12 +62,15 @@ impl Bench {
         self.server.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         self.server.round(self.now, &events, &self.shared);
         self.shared.node.collect(&mut mail);
-        mail.retain(|mail| !matches!(mail, NodeMail::Command(Command::Offers(..), _)));
+        mail.retain(|mail| !matches!(mail, NodeMail::Command(Command::Offers(..), ..)));
+        let is_commit = |it: &Request| matches!(it.kind, Some(request::Kind::Commit(_)));
+        let commit = |mail: &mut _| matches!(mail, NodeMail::Command(Command::Request(_, it), ..) if is_commit(it));
+        self.commits += mail.extract_if(.., commit).count();
         let answers = mail.into_iter().map(|mail| match mail {
-            NodeMail::Command(Command::Request(caller, _), _) => {
+            NodeMail::Command(Command::Request(caller, _), ..) => {
                 Update::Notify(caller, Box::new(Ready::default().into()))
             }
-            NodeMail::Command(Command::Locate { caller, cursors, .. }, _) => {
+            NodeMail::Command(Command::Locate { caller, cursors, .. }, ..) => {
                 let position = Position { cursor: cursors[0], head: 1, access: Access::Open };
                 Update::Position(caller.session, position)
             }
@@ -88,6 +95,17 @@ impl Bench {
         }
     }
 
+    /// Writes all these bytes, unless the connection is closed first.
+    fn write(&mut self, socket: &mut WebSocket<TcpStream>, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            match socket.get_mut().write(bytes) {
+                Ok(len) => bytes = &bytes[len..],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.turn(),
+                Err(_) => return,
+            }
+        }
+    }
+
     /// A new connection, on which these bytes have been sent.
     fn dial(&mut self, first: &[u8]) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -102,7 +120,7 @@ impl Bench {
     }
 
     /// Takes a new device as far as the Head of its group.
-    fn greet(&mut self, seed: u8, next: u64) -> WebSocket<TcpStream> {
+    fn greet(&mut self, person: &str, seed: u8, next: u64) -> WebSocket<TcpStream> {
         let near = self.dial(&[]);
         let mut opening = tungstenite::client(format!("ws://one{PATH}"), near);
         while let Err(HandshakeError::Interrupted(rest)) = opening {
@@ -114,7 +132,7 @@ impl Bench {
         let Kind::Challenge(challenge) = self.read(&mut socket) else { panic!("no Challenge") };
         let federation =
             Federation { authority_key: self.authority.public_key(), ..Default::default() };
-        let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", 0);
+        let terms = Terms::new(AccountId::from_seed(person, &[]), person, 0);
         let invitation = self.authority.invite(federation, terms, &mut rand::rng()).unwrap();
         let who = Identity::enrol(&invitation, SigningKey::from_seed(&[seed; 32])).unwrap();
         let hello = Hello {
@@ -139,7 +157,7 @@ fn a_storm_of_handshakes_on_a_full_link_takes_nothing_from_catching_up() {
     bench.turn();
     // That earns one token for each class, and the clock then stops.
     bench.now.instant += Duration::from_millis(5);
-    let mut behind = bench.greet(0, 0);
+    let mut behind = bench.greet("ana", 0, 0);
     let _storm: Vec<_> = (0..20).map(|_| bench.dial(&[TLS_HANDSHAKE])).collect();
     assert!(matches!(bench.read(&mut behind), Kind::Record(_)));
     assert_eq!(bench.server.figures.admitted, 1);
@@ -176,4 +194,47 @@ fn a_queued_dial_is_sent_one_byte_and_later_the_rest_of_the_same_stream() {
     bench.now.instant += Duration::from_millis(5);
     assert_eq!(receive(&mut bench, &mut [0; 64])[..5], [3, 3, 0, 2, 2]);
     assert_eq!(bench.server.figures.admitted, 1);
+}
+
+/// The header of a binary WebSocket frame of this length, with a mask that changes nothing.
+fn header(len: usize) -> Vec<u8> {
+    [&[0x82, 0xff][..], &(len as u64).to_be_bytes(), &[0; 4]].concat()
+}
+
+/// A refusal for a frame's size lingers for 20 s, and the clock stands still.
+#[test]
+fn one_device_cannot_hold_every_connection_of_a_relay() {
+    let (mut bench, mut hoard) = (Bench::new(), Vec::new());
+    for _ in 0..100 {
+        let mut socket = bench.greet("eve", 1, 1);
+        bench.write(&mut socket, &header(FRAME_BYTES + 1));
+        assert!(matches!(bench.read(&mut socket), Kind::Refusal(_)));
+        hoard.push(socket);
+    }
+    let held = bench.server.slots.iter().flatten().count();
+    assert_eq!(held, Limits::default().connections_per_device);
+}
+
+#[test]
+fn one_persons_unfinished_frames_do_not_keep_out_a_large_commit() {
+    const EACH: usize = 960 << 10;
+    let (mut bench, mut hoard) = (Bench::new(), Vec::new());
+    let unfinished = [header(FRAME_BYTES), vec![0; EACH]].concat();
+    for place in 0..PARTIAL_BYTES[1] / EACH {
+        let mut socket = bench.greet("eve", (place / 8) as u8, 1);
+        bench.write(&mut socket, &unfinished);
+        hoard.push(socket);
+    }
+    while bench.server.partial_bytes[1] < PARTIAL_BYTES[1] {
+        bench.turn();
+    }
+
+    let commit = Commit { commit: vec![0; 1 << 20].into(), ..Commit::default() };
+    let frame = DeviceFrame { requests: vec![commit.into()] }.encode_to_vec();
+    let mut ana = bench.greet("ana", u8::MAX, 1);
+    bench.write(&mut ana, &[header(frame.len()), frame].concat());
+    while bench.commits == 0 && ana.get_ref().peek(&mut [0]).is_err() {
+        bench.turn();
+    }
+    assert_eq!(bench.commits, 1, "it was refused");
 }

@@ -1,0 +1,82 @@
+//! The operator's commands, on a person who has all the devices that one may, in many groups.
+
+use hawser_mls::Epoch;
+use hawser_mls::dealer::{Deal, Order, Shape};
+use hawser_protocol::limits::PERSON_DEVICES;
+use hawser_protocol::wire::{Create, Policy, notice::Kind};
+use hawser_protocol::{GroupId, Identity};
+
+use crate::fleet::{Fleet, eventually};
+use crate::line::Line;
+use crate::phone::identity;
+
+pub(super) fn greeted(fleet: &Fleet, node: usize, who: &Identity) -> Line {
+    let mut line = Line::dial(fleet, node).unwrap();
+    line.greet(who, Vec::new()).unwrap();
+    line
+}
+
+/// A person's devices, all linked by the first.
+pub(super) fn household(fleet: &Fleet, person: &str, count: usize) -> Vec<Identity> {
+    let invitation = fleet.invite(&[person]);
+    let first = identity(&invitation);
+    let link = |_| {
+        let federation = invitation.federation.clone();
+        identity(&first.sponsor(federation, u64::MAX, <_>::default(), &mut rand::rng()))
+    };
+    let all = Vec::from_iter([first.clone()].into_iter().chain((1..count).map(link)));
+    all.iter().for_each(|who| drop(greeted(fleet, 0, who)));
+    all
+}
+
+/// Has the first of these devices make groups, each with all of them in it.
+pub(super) fn found_groups(fleet: &Fleet, devices: &[Identity], count: usize) {
+    let (members, trust) =
+        (Vec::from_iter(devices.iter().map(Identity::mls)), fleet.federation.trust());
+    let mut line = greeted(fleet, 0, &devices[0]);
+    for _ in 0..count {
+        let group = GroupId::random(0, &mut rand::rng());
+        let order = Order {
+            group_id: &group.to_bytes(),
+            epoch: Epoch(1),
+            extensions: Policy::default().to_extensions(),
+            members: &members,
+            shape: Shape::Fresh,
+        };
+        let deal = Deal::new(&order, &trust, &mut rand::rng()).unwrap();
+        let (group_info, tree) = (deal.group_info().to_bytes(), deal.public().export_tree());
+        let create = Create { group, group_info: group_info.into(), tree: tree.into() };
+        eventually("a group", || {
+            line.send(vec![create.clone().into()]);
+            let outcome = std::iter::from_fn(|| line.next().ok()).find_map(|notice| match notice {
+                Kind::Seat(seat) if seat.group == group => Some(true),
+                Kind::Refusal(_) => Some(false),
+                _ => None,
+            });
+            outcome.filter(|is_made| *is_made)
+        });
+    }
+}
+
+#[test]
+fn a_person_in_many_groups_can_be_revoked_and_off_boarded() {
+    let fleet = Fleet::start(1, "");
+    let devices = household(&fleet, "eve", PERSON_DEVICES);
+    let thief = devices[0].device().to_string();
+    fleet.admin(&["device", &thief]);
+
+    found_groups(&fleet, &devices, 2600);
+    let commands: [&[&str]; 4] =
+        [&["person", "eve"], &["people"], &["revoke", &thief], &["offboard", "eve"]];
+    // A command stops waiting after a while, which on a busy machine may be before every group has
+    // logged its departures. It is then repeated as it says, and may have no other complaint.
+    let run = |args: &[&str]| {
+        String::from_utf8(fleet.hawser(&[&["admin"], args].concat()).stderr).unwrap()
+    };
+    let complaints = commands.map(|args| {
+        (0..10).map(|_| run(args)).find(|said| !said.contains("has not confirmed this; repeat it"))
+    });
+    let is_let_in = |who| Line::dial(&fleet, 0).unwrap().greet(who, Vec::new()).is_ok();
+    let silent = [(); 4].map(|()| Some(String::new()));
+    assert_eq!((complaints, devices.iter().any(is_let_in)), (silent, false));
+}

@@ -1,0 +1,92 @@
+//! The memory that sessions hold, by person: unread answers, subscriptions, and Hellos that wait.
+//!
+//! Each session is bounded, but one person may have hundreds. So a person has a budget, and the
+//! gateway has one for everybody. Over either, the largest holder loses their largest session.
+//! Records do not count, as the device does not choose them and their readers share them.
+
+use std::collections::BTreeMap;
+
+use hawser_protocol::AccountId;
+
+use crate::link::SessionId;
+
+/// A session that holds no more than this is not counted.
+const FREE_BYTES: usize = 16 << 10;
+/// A person who holds this much is given no more large answers, and with that much loses a session.
+const ANSWERED_BYTES: usize = 48 << 20;
+const PERSON_BYTES: usize = 64 << 20;
+/// The most that everybody may hold of what is [`Held::unread`].
+const GATEWAY_BYTES: usize = 256 << 20;
+
+/// Whom a session counts against.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Holder {
+    Stranger,
+    /// It has a certificate of this account, as a revoked phone does too.
+    Claimant(AccountId),
+    Person(AccountId),
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Held {
+    /// Notices that the device has not read, and a Hello that the node has not.
+    pub(super) unread: usize,
+    /// Those, and what a whole crowd may honestly hold at once: subscriptions, trees and Welcomes.
+    pub(super) total: usize,
+}
+
+impl Held {
+    pub(super) fn is_counted(self) -> bool {
+        self.total > FREE_BYTES
+    }
+}
+
+#[derive(Debug, Default)]
+struct Holding {
+    sum: Held,
+    sessions: BTreeMap<SessionId, Held>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Holdings {
+    holders: BTreeMap<Holder, Holding>,
+    unread: usize,
+}
+
+impl Holdings {
+    pub(super) fn insert(&mut self, holder: Holder, id: SessionId, held: Held) {
+        let Holding { sum, sessions } = self.holders.entry(holder).or_default();
+        *sum = Held { unread: sum.unread + held.unread, total: sum.total + held.total };
+        self.unread += held.unread;
+        sessions.insert(id, held);
+    }
+
+    pub(super) fn remove(&mut self, holder: Holder, id: SessionId) {
+        let Some(Holding { sum, sessions }) = self.holders.get_mut(&holder) else { return };
+        let held = sessions.remove(&id).unwrap_or_default();
+        *sum = Held { unread: sum.unread - held.unread, total: sum.total - held.total };
+        self.unread -= held.unread;
+        if sessions.is_empty() {
+            self.holders.remove(&holder);
+        }
+    }
+
+    pub(super) fn takes_large_answers(&self, holder: Holder) -> bool {
+        self.holders.get(&holder).is_none_or(|it| it.sum.total < ANSWERED_BYTES)
+    }
+
+    /// The session that must go, if any must now that this holder has more.
+    pub(super) fn excess(&self, holder: Holder) -> Option<SessionId> {
+        let largest = match self.holders.get(&holder) {
+            Some(it) if it.sum.total > PERSON_BYTES => {
+                it.sessions.iter().max_by_key(|it| it.1.total)
+            }
+            _ if self.unread > GATEWAY_BYTES => {
+                let holding = self.holders.values().max_by_key(|it| it.sum.unread)?;
+                holding.sessions.iter().max_by_key(|it| it.1.unread)
+            }
+            _ => None,
+        };
+        largest.map(|(id, _)| *id)
+    }
+}

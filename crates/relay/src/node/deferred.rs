@@ -1,0 +1,61 @@
+//! Requests that reach the node by no gateway's command, and that must take turns like those that do.
+
+use hawser_protocol::wire::{Certificate, Message, Request, request::Kind};
+use hawser_sequencer::Origin;
+
+use super::Node;
+use crate::overload::Overload;
+use crate::shares::{Payer, Pool};
+
+/// A request that another node has forwarded, or a Lookup whose wait for the logs is over.
+#[derive(Debug)]
+pub struct Deferred {
+    pub(super) origin: Origin,
+    pub(super) request: Request,
+    /// It needs only its answer.
+    pub(super) is_admitted: bool,
+}
+
+impl Deferred {
+    /// What the device asked.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+}
+
+impl Node {
+    pub(super) fn defer(&mut self, deferred: Deferred) {
+        match &mut self.deferred {
+            Some(waiting) => waiting.push(deferred),
+            None => self.handle_deferred(deferred),
+        }
+    }
+
+    /// Takes back one of those that [`take_deferred`](Self::take_deferred) gave.
+    pub fn handle_deferred(&mut self, Deferred { origin, request, is_admitted }: Deferred) {
+        if is_admitted {
+            self.sequencer.handle_request(self.now, origin, request);
+            self.drain_sequencer();
+        } else {
+            self.route(origin, request);
+        }
+    }
+
+    pub(crate) fn refuse_deferred(&mut self, deferred: &Deferred, why: Overload) {
+        self.turn_away(deferred.origin, deferred.request.about(), why);
+    }
+
+    /// The operator, and devices whose enrolment this node has yet to apply, count as one person.
+    pub(crate) fn payer(&self, deferred: &Deferred) -> Payer {
+        let device = deferred.origin.device;
+        let (person, pool) = match &deferred.request.kind {
+            // Its gateway has checked the certificate.
+            Some(Kind::Hello(hello)) => {
+                let certificate = Certificate::decode(hello.certificate.clone());
+                (certificate.ok().map(|it| it.account()), Pool::Hellos)
+            }
+            _ => (self.sequencer.person(device), Pool::Requests),
+        };
+        Payer { person: person.unwrap_or_default(), device, pool }
+    }
+}

@@ -1,0 +1,254 @@
+//! What one stranger, device or person can make a gateway hold, or ask of its node.
+//!
+//! The clock stands still and nothing is served until a test says so, which is the worst case.
+
+use hawser_protocol::limits::{FRAME_BYTES, PERSON_DEVICES, REQUEST_FIELDS};
+use hawser_protocol::wire::Reason::{Overloaded, TooLarge};
+use hawser_protocol::wire::{
+    Ask, Commit, DeviceFrame, Entry, Follow, Found, Hello, Lookup, Message, Offers, Ping, Pong,
+    Post, Propose, Ready, Removal, Request, Stock, Subject, notice::Kind, request,
+};
+use hawser_protocol::{GroupId, Identity};
+use hawser_relay::Charge;
+use hawser_relay::gateway::Limits;
+use hawser_relay::link::{Caller, Command, SessionId, Update};
+
+use crate::rig::{GROUP, PLENTY, Rig, hello};
+
+/// Requests that a device or a stranger may send at once, by the default limits.
+const BURST: usize = 19_000;
+const MIB: usize = 1 << 20;
+
+fn frame(request: impl Into<Request>, count: usize) -> Vec<u8> {
+    DeviceFrame { requests: vec![request.into()] }.encode_to_vec().repeat(count)
+}
+
+/// A field with this number and these bytes.
+fn field(number: u32, bytes: Vec<u8>) -> Vec<u8> {
+    let mut out = Vec::new();
+    prost::encoding::bytes::encode(number, &bytes, &mut out);
+    out
+}
+
+fn greeted(rig: &mut Rig, who: &Identity) -> Caller {
+    let session = rig.dial(who, Vec::new(), PLENTY);
+    assert_eq!(rig.refusals(session), []);
+    Caller { session, device: who.device() }
+}
+
+fn household(rig: &mut Rig, person: &str) -> Vec<Identity> {
+    (0..PERSON_DEVICES).map(|_| rig.device_of(person)).collect()
+}
+
+/// The gateway's commands, which wait for as long as they are kept.
+fn commands(rig: &mut Rig) -> Vec<(Command, Option<Charge>)> {
+    std::iter::from_fn(|| rig.gateway.poll_charged(rig.now)).collect()
+}
+
+/// The bytes that wait for these sessions, which are then dropped.
+fn unread_bytes(rig: &mut Rig, sessions: impl IntoIterator<Item = SessionId>) -> usize {
+    let (mut total, mut out) = (0, Vec::new());
+    for id in sessions {
+        while rig.gateway.poll_fragment(id, &mut out).is_some() {
+            total += out.drain(..).len();
+        }
+    }
+    total
+}
+
+fn cursors(count: u64, groups: u64) -> Vec<Follow> {
+    let cursor = |at| Follow { group: GroupId { high: 1, low: 1 + at % groups }, ..<_>::default() };
+    (0..count).map(cursor).collect()
+}
+
+#[test]
+fn strangers_cannot_fill_a_relays_memory_with_pongs() {
+    let (mut rig, pings) = (Rig::new(Limits::default(), 1), frame(Ping {}, BURST));
+    let strangers = Vec::from_iter((0..400).map(|_| rig.open().0));
+    strangers.iter().for_each(|id| rig.gateway.handle_frame(rig.now, *id, &pings));
+    rig.settle();
+    let most = strangers.iter().map(|id| rig.take(*id).len()).max();
+    assert_eq!(most, Some(1), "so many Pongs waited for one stranger");
+}
+
+#[test]
+fn a_persons_connections_share_one_budget_for_what_they_leave_unread() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    let (ana, devices) = (greeted(&mut rig, &ana), household(&mut rig, "eve"));
+    let eve = Vec::from_iter(devices.iter().flat_map(|it| [it; 8]).map(|it| greeted(&mut rig, it)));
+    let pings = frame(Ping {}, BURST);
+    rig.gateway.handle_frame(rig.now, ana.session, &pings);
+    eve.iter().for_each(|it| rig.gateway.handle_frame(rig.now, it.session, &pings));
+    // A Pong is four bytes, and about twenty times that in a queue.
+    let pongs = unread_bytes(&mut rig, eve.iter().map(|it| it.session)) / 4;
+    assert!(pongs * 80 < 64 * MIB, "{pongs} Pongs waited");
+    rig.settle();
+    assert!(rig.take(ana.session) == vec![Pong {}.into(); BURST]);
+}
+
+#[test]
+fn a_persons_connections_cannot_each_pin_a_tree() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    let (ana, devices) = (greeted(&mut rig, &ana), household(&mut rig, "eve"));
+    let eve = Vec::from_iter(devices.iter().map(|it| greeted(&mut rig, it)));
+    let entry = Entry { group: GROUP, tree: vec![1; 4 * MIB].into(), ..Entry::default() };
+    for caller in eve.iter().chain([&ana]) {
+        rig.gateway.handle_update(rig.now, Update::Notify(*caller, Box::new(entry.clone().into())));
+    }
+    let refusals = eve.iter().flat_map(|it| rig.refusals(it.session));
+    assert_eq!(Vec::from_iter(refusals), [(Subject::Enter, Overloaded); PERSON_DEVICES - 12]);
+    assert_eq!(rig.refusals(ana.session), []);
+}
+
+#[test]
+fn many_people_together_leave_no_more_unread_than_a_gateways_budget() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let people = Vec::from_iter((0..100).map(|it| rig.device_of(&format!("docker {it}"))));
+    let callers = Vec::from_iter(people.iter().map(|it| greeted(&mut rig, it)));
+    for (place, caller) in callers.iter().enumerate() {
+        let entries = vec![vec![0; if place == 0 { MIB } else { 4 * MIB }].into()];
+        let list = hawser_protocol::wire::DeviceList { entries, ..<_>::default() };
+        let found = Found { lists: vec![list], ..Found::default() };
+        rig.gateway.handle_update(rig.now, Update::Notify(*caller, Box::new(found.into())));
+    }
+    assert!(rig.gateway.is_open(callers[0].session), "it holds least");
+    assert!(unread_bytes(&mut rig, callers.iter().map(|it| it.session)) <= 256 * MIB);
+}
+
+#[test]
+fn a_frame_of_many_requests_of_empty_items_does_not_swell() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    for count in [1000, REQUEST_FIELDS - 2] {
+        let (empty, bytes) =
+            (|number| field(number, Vec::new()).repeat(count), vec![<_>::default(); count]);
+        let removal = |removal| Ask { removals: vec![removal], ..Ask::default() }.into();
+        let cursors = vec![Follow::default(); count];
+        let lists: [(Vec<u8>, Request); 9] = [
+            (
+                field(8, empty(3)),
+                Ask { removals: vec![<_>::default(); count], ..<_>::default() }.into(),
+            ),
+            (
+                field(8, empty(5)),
+                Ask { additions: vec![<_>::default(); count], ..<_>::default() }.into(),
+            ),
+            (
+                field(8, field(3, empty(6))),
+                removal(Removal { siblings: vec![<_>::default(); count], ..<_>::default() }),
+            ),
+            (field(9, empty(3)), Propose { proposals: bytes.clone(), ..<_>::default() }.into()),
+            (field(10, empty(4)), Commit { proposals: bytes.clone(), ..<_>::default() }.into()),
+            (field(11, empty(2)), Stock { one_time: bytes, ..<_>::default() }.into()),
+            (field(24, empty(1)), Offers { cursors: cursors.clone(), ..<_>::default() }.into()),
+            (field(2, empty(4)), Hello { cursors: cursors.clone(), ..<_>::default() }.into()),
+            (field(2, empty(8)), Hello { unfollowed: cursors, ..<_>::default() }.into()),
+        ];
+        for (request, meant) in lists {
+            assert!(Request::decode(&request[..]).unwrap() == meant);
+            let (who, request) = (rig.device_of("eve"), field(1, request));
+            let eve = greeted(&mut rig, &who).session;
+            rig.gateway.handle_frame(rig.now, eve, &request.repeat(FRAME_BYTES / request.len()));
+            assert_eq!(commands(&mut rig).len(), 0, "so many were decoded and passed on");
+            assert_eq!(rig.refusals(eve), [(Subject::Connection, TooLarge)]);
+        }
+    }
+}
+
+#[test]
+fn a_persons_devices_share_the_memory_in_which_requests_wait() {
+    // Each is just small enough to be decoded. An Ask with removals ignores congestion.
+    let (rig, ask) =
+        (&mut Rig::new(Limits::default(), 1), field(1, field(8, [0x1a, 0].repeat(36))));
+    let ana = rig.identity();
+    let (ana, devices) = (greeted(rig, &ana), household(rig, "eve"));
+    let eve = Vec::from_iter(devices.iter().map(|it| greeted(rig, it)));
+    eve[1..]
+        .iter()
+        .for_each(|it| rig.gateway.handle_frame(rig.now, it.session, &ask.repeat(BURST)));
+    let waiting = commands(rig);
+    let bytes = waiting.len() * (size_of::<Command>() + 36 * size_of::<Removal>());
+    assert!(!waiting.is_empty() && bytes < 12 * MIB, "{bytes} bytes wait");
+
+    // Nobody else is refused, even by a node that is short of memory, and nor is the owner's revocation.
+    rig.gateway.set_short_of_memory(true);
+    rig.send(ana.session, Commit { commit: vec![0; 4 * MIB].into(), ..Commit::default() });
+    rig.send(eve[0].session, devices[0].revoke(eve[1].device));
+    assert_eq!(commands(rig).len(), 2);
+
+    let large = Commit { commit: vec![0; 2 * MIB].into(), ..Commit::default() };
+    rig.send(eve[0].session, large.clone());
+    assert_eq!(rig.refusals(eve[0].session), [(Subject::Commit, Overloaded)]);
+    drop(waiting);
+    rig.send(eve[0].session, large);
+    assert_eq!(commands(rig).len(), 1);
+}
+
+#[test]
+fn one_devices_hellos_do_not_swell() {
+    for (count, groups) in [(REQUEST_FIELDS as u64 - 16, 0), (11_000, 1), (11_000, 11_000)] {
+        let mut rig = Rig::new(Limits::default(), 1);
+        let eve = rig.identity();
+        for _ in 0..200 {
+            let (id, challenge) = rig.open();
+            let cursors = match groups {
+                0 => [0x22, 0].repeat(count as usize),
+                _ => Hello { cursors: cursors(count, groups), ..<_>::default() }.encode_to_vec(),
+            };
+            let hello = [hello(&eve, &challenge).encode_to_vec(), cursors].concat();
+            rig.gateway.handle_frame(rig.now, id, &field(1, field(2, hello)));
+        }
+        accept_hellos(&mut rig);
+        let (mut located, mut offered) = (0, 0);
+        for (command, _) in commands(&mut rig) {
+            match command {
+                Command::Locate { cursors, .. } => located += cursors.len() as u64,
+                Command::Offers(_, asked) => offered += asked.cursors.len() as u64,
+                other => panic!("{other:?}"),
+            }
+        }
+        // The allowance of 40 MiB covers four such Hellos.
+        assert!(located <= 4 * groups.min(4096) && offered <= 4 * 11_000, "{located}, {offered}");
+    }
+}
+
+fn accept_hellos(rig: &mut Rig) {
+    for (command, _) in commands(rig) {
+        let Command::Request(caller, Request { kind: Some(request::Kind::Hello(_)) }) = command
+        else {
+            panic!("{command:?}")
+        };
+        rig.gateway
+            .handle_update(rig.now, Update::Notify(caller, Box::new(Ready::default().into())));
+    }
+}
+
+/// A revoked phone can certify any number of keys, and only the node knows that they are worthless.
+#[test]
+fn hellos_that_the_node_has_not_answered_share_a_budget_and_keep_out_no_other() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let dial = |rig: &mut Rig, count| {
+        let who = rig.identity();
+        rig.dial(&who, cursors(count, count), PLENTY)
+    };
+    let owner = dial(&mut rig, 500);
+    (0..400).for_each(|_| _ = dial(&mut rig, 11_000));
+    let held = 400 - rig.gateway.stats().dismissals as usize;
+    assert!(held * 11_000 * size_of::<Follow>() <= 64 * MIB, "{held} Hellos are held");
+    accept_hellos(&mut rig);
+    assert!(rig.gateway.is_open(owner));
+}
+
+#[test]
+fn a_search_is_charged_as_a_large_request() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let (ana, eve) = (rig.identity(), rig.device_of("eve"));
+    let [ana, eve] = [ana, eve].map(|who| greeted(&mut rig, &who).session);
+    let searches = frame(Lookup { prefix: true, ..Lookup::default() }, BURST);
+    rig.gateway.handle_frame(rig.now, eve, &searches);
+    rig.send(ana, Post::default());
+    rig.settle();
+    assert_eq!((rig.passed_on.len(), rig.refusals(ana)), (160 + 1, vec![]));
+    assert!(rig.take(eve).iter().all(|it| matches!(it.kind, Some(Kind::Refusal(_)))));
+}

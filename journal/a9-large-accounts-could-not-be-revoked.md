@@ -1,0 +1,28 @@
+# The operator could not revoke a person who was in many groups
+
+Bug: A9
+
+## How it showed
+
+For a person with 64 devices in 2,600 groups, `admin revoke`, `offboard`, `person` and `people` all failed with "EOF while parsing an object", and the
+device was still let in.
+
+## The cause
+
+Each command first fetches the account. The report listed every group of every device, and the command cuts an answer at 16 MiB, so the order was never sent.
+
+## The fix
+
+A report lists at most 16,384 groups for an account's valid devices, in equal shares, and visits a bounded number of memberships to find them.
+`more_groups` says that some may be left out. It does not say how many, as counting them is the work that is to be avoided. `admin device` and `revoke` list
+the groups of that one device alone. A page of `people` ends once it is that large. While a command waits for its effect, it asks less and less often.
+
+## The cost
+
+`admin person` lists only 256 groups for each of 64 devices. The JSON has a new field. A command may notice its effect up to half a second later.
+
+## Tests
+
+`a_person_in_many_groups_can_be_revoked_and_off_boarded` runs the commands on a real relay as before. It now repeats one that says "repeat it", since
+that depends on the machine's speed, and it tries all 64 devices afterwards. `an_operators_report_of_the_largest_account_is_bounded_and_says_what_it_leaves_out`
+counts the work.

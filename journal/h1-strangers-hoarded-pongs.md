@@ -1,0 +1,34 @@
+# Strangers filled a relay's memory with Pongs
+
+Bug: H1
+
+## How it showed
+
+A connection with no credential sent one frame of 19,000 Pings, and read nothing. The relay held 2 MiB of Pongs for it until the
+handshake timed out. Four hundred such connections took 848 MiB.
+
+## The cause
+
+Pings were answered before any Hello. Each outbox was bounded, but nothing bounded all outboxes together, and the bound counted
+bytes on the wire, of which a Pong has four. A greeted person could do the same with 512 connections to each gateway thread, or
+could leave a different tree unread on each.
+
+## The fix
+
+A connection that has not been greeted gets no Pong while it has anything unread. For the rest,
+[`holdings.rs`](../crates/relay/src/gateway/holdings.rs) keeps the memory that each person's sessions hold: notices, trees and Welcomes,
+subscriptions, and Hellos that wait. At 48 MiB that person's large answers are refused, and at 64 MiB their largest session is ended.
+If everybody's unread notices and Hellos come to 256 MiB, the person who holds most loses a session. Hellos that have not been accepted are counted
+apart, since a revoked phone can still send them in its account's name.
+
+Records are not counted. A device does not choose them, their readers share them, and each session takes at most 1 MiB and one record more.
+
+## The cost
+
+A person whose devices fetch more than 48 MiB of trees through one gateway thread at once has some told to retry a second later.
+
+## Tests
+
+`strangers_cannot_fill_a_relays_memory_with_pongs` now counts the Pongs that wait in a gateway, where it measured a process's memory. The siblings are
+`a_persons_connections_share_one_budget_for_what_they_leave_unread`, `a_persons_connections_cannot_each_pin_a_tree` and
+`many_people_together_leave_no_more_unread_than_a_gateways_budget`.
