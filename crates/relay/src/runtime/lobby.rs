@@ -1,13 +1,24 @@
 //! Sharing out among addresses the room for connections that have not been greeted.
 //!
 //! An address may have fewer of them than there are places free. So one address gets at most half
-//! of the room, two get a third each, and there is always a place for an address that has none,
-//! unless the node is full. Greeted devices do not count, as a whole port may share an address.
+//! of the room, and two get a third each. A few addresses can fill it in that way, so one that has
+//! next to none takes the oldest place of the address that has most. Greeted devices do not count,
+//! as a whole port may share an address.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+use crate::link::SessionId;
+
+/// An address with fewer places than this may take another's.
+const FEW: usize = 8;
+/// The most connections that have lost their places and are not closed yet. Each holds a descriptor.
+const EVICTED: usize = 16;
+
+/// The session in a place, once a gateway has opened it.
+pub(super) type Occupant = Arc<OnceLock<SessionId>>;
 
 pub(super) struct Lobby {
     room: usize,
@@ -17,12 +28,17 @@ pub(super) struct Lobby {
 #[derive(Default)]
 struct Waiting {
     total: usize,
-    by_address: HashMap<IpAddr, usize>,
+    /// Each address's places, by serial number.
+    by_address: HashMap<IpAddr, BTreeMap<u64, Occupant>>,
+    evicted: usize,
+    serial: u64,
 }
 
 /// One connection's place, until it is greeted or closed.
 pub(super) struct Place {
-    address: IpAddr,
+    pub(super) address: IpAddr,
+    pub(super) occupant: Occupant,
+    serial: u64,
     waiting: Arc<Mutex<Waiting>>,
 }
 
@@ -32,32 +48,42 @@ impl Lobby {
     }
 
     /// A place, unless the address has its share. The node has room for `sockets` more in all.
-    pub(super) fn enter(&self, address: IpAddr, sockets: usize) -> Option<Place> {
+    /// If the place was another's, `evict` must have that connection closed.
+    pub(super) fn enter(
+        &self,
+        address: IpAddr,
+        sockets: usize,
+        evict: impl FnOnce(Occupant),
+    ) -> Option<Place> {
         let (address, mut waiting) = (subscriber(address), lock(&self.waiting));
-        let free = sockets.min(self.room - waiting.total);
-        (waiting.by_address.get(&address).copied().unwrap_or(0) < free).then(|| {
-            waiting.total += 1;
-            *waiting.by_address.entry(address).or_default() += 1;
-            Place { address, waiting: self.waiting.clone() }
-        })
-    }
-}
-
-impl Place {
-    pub(super) fn address(&self) -> IpAddr {
-        self.address
+        let own = waiting.by_address.get(&address).map_or(0, BTreeMap::len);
+        if own >= sockets.min(self.room - waiting.total) {
+            if own >= FEW || waiting.evicted >= EVICTED {
+                return None;
+            }
+            let largest = waiting.by_address.values_mut().max_by_key(|places| places.len());
+            evict(largest.filter(|places| places.len() > own + 1)?.pop_first()?.1);
+            (waiting.total, waiting.evicted) = (waiting.total - 1, waiting.evicted + 1);
+        }
+        (waiting.total, waiting.serial) = (waiting.total + 1, waiting.serial + 1);
+        let (serial, occupant) = (waiting.serial, Occupant::default());
+        waiting.by_address.entry(address).or_default().insert(serial, occupant.clone());
+        Some(Place { address, occupant, serial, waiting: self.waiting.clone() })
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut waiting = lock(&self.waiting);
-        waiting.total -= 1;
-        if let Entry::Occupied(mut count) = waiting.by_address.entry(self.address) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
+        let waiting = &mut *lock(&self.waiting);
+        if let Entry::Occupied(mut places) = waiting.by_address.entry(self.address)
+            && places.get_mut().remove(&self.serial).is_some()
+        {
+            waiting.total -= 1;
+            if places.get().is_empty() {
+                places.remove();
             }
+        } else {
+            waiting.evicted -= 1;
         }
     }
 }
@@ -67,7 +93,7 @@ fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {
 }
 
 /// An IPv6 subscriber has a whole /64 to choose from.
-fn subscriber(address: IpAddr) -> IpAddr {
+pub(super) fn subscriber(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address @ IpAddr::V4(_) => address,
@@ -79,7 +105,7 @@ mod tests {
     use super::*;
 
     fn flood(lobby: &Lobby, address: &str) -> Vec<Place> {
-        std::iter::from_fn(|| lobby.enter(address.parse().unwrap(), usize::MAX)).collect()
+        std::iter::from_fn(|| lobby.enter(address.parse().unwrap(), usize::MAX, drop)).collect()
     }
 
     #[test]
@@ -91,5 +117,27 @@ mod tests {
         drop(places);
         assert!(lock(&lobby.waiting).by_address.is_empty());
         assert_eq!(flood(&lobby, "10.0.0.1").len(), 32);
+    }
+
+    #[test]
+    fn a_few_addresses_that_fill_the_room_do_not_keep_out_a_new_one() {
+        let lobby = Lobby::new(16_384);
+        let (mut places, mut evicted) = (Vec::<Place>::new(), Vec::new());
+        let mut enter = |last: u8| {
+            let place = lobby.enter([10, 0, 0, last].into(), usize::MAX, |it| evicted.push(it))?;
+            for gone in evicted.drain(..) {
+                let at = places.iter().position(|it| Arc::ptr_eq(&it.occupant, &gone));
+                assert_eq!(at, Some(0), "the oldest place of the address that has most");
+                places.remove(0);
+            }
+            places.push(place);
+            Some(())
+        };
+        let taken = Vec::from_iter((0..40).map(|last| std::iter::from_fn(|| enter(last)).count()));
+        assert_eq!((&taken[..2], &taken[15..]), (&[8192, 4096][..], &[FEW; 25][..]));
+        assert_eq!(places.len(), 16_384);
+        drop(places);
+        let waiting = lock(&lobby.waiting);
+        assert_eq!((waiting.total, waiting.evicted, waiting.by_address.len()), (0, 0, 0));
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use hawser_sequencer::Now;
 
-use super::lobby::Place;
+use super::lobby::{Occupant, Place};
 use super::mailbox::Mailbox;
 use crate::flow::Class;
 use crate::latency::Latencies;
@@ -54,6 +54,8 @@ pub(super) enum GatewayMail {
     /// A run of [`Update::Publish`], and when it was applied.
     Records(Instant, Arc<Vec<Publication>>),
     Connection(TcpStream, Place),
+    /// A connection, perhaps of another gateway, has lost its place.
+    Evict(Occupant),
 }
 
 /// How to reach one gateway's thread, and what it says of itself.

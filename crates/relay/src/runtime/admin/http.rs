@@ -12,13 +12,13 @@ const REQUEST_BYTES: usize = 16 << 10;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A socket that will not be read from for long, however the bytes trickle in.
-pub(super) struct Hurried {
-    socket: TcpStream,
+pub(super) struct Hurried<'a> {
+    socket: &'a TcpStream,
     until: Instant,
 }
 
-impl Hurried {
-    pub(super) fn new(socket: TcpStream) -> io::Result<Self> {
+impl<'a> Hurried<'a> {
+    pub(super) fn new(socket: &'a TcpStream) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
         socket.set_write_timeout(Some(PATIENCE))?;
@@ -31,7 +31,7 @@ impl Hurried {
     }
 }
 
-impl Read for Hurried {
+impl Read for Hurried<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let left = self.until.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
         self.socket.set_read_timeout(Some(left))?;
@@ -39,7 +39,7 @@ impl Read for Hurried {
     }
 }
 
-impl Write for Hurried {
+impl Write for Hurried<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.socket.write(bytes)
     }

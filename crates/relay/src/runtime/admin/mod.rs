@@ -8,6 +8,7 @@
 //!
 //! Every answer needs a visit to the node's thread, so a node that is stuck is not healthy.
 
+mod callers;
 pub(crate) mod http;
 mod metrics;
 mod orders;
@@ -16,13 +17,12 @@ mod report;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use rustls::pki_types::UnixTime;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 
+use self::callers::{Caller, Callers};
 use self::http::{Hurried, Request, Response};
 use self::report::Report;
 use super::listener::Listener;
@@ -33,8 +33,6 @@ use crate::config::Config;
 use crate::credentials;
 use crate::federation::OPERATOR;
 
-/// Callers at once. Other machines get only half the places, so this one is never shut out.
-const CALLERS: usize = 64;
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
 
@@ -58,42 +56,39 @@ impl Port {
 
     /// Answers each caller on a thread of its own, until the relay stops.
     pub(super) fn serve(&self, mut listener: Listener, shared: &Shared) {
-        let callers = &AtomicUsize::new(0);
+        let callers = &Callers::default();
         thread::scope(|scope| {
             while !shared.is_stopped() {
-                let Some(socket) = listener.accept() else { continue };
-                let local = is_local(&socket);
-                if callers.load(Relaxed) >= if local { CALLERS } else { CALLERS / 2 } {
-                    continue;
-                }
-                callers.fetch_add(1, Relaxed);
+                let Some(socket) = listener.accept().map(Arc::new) else { continue };
+                let Ok(peer) = socket.peer_addr() else { continue };
+                let Some(caller) = callers.enter(&socket, peer.ip()) else { continue };
                 let attend = move || {
-                    if let Err(error) = self.attend(socket, local, shared) {
+                    if let Err(error) = self.attend(&socket, &caller, shared) {
                         tracing::debug!(%error, "an administrative request failed");
                     }
-                    callers.fetch_sub(1, Relaxed);
                 };
-                if thread::Builder::new().name("admin".into()).spawn_scoped(scope, attend).is_err()
-                {
-                    callers.fetch_sub(1, Relaxed);
-                }
+                // If there is no thread for it, the caller is hung up on.
+                drop(thread::Builder::new().name("admin".into()).spawn_scoped(scope, attend));
             }
         });
     }
 
-    fn attend(&self, socket: TcpStream, local: bool, shared: &Shared) -> io::Result<()> {
-        let mut socket = Hurried::new(socket)?;
+    fn attend(&self, socket: &TcpStream, caller: &Caller<'_>, shared: &Shared) -> io::Result<()> {
+        let (local, mut socket) = (is_local(socket), Hurried::new(socket)?);
         let open = local || self.config.file.listen.open_metrics;
         let rank = if open { Rank::Monitor } else { Rank::Stranger };
-        if socket.peek()? != HANDSHAKE {
-            return self.converse(&mut socket, rank, shared);
+        let first = socket.peek()?;
+        caller.note_first_byte();
+        if first != HANDSHAKE {
+            return self.converse(&mut socket, caller, rank, shared);
         }
         let mut tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
         tls.complete_io(&mut socket)?;
         let chain = tls.peer_certificates().unwrap_or_default();
         let proof = credentials::verify(&self.config.federation, OPERATOR, chain, UnixTime::now());
         let mut stream = StreamOwned::new(tls, socket);
-        self.converse(&mut stream, if proof.is_ok() { Rank::Operator } else { rank }, shared)?;
+        let rank = if proof.is_ok() { Rank::Operator } else { rank };
+        self.converse(&mut stream, caller, rank, shared)?;
         stream.conn.send_close_notify();
         stream.flush()
     }
@@ -101,10 +96,12 @@ impl Port {
     fn converse(
         &self,
         stream: &mut (impl Read + Write),
+        caller: &Caller<'_>,
         rank: Rank,
         shared: &Shared,
     ) -> io::Result<()> {
         let request = Request::read(stream)?;
+        caller.note_whole_request();
         let stuck = || Response::text(503, "the node is not responding");
         self.answer(&request, rank, shared).unwrap_or_else(stuck).write(stream)
     }

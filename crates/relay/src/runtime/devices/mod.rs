@@ -16,7 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub(super) use self::server::{Server, poll};
 pub(crate) use self::site::Site;
 use super::listener::Listener;
-use super::lobby::Lobby;
+use super::lobby::{Lobby, Occupant};
 use super::shared::{GatewayMail, Shared};
 
 /// Descriptors that devices may never take, so that the log and the peers always have some.
@@ -48,7 +48,13 @@ pub(super) fn accept(mut listener: Listener, sockets: usize, handshakes: usize, 
         let Some(socket) = listener.accept() else { continue };
         let open: usize = shared.gateways.iter().map(|it| it.connections.load(Relaxed)).sum();
         let Ok(peer) = socket.peer_addr() else { continue };
-        let Some(place) = lobby.enter(peer.ip(), sockets.saturating_sub(open)) else {
+        let evict = |occupant: Occupant| {
+            shared
+                .gateways
+                .iter()
+                .for_each(|it| it.mailbox.post([GatewayMail::Evict(occupant.clone())]));
+        };
+        let Some(place) = lobby.enter(peer.ip(), sockets.saturating_sub(open), evict) else {
             shared.shut_out.fetch_add(1, Relaxed);
             continue;
         };

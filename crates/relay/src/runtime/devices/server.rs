@@ -167,6 +167,9 @@ impl Server {
                     run.iter().for_each(|it| self.gateway.publish(now, it))
                 }
                 GatewayMail::Connection(socket, place) => self.open(now, socket, place),
+                GatewayMail::Evict(occupant) => {
+                    occupant.get().into_iter().for_each(|id| self.evict(*id))
+                }
             }
         }
         self.mail = mail;
@@ -253,6 +256,7 @@ impl Server {
         if self.slots.len() <= id.slot() {
             self.slots.resize_with(id.slot() + 1, || None);
         }
+        place.occupant.get_or_init(|| id);
         let connection = Connection::new(id, socket, tls);
         self.slots[id.slot()] = Some(Box::new(Slot {
             connection,
@@ -260,6 +264,14 @@ impl Server {
             place: Some(place),
             blocked_since: None,
         }));
+    }
+
+    /// Closes a connection that has lost its place, unless it has been greeted meanwhile.
+    fn evict(&mut self, id: SessionId) {
+        let slot = self.slots.get(id.slot()).and_then(Option::as_deref);
+        if slot.is_some_and(|it| it.connection.id == id && it.place.is_some()) {
+            self.close(id.slot());
+        }
     }
 
     fn close(&mut self, slot: usize) {
@@ -378,7 +390,7 @@ impl Server {
         let alike =
             self.slots.iter().flatten().filter(|it| it.counted.0 == greeted && it.counted.1 > 0);
         for Slot { connection, counted: (_, bytes), place, .. } in alike.map(Box::as_ref) {
-            let address = place.as_ref().filter(|_| !greeted).map(Place::address);
+            let address = place.as_ref().filter(|_| !greeted).map(|it| it.address);
             let (total, largest) =
                 holders.entry((self.gateway.person(connection.id), address)).or_default();
             (*total, *largest) = (*total + bytes, (*bytes, connection.id.slot()).max(*largest));

@@ -114,7 +114,7 @@ impl Bench {
         for socket in [&near, &far] {
             socket.set_nonblocking(true).and(socket.set_nodelay(true)).unwrap();
         }
-        self.server.open(self.now, far, Lobby::new(2).enter(address.ip(), 2).unwrap());
+        self.server.open(self.now, far, Lobby::new(2).enter(address.ip(), 2, drop).unwrap());
         near.write_all(first).unwrap();
         near
     }
@@ -237,4 +237,14 @@ fn one_persons_unfinished_frames_do_not_keep_out_a_large_commit() {
         bench.turn();
     }
     assert_eq!(bench.commits, 1, "it was refused");
+}
+
+#[test]
+fn a_connection_that_has_lost_its_place_is_closed() {
+    let mut bench = Bench::new();
+    let (_oldest, _other) = (bench.dial(&[]), bench.dial(&[]));
+    let place = bench.server.slots[0].as_ref().and_then(|it| it.place.as_ref());
+    bench.shared.gateways[0].mailbox.post([GatewayMail::Evict(place.unwrap().occupant.clone())]);
+    bench.turn();
+    assert_eq!(Vec::from_iter(bench.server.slots.iter().map(Option::is_some)), [false, true]);
 }

@@ -1,0 +1,123 @@
+//! Places for the callers of the administrative port, each of whom has a thread.
+//!
+//! When none is free, a caller that has not finished its request makes way: one from the address that
+//! has most, one that has said nothing if there is one, and the oldest. So silent connections lock
+//! out nobody, and one address does not lock out another.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Shutdown, TcpStream};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::runtime::lobby::subscriber;
+
+/// Callers at once. Other machines get only half the places, so this one is never shut out.
+const CALLERS: usize = 64;
+/// How many more there may be while those that made way are still going.
+const GOING: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Callers(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    count: usize,
+    serial: u64,
+    /// Those that may have to make way, by serial number.
+    unfinished: BTreeMap<u64, Unfinished>,
+}
+
+struct Unfinished {
+    socket: Arc<TcpStream>,
+    address: IpAddr,
+    has_spoken: bool,
+}
+
+/// One caller's place, until it is dropped.
+pub(super) struct Caller<'a> {
+    callers: &'a Callers,
+    serial: u64,
+}
+
+impl Callers {
+    pub(super) fn enter(&self, socket: &Arc<TcpStream>, address: IpAddr) -> Option<Caller<'_>> {
+        let (mut state, is_local) = (self.lock(), address.to_canonical().is_loopback());
+        let room = if is_local { CALLERS } else { CALLERS / 2 };
+        if state.count >= room + GOING {
+            return None;
+        }
+        if state.count >= room {
+            let all = &state.unfinished;
+            let held = |address| all.values().filter(|it| it.address == address).count();
+            let rivals = all.iter().filter(|(_, it)| is_local || !it.address.is_loopback());
+            let rank = |(serial, it): (&u64, &Unfinished)| {
+                (held(it.address), !it.has_spoken, Reverse(*serial))
+            };
+            let (.., Reverse(serial)) = rivals.map(rank).max()?;
+            // It fails only if the caller has gone already.
+            drop(state.unfinished.remove(&serial)?.socket.shutdown(Shutdown::Both));
+        }
+        (state.count, state.serial) = (state.count + 1, state.serial + 1);
+        let address = if is_local { address.to_canonical() } else { subscriber(address) };
+        let (serial, socket) = (state.serial, socket.clone());
+        state.unfinished.insert(serial, Unfinished { socket, address, has_spoken: false });
+        Some(Caller { callers: self, serial })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Caller<'_> {
+    pub(super) fn note_first_byte(&self) {
+        self.callers.lock().unfinished.entry(self.serial).and_modify(|it| it.has_spoken = true);
+    }
+
+    pub(super) fn note_whole_request(&self) {
+        self.callers.lock().unfinished.remove(&self.serial);
+    }
+}
+
+impl Drop for Caller<'_> {
+    fn drop(&mut self) {
+        let mut state = self.callers.lock();
+        state.unfinished.remove(&self.serial);
+        state.count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn connections_that_never_finish_a_request_do_not_lock_the_operator_out() {
+        let (listener, flood) = (TcpListener::bind("127.0.0.1:0").unwrap(), [10, 0, 0, 1]);
+        for (operators_address, flood_speaks) in [(flood, false), ([10, 0, 0, 2], true)] {
+            let callers = Callers::default();
+            let call = |address: [u8; 4], speaks: bool| {
+                let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+                let far = Arc::new(listener.accept().unwrap().0);
+                let caller = callers.enter(&far, address.into()).expect("there is a place");
+                speaks.then(|| caller.note_first_byte());
+                (caller, far, near)
+            };
+            let is_open = |mut socket: &TcpStream| socket.write(&[0]).is_ok();
+            let (mut silent, mut operator) = (Vec::new(), None);
+            for nth in 0..200 {
+                if nth == 100 {
+                    operator = Some(call(operators_address, true));
+                }
+                silent.push(call(flood, flood_speaks));
+                // The thread of one that has been shut down ends.
+                silent.retain(|(_, far, _)| is_open(far));
+                assert!(silent.len() <= CALLERS / 2);
+            }
+            assert!(is_open(&operator.unwrap().1));
+        }
+    }
+}
