@@ -32,3 +32,5 @@ A person whose devices fetch more than 48 MiB of trees through one gateway threa
 `strangers_cannot_fill_a_relays_memory_with_pongs` now counts the Pongs that wait in a gateway, where it measured a process's memory. The siblings are
 `a_persons_connections_share_one_budget_for_what_they_leave_unread`, `a_persons_connections_cannot_each_pin_a_tree` and
 `many_people_together_leave_no_more_unread_than_a_gateways_budget`.
+
+The measured form, now an ignored benchmark in `hostile/floods.rs`, gave 66 MiB after the fix, against 848. Unfinished frames may take 64.

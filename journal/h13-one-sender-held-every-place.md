@@ -28,3 +28,5 @@ the operator's connection give way, so the guide's advice to guard that port wit
 `one_device_cannot_hold_every_connection_of_a_relay` and `one_persons_unfinished_frames_do_not_keep_out_a_large_commit` now turn a gateway's thread by hand, on real
 sockets with the clock stopped, where they slept beside a relay. The others are `connections_that_never_finish_a_request_do_not_lock_the_operator_out`,
 `a_few_addresses_that_fill_the_room_do_not_keep_out_a_new_one` and `a_connection_that_has_lost_its_place_is_closed`.
+
+The first two in their timed forms, now ignored benchmarks in `hostile/floods.rs`, passed after the fix.

@@ -30,3 +30,5 @@ longer than before. A leader that is late now refuses forwarded requests as its 
 `a_frame_of_empty_creates_does_not_hang_a_leader` now counts the memberships and list entries that 19,000 Creates visit, and demands none, where it asked
 `/healthz` after a second. `forwarded_requests_and_waiting_lookups_are_answered_only_when_they_are_given_their_turn` covers the second cause, and
 `a_group_stops_counting_against_its_maker_once_retention_has_passed_since_they_left` the count.
+
+The timed form, now an ignored benchmark in `hostile/floods.rs`, found the leader healthy after the fix.

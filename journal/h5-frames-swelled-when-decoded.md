@@ -29,3 +29,5 @@ A person who has over 4,096 small requests waiting at once is told to send the r
 
 `a_frame_of_many_requests_of_empty_items_does_not_swell` now demands that no such request is passed on, for each of the nine lists whose items are
 large, where it measured a process's memory for one. `a_persons_devices_share_the_memory_in_which_requests_wait` covers the share.
+
+The measured form, now an ignored benchmark in `hostile/floods.rs`, gave 16 MiB after the fix, against 928.

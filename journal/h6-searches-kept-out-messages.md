@@ -33,3 +33,5 @@ overtakes the earlier requests of its own device: it takes them with it into the
 `one_devices_searches_keep_out_nobodys_message` now gives the queue the costs, and demands that a message is served in the round in which it came, where
 it timed one. `a_search_is_charged_as_a_large_request`, `a_search_visits_one_handle_in_each_shard_and_one_for_each_result` and
 `a_revocation_waits_neither_for_a_thiefs_flood_nor_for_a_crowd` cover the rest.
+
+The timed form, now an ignored benchmark in `hostile/floods.rs`, gave 48 ms after the fix on a heavily loaded machine, against 27 s.
