@@ -14,6 +14,10 @@ pub enum CommandError {
     /// The device has asked to leave the group, so this would never be done.
     #[error("this device is leaving the group")]
     Leaving,
+    /// A removal that was queued before the device was loaded has failed. No message is taken until
+    /// the user [has been told](crate::Device::dismiss_failed_removal).
+    #[error("this was not sent, as a removal that you had asked for has failed")]
+    RemovalFailed,
     /// A message or name is too long.
     #[error("this is too long; the most is {limit} bytes")]
     TooLarge {

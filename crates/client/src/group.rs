@@ -146,6 +146,9 @@ impl Group {
         if self.is_leaving(cx.device.id) {
             return Err(CommandError::Leaving);
         }
+        if self.wishes.is_failure_untold {
+            return Err(CommandError::RemovalFailed);
+        }
         let id = self.outbox.push(content, self.wishes.last_id, cx);
         if let Some(hold) = self.hold(id) {
             cx.event(GroupEvent::Held { id, hold });
@@ -182,6 +185,12 @@ impl Group {
     fn fail_held(&mut self, cx: &mut Scope) {
         if let Some((wish, denial)) = self.wishes.failed_removal.take() {
             self.outbox.withdraw_if(|letter| wish <= letter.after, &denial, cx);
+        }
+    }
+
+    pub(crate) fn dismiss_failed_removal(&mut self, cx: &mut Scope) {
+        if std::mem::take(&mut self.wishes.is_failure_untold) {
+            cx.touch(crate::store::Part::Header);
         }
     }
 

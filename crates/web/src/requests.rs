@@ -118,7 +118,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Label { group, name, topic } => {
             let label = Label { name: &name, topic: &topic }.to_string();
-            phone.device.rename(group.parse()?, &label, now_ms)?.into()
+            let sent = phone.device.rename(group.parse()?, &label, now_ms);
+            phone.tell(group.parse()?, sent)?.into()
         }
         Request::Add { group, people } => wish(phone, &group, Wish::AddPeople(people))?,
         Request::Remove { group, people } => {

@@ -80,6 +80,10 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
             next = reader.next() => {
                 let (position, entry) = next?;
                 chat.hear(&entry)?;
+                let has_failed = !matches!(entry.kind, Kind::Done { .. });
+                if has_failed && matches!(entry.ends, Some(Errand::Wish(_))) {
+                    client.dismiss_failed_removal(group).await?;
+                }
                 if !reader.has_more() {
                     client.set_habit(group, Habit::Read(position)).await?;
                 }

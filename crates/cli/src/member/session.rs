@@ -143,13 +143,16 @@ impl Session {
                     Kind::Unknown { reason, .. } => ("may have failed", reason),
                     _ => continue,
                 };
-                if matches!(gives, Some(Error::Refused(it) | Error::Unknown(it)) if *it == reason) {
-                    continue;
-                }
                 let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
                 let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
                 let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-                eprintln!("hawser: {}", super::text::line(&notice));
+                if !matches!(gives, Some(Error::Refused(it) | Error::Unknown(it)) if *it == reason)
+                {
+                    eprintln!("hawser: {}", super::text::line(&notice));
+                }
+                if let Some(Errand::Wish(_)) = ends {
+                    self.client.dismiss_failed_removal(group).await?;
+                }
             }
         }
         if after > told {

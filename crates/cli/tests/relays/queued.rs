@@ -35,3 +35,17 @@ fn a_queued_removal_that_is_refused_is_reported_and_its_messages_are_not_sent() 
     ben.ok(&["send", "quay", "for all"]);
     cho.expect("quay", &["ben: for all"]);
 }
+
+#[test]
+fn a_message_is_not_sent_by_the_command_that_finds_a_removal_refused() {
+    let (mut fleet, [ana, ben, cho]) = scene();
+    fleet.end(0, "TERM");
+    ben.fails(&["remove", "quay", "cho", "--timeout=1s"], 4, "not confirmed");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    ana.ok(&["policy", "quay", "--demote=ben"]);
+    // The refusal may come before the message is queued, or after.
+    ben.fails(&["send", "quay", "not for Cho"], 3, "only admins may remove");
+    ben.ok(&["send", "quay", "for all"]);
+    cho.expect("quay", &["ben: for all"]);
+}

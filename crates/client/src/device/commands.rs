@@ -103,6 +103,13 @@ impl Device {
         self.command(group, now_ms, |group, cx| group.wish(wish, cx))
     }
 
+    /// The user has been told that a [removal has failed](CommandError::RemovalFailed) in this group.
+    pub fn dismiss_failed_removal(&mut self, group: GroupId) {
+        if let Some(state) = self.groups.get_mut(&group) {
+            state.dismiss_failed_removal(&mut self.cx.scope(group));
+        }
+    }
+
     /// Accepts an [unconfirmed](crate::Status::Unconfirmed) group as the one that the device knew,
     /// given its [`Doubt`](crate::Doubt)'s number. Only a person who has looked should decide so.
     pub fn confirm(&mut self, group: GroupId, doubt: u32, now_ms: u64) -> Result<(), CommandError> {

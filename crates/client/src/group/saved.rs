@@ -31,6 +31,7 @@ struct Header {
     current_ms: u64,
     counters: Counters,
     last_wish: WishId,
+    is_failure_untold: bool,
     departing: BTreeSet<DeviceId>,
     evidence: Option<Evidence>,
     failures: Option<Box<Failures>>,
@@ -93,6 +94,7 @@ impl Group {
             current_ms,
             counters,
             last_wish,
+            is_failure_untold,
             departing,
             evidence,
             failures,
@@ -116,6 +118,7 @@ impl Group {
         };
         (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
         (group.outbox.counters, group.wishes.last_id) = (counters, last_wish);
+        group.wishes.is_failure_untold = is_failure_untold;
         group.breaker.failures = failures;
         let (mut keys, mut watched) = (Vec::new(), &[][..]);
         for (part, value) in parts {
@@ -170,6 +173,7 @@ impl Group {
             current_ms: self.current_ms,
             counters: self.outbox.counters,
             last_wish: self.wishes.last_id,
+            is_failure_untold: self.wishes.is_failure_untold,
             departing: self.departing.clone(),
             evidence: self.evidence,
             consent: self.consent.clone(),

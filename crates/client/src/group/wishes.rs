@@ -64,6 +64,9 @@ pub(super) struct Pending {
     /// For a change of policy, what it comes to in this epoch.
     #[serde(skip)]
     pub(super) draft: Option<Policy>,
+    /// Whether it was made since the device was loaded, so that its asker may still be waiting.
+    #[serde(skip)]
+    is_awaited: bool,
     /// Whether the relay has not been asked how far the log reaches since the wish was made.
     #[serde(skip)]
     is_unchecked: bool,
@@ -78,6 +81,9 @@ pub(super) struct Wishes {
     pub(super) pending: Vec<Pending>,
     /// The earliest removal that has just failed. The messages that it held must not be sent.
     pub(super) failed_removal: Option<(WishId, Denial)>,
+    /// A removal from an earlier run has failed, and the user may not know. Nothing that is written
+    /// in the belief that it is still queued may be sent.
+    pub(super) is_failure_untold: bool,
 }
 
 /// What a wish is judged against.
@@ -129,6 +135,7 @@ impl Wishes {
             is_blind: false,
             strikes: 0,
             draft: None,
+            is_awaited: true,
             is_unchecked: true,
             outlasts_seat: false,
         });
@@ -333,17 +340,18 @@ impl Wishes {
     }
 
     fn end(&mut self, index: usize, outcome: Outcome, cx: &mut Scope) {
-        let Pending { id, aim, .. } = self.pending.remove(index);
+        let Pending { id, aim, is_awaited, .. } = self.pending.remove(index);
         let reason = match &outcome {
             Outcome::Refused(denial) => Some(denial.reason),
             Outcome::Unknown => Some(Reason::Expired),
             Outcome::Done { .. } | Outcome::Moot => None,
         };
-        if let (Aim::Remove(_), Some(reason)) = (aim, reason)
-            && self.failed_removal.as_ref().is_none_or(|(first, _)| id < *first)
-        {
+        if let (Aim::Remove(_), Some(reason)) = (aim, reason) {
+            let first = self.failed_removal.take().map_or(id, |(first, _)| first.min(id));
             let denial = reason.because("the removal that it was waiting for has failed");
-            self.failed_removal = Some((id, denial));
+            self.failed_removal = Some((first, denial));
+            self.is_failure_untold |= !is_awaited;
+            cx.touch(Part::Header);
         }
         cx.touch(Part::Wish(id));
         cx.event(GroupEvent::Ended { wish: id, outcome });

@@ -156,6 +156,15 @@ impl Client {
         Ok(Ticket { group, errand: Errand::Wish(id) })
     }
 
+    /// See [`Device::dismiss_failed_removal`].
+    pub async fn dismiss_failed_removal(&self, group: GroupId) -> Result<(), Error> {
+        self.run(move |device, _| {
+            device.dismiss_failed_removal(group);
+            Ok(())
+        })
+        .await
+    }
+
     /// See [`Device::confirm`].
     pub async fn confirm(&self, group: GroupId, doubt: u32) -> Result<(), Error> {
         self.run(move |device, now| device.confirm(group, doubt, now)).await

@@ -345,6 +345,20 @@ fn the_messages_that_were_held_for_a_refused_removal_fail() {
 }
 
 #[test]
+fn no_message_is_taken_until_the_user_knows_that_a_removal_from_an_earlier_run_has_failed() {
+    let (mut world, group) = scene();
+    let wish = queue(&mut world, group, remove("p3"));
+    world.grant(0, group, demote("p1"));
+    world.crash(1);
+    assert_eq!(reason(&come_back(&mut world, group, wish)), Some(Reason::Forbidden));
+    world.crash(1);
+    let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
+    assert_eq!(device.send(group, "not for p3".into(), now_ms), Err(CommandError::RemovalFailed));
+    device.dismiss_failed_removal(group);
+    assert!(device.send(group, "for all".into(), now_ms).is_ok());
+}
+
+#[test]
 fn the_messages_that_were_held_for_a_refused_revocation_fail() {
     let (mut world, group) = scene();
     world.go_offline(1);

@@ -74,7 +74,8 @@ impl Phone {
                 ..Attachment::default()
             }),
         };
-        let (id, payload) = self.device.send_file(group, text, &file, now_ms)?;
+        let sent = self.device.send_file(group, text, &file, now_ms);
+        let (id, payload) = self.tell(group, sent)?;
         self.scribe.queued(group, id, payload);
         self.files.unsent.insert((group, id), file);
         Ok(())

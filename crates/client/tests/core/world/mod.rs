@@ -191,7 +191,10 @@ impl World {
 
     pub(crate) fn send(&mut self, phone: usize, group: GroupId, text: &str) -> u64 {
         let payload = Bytes::from(text.to_owned());
-        let send = |device: &mut Device, now_ms| device.send(group, payload.clone(), now_ms);
+        let send = |device: &mut Device, now_ms| {
+            device.dismiss_failed_removal(group);
+            device.send(group, payload.clone(), now_ms)
+        };
         self.command(phone, (group, Some(payload.clone())), send)
     }
 
