@@ -35,8 +35,35 @@ pub(crate) enum Stop {
     Mismatch,
     #[error("{0}")]
     Unheard(Error),
+    #[error("this is queued, but the device cannot go on")]
+    Stranded(#[source] Error),
+    #[error("this may or may not have been queued")]
+    Unsure(#[source] Error),
     #[error("writes have stopped: {0}")]
     WritesStopped(String),
+}
+
+/// Whoever was reading has seen enough, as with `hawser read | head`.
+#[derive(Debug, thiserror::Error)]
+#[error("nobody is reading")]
+struct Unread;
+
+/// Takes the result of printing. A closed pipe ends a command that only prints, and any other goes
+/// on, so that its exit code is true.
+pub(crate) fn printed(result: std::io::Result<()>, only_prints: bool) -> anyhow::Result<()> {
+    match result {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        Err(_) if only_prints => Err(Unread.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Puts `stop` in the place of a failure of the device's database.
+pub(crate) fn if_unsaved(error: anyhow::Error, stop: fn(Error) -> Stop) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(cause @ Error::Database(_)) => stop(cause.clone()).into(),
+        _ => error,
+    }
 }
 
 pub(crate) fn usage(problem: impl Into<String>) -> anyhow::Error {
@@ -49,8 +76,7 @@ pub(crate) fn is_queued(error: &anyhow::Error) -> bool {
 }
 
 pub(crate) fn report(error: &anyhow::Error, json: bool) -> ExitCode {
-    // Whoever was reading has seen enough, as with `hawser read | head`.
-    if error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe) {
+    if error.is::<Unread>() {
         return ExitCode::SUCCESS;
     }
     let (code, advice) = judge(error);
@@ -92,6 +118,15 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
         (Some(Stop::Unheard(_)), _) => {
             (8, "What it had queued may or may not have been done. Another member can tell you.")
         }
+        (Some(Stop::Stranded(_)), _) => (
+            4,
+            "Check that this device's disk has room. It goes out with the next command that \
+             connects. Do not repeat it.",
+        ),
+        (Some(Stop::Unsure(_)), _) => (
+            8,
+            "Check that this device's disk has room, and see `hawser read` before repeating it.",
+        ),
         (Some(Stop::WritesStopped(_)), _) => (9, ""),
         (None, Some(error)) => judge_client(error),
         (None, None) => (1, ""),

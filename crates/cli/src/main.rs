@@ -66,7 +66,7 @@ fn run(command: Command, options: member::Options) -> Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "hawser", &mut script);
-            Ok(std::io::copy(&mut &script[..], &mut std::io::stdout()).map(drop)?)
+            exit::printed(std::io::copy(&mut &script[..], &mut std::io::stdout()).map(drop), true)
         }
     }
 }

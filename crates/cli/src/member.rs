@@ -24,6 +24,8 @@ use anyhow::Result;
 pub(crate) use options::Options;
 use session::Session;
 
+use crate::exit::{Stop, if_unsaved};
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     Enrol(enrol::Args),
@@ -95,16 +97,28 @@ pub(crate) enum Enrolled {
     Devices(devices::Args),
 }
 
-pub(crate) fn run(command: Command, options: Options) -> Result<()> {
+impl Enrolled {
+    /// Whether it queues nothing, so that there is no doubt of what it has done if it fails.
+    fn only_looks(&self) -> bool {
+        use Enrolled::*;
+        matches!(self, Status | People(_) | Groups | Show(_) | Requests | Verify(_))
+            || matches!(self, Save(_) | Read(_) | Search(_) | Notify)
+    }
+}
+
+pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(async {
         match command {
             Command::Enrol(args) => enrol::run(args, options).await,
             Command::Enrolled(command) => {
-                let session = Session::open(options).await?;
+                options.only_prints = matches!(command, Enrolled::Read(_) | Enrolled::Notify);
+                let (session, changes) = (Session::open(options).await?, !command.only_looks());
                 let outcome = dispatch(command, &session).await;
                 let given = outcome.as_ref().err().and_then(|error| error.downcast_ref());
                 drop(session.report_failures(given).await);
+                let outcome =
+                    outcome.map_err(|it| if changes { if_unsaved(it, Stop::Unsure) } else { it });
                 // What is not told now is kept for the next command.
                 drop(devices::announce(&session.client, devices::warn).await);
                 session.client.close().await;

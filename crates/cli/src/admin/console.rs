@@ -110,10 +110,11 @@ impl Console {
     }
 
     pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {
-        match self.json {
-            true => Ok(writeln!(stdout(), "{json}")?),
-            false => Ok(writeln!(stdout(), "{}", text.as_ref())?),
-        }
+        let result = match self.json {
+            true => writeln!(stdout(), "{json}"),
+            false => writeln!(stdout(), "{}", text.as_ref()),
+        };
+        crate::exit::printed(result, false)
     }
 }
 

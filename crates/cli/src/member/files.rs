@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use hawser_client::Task;
-use hawser_client::native::Ticket;
+use hawser_client::native::{Error, Ticket};
 use hawser_client::timeline::Errand;
 use hawser_protocol::GroupId;
 use hawser_protocol::limits::FILE_BYTES;
@@ -97,14 +97,18 @@ pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
         };
         Vec::from_iter(here.filter_map(|transfer| ticket(transfer.task)))
     });
-    let tickets = queued.await?;
+    let (tickets, mut cancelled) = (queued.await?, 0);
     for ticket in &tickets {
-        session.client.cancel_file(*ticket).await?;
+        cancelled += usize::from(session.client.cancel_file(*ticket).await?);
     }
-    session.say(
-        json!({ "cancelled": tickets.len() }),
-        format!("Gave up {}.", count(tickets.len(), "file")),
-    )
+    let text = format!("Gave up {}.", count(cancelled, "file"));
+    session.say(json!({ "cancelled": cancelled }), text)?;
+    if cancelled == tickets.len() {
+        return Ok(());
+    }
+    let late = count(tickets.len() - cancelled, "file");
+    Err(Error::Refused(format!("it is too late to give up {late}, which the relays may have"))
+        .into())
 }
 
 /// Only the last part of the path is told to the group.

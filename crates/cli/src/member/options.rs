@@ -9,7 +9,7 @@ use anyhow::Result;
 use hawser_client::native::Secret;
 use serde_json::Value;
 
-use crate::exit::usage;
+use crate::exit::{printed, usage};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Device options")]
@@ -27,6 +27,9 @@ pub(crate) struct Options {
     /// Print one JSON object a line
     #[arg(long, global = true)]
     pub(crate) json: bool,
+    /// Whether the command is over once nobody reads its output.
+    #[arg(skip)]
+    pub(super) only_prints: bool,
 }
 
 impl Options {
@@ -41,12 +44,12 @@ impl Options {
 
     /// Prints an answer in the form that was asked for. Empty text prints nothing.
     pub(super) fn say(&self, json: Value, text: impl AsRef<str>) -> Result<()> {
-        match (self.json, text.as_ref()) {
-            (true, _) => writeln!(std::io::stdout(), "{json}")?,
-            (false, "") => {}
-            (false, text) => writeln!(anstream::stdout(), "{text}")?,
-        }
-        Ok(())
+        let result = match (self.json, text.as_ref()) {
+            (true, _) => writeln!(std::io::stdout(), "{json}"),
+            (false, "") => Ok(()),
+            (false, text) => writeln!(anstream::stdout(), "{text}"),
+        };
+        printed(result, self.only_prints)
     }
 
     /// Prints text that has no counterpart in JSON.

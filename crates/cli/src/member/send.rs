@@ -14,7 +14,7 @@ use super::groups::Which;
 use super::habits::lifetime_s;
 use super::session::Session;
 use super::text::{count, line};
-use crate::exit::is_queued;
+use crate::exit::{Stop, if_unsaved, is_queued};
 
 /// Lines that are ready together share one synced write, up to this many.
 const BATCH: usize = 256;
@@ -58,10 +58,11 @@ impl Manner {
 
     /// Waits until a message is saved, if that is wanted.
     pub(super) async fn see_off(&self, ticket: Ticket, session: &Session) -> Result<()> {
-        if !self.no_wait
-            && let Kind::Message(message) =
-                session.finish(session.client.outcome(ticket)).await?.kind
-        {
+        if self.no_wait {
+            return Ok(());
+        }
+        let outcome = session.finish(session.client.outcome(ticket)).await;
+        if let Kind::Message(message) = outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
             let (group, record, epoch) = (ticket.group.to_string(), message.record, message.epoch);
             session.say(json!({ "group": group, "record": record, "epoch": epoch }), "")?;
         }
@@ -94,8 +95,8 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         });
     }
     if let Some(first) = tickets.first() {
-        session.warn(group).await?;
-        session.explain_hold(*first).await?;
+        // If the device has failed, the wait below says what that means for these messages.
+        drop(session.warn(group).await.and(session.explain_hold(*first).await));
     }
     // Each message has its own fate: one may be refused, and the next saved.
     let (total, several) = (tickets.len(), tickets.len() > 1);

@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::BufRead;
+use std::process::Command;
 
 use serde_json::Value;
 
 use crate::disks::{await_status, volumes};
-use crate::fleet::{Fleet, eventually};
-use crate::member::{Member, text};
+use crate::fleet::{Fleet, HAWSER, eventually};
+use crate::member::{Member, said, text};
 
 #[test]
 fn send_does_not_say_that_all_is_queued_when_a_line_was_turned_down() {
@@ -50,4 +51,51 @@ fn sharing_that_is_said_to_be_queued_is_queued_for_every_group() {
     volumes[0].clear();
     eventually("the queue to empty", || (ada.ok(&["status"])[0]["queued"] == 0).then_some(()));
     assert_eq!(tablet.ok(&["groups"]).len(), 3);
+}
+
+#[test]
+fn a_closed_pipe_changes_no_exit_code() {
+    let mut fleet = Fleet::start(3, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    let unread = |command: &mut Command| {
+        let (_, writer) = std::io::pipe().unwrap();
+        command.stdout(writer).status().unwrap().code().unwrap()
+    };
+    assert_eq!(
+        unread(&mut ada.command(&["verify", "Quay", "--epoch=0", "--against", &"1".repeat(40)])),
+        7
+    );
+    assert_eq!(unread(&mut ada.command(&["read", "Quay", "--follow"])), 0);
+    (0..2).for_each(|node| _ = fleet.end(node, "KILL"));
+    let stopped = || fleet.hawser(&["admin", "status"]).status.code().filter(|code| *code == 9);
+    eventually("writes to stop", stopped);
+    assert_ne!(unread(Command::new(HAWSER).args(["admin", "status"]).current_dir(&fleet.dir)), 0);
+}
+
+#[test]
+fn a_send_whose_own_disk_fails_does_not_claim_to_have_done_nothing() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    // Each send may write a little more of its write-ahead log than the last, until one has enough.
+    let mut codes = Vec::new();
+    for blocks in (8..4000).step_by(8) {
+        let send = ada.command(&["send", "Quay", &blocks.to_string()]);
+        let mut limited = Command::new("/bin/sh");
+        limited.args(["-c", &format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" \"$@\"")]);
+        limited.arg(send.get_program()).args(send.get_args());
+        limited.envs(send.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let code = limited.output().unwrap().status.code().unwrap();
+        codes.push((format!("ada: {blocks}"), code));
+        ada.ok(&["status"]);
+        if code == 0 {
+            break;
+        }
+    }
+    let arrived = said(&ada.timeline("Quay"));
+    for (message, code) in &codes {
+        assert!(*code == 8 || arrived.contains(message) == [0, 4].contains(code), "{codes:?}");
+    }
+    assert!(codes.iter().any(|(_, code)| [4, 8].contains(code)), "{codes:?}");
 }

@@ -58,14 +58,17 @@ impl Device {
     }
 
     /// Gives up a queued file, so that the messages behind it can go. It ends in
-    /// [`Failed`](crate::GroupEvent::Failed), unless its message has been posted already.
-    pub fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) {
+    /// [`Failed`](crate::GroupEvent::Failed), unless its message has been posted already. Returns
+    /// whether it was given up.
+    pub fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) -> bool {
         self.set_time(now_ms);
         let unposted = self.groups.get(&group).is_some_and(|group| group.is_unposted(id));
-        if unposted && self.cx.uploads.part(group, id, 0).is_some() {
+        let is_in_time = unposted && self.cx.uploads.part(group, id, 0).is_some();
+        if is_in_time {
             self.withdraw(group, id, Reason::Invalid.because("it was cancelled"));
         }
         self.hurry();
+        is_in_time
     }
 
     /// Fetches the file of a message in this group. It ends in [`Fetched`](crate::Event::Fetched),

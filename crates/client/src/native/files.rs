@@ -29,12 +29,12 @@ impl Client {
     }
 
     /// Gives up a queued file, so that the messages behind it can go.
-    pub async fn cancel_file(&self, Ticket { group, errand }: Ticket) -> Result<(), Error> {
-        let Errand::Message(id) = errand else { return Ok(()) };
-        let cancelling = self.handle.command(move |tenure, _| {
-            tenure.device.cancel_file(group, id, tenure.now_ms());
-            Ok(())
-        });
+    /// Returns whether it was given up.
+    pub async fn cancel_file(&self, Ticket { group, errand }: Ticket) -> Result<bool, Error> {
+        let Errand::Message(id) = errand else { return Ok(false) };
+        let cancelling = self
+            .handle
+            .command(move |tenure, _| Ok(tenure.device.cancel_file(group, id, tenure.now_ms())));
         cancelling.await
     }
 

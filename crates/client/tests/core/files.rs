@@ -126,3 +126,19 @@ fn altered_bytes_are_never_shown_and_another_relay_is_asked() {
     assert!(fetch(&mut world, group, &attachment).unwrap() == file);
     assert_ne!(world.phones[1].device.relay(), first);
 }
+
+#[test]
+fn a_file_is_not_said_to_be_given_up_once_its_message_is_posted() {
+    for is_stored in [false, true] {
+        let (mut world, group, depot, _) = sending(b"payroll");
+        depot.borrow_mut().until_ms = if is_stored { world.now_ms + HOUR_MS } else { 0 };
+        let mut store = std::mem::replace(&mut world.intercept, Box::new(|_| None));
+        world.intercept = Box::new(move |request| store(request).or(Some(Vec::new())));
+        world.run(1000);
+        let (id, _) = world.view(0, group).unsent().next().unwrap();
+        assert_eq!(world.phones[0].device.cancel_file(group, id, world.now_ms), !is_stored);
+        world.intercept = Box::new(|_| None);
+        world.settle();
+        assert_eq!(heard(&world, group).contains(&true), is_stored);
+    }
+}
