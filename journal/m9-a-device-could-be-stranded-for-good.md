@@ -20,3 +20,6 @@ devices by server name. A list still holds at most 256 relays, so after several 
 
 **Tests.** `a_device_that_was_given_a_false_list_of_relays_still_dials_the_true_ones`, which now also demands a true relay by the fifth dial,
 `a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew` and `a_proof_is_given_only_to_the_relay_that_it_is_good_at`.
+
+**What cannot be fixed.** While no relay runs at any address that a device has known, it has nobody to ask. The first check of `old_addresses` in
+`audit/promises/operating.py` demands just that, and still fails. The second, in which a new relay has taken over an old address, holds.
