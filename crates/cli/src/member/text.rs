@@ -174,15 +174,18 @@ fn lines(text: &str) -> String {
 }
 
 fn change(cause: &Cause) -> Option<String> {
-    let (added, removed, rules, admins) = match cause {
+    let (added, removed, staying, rules, admins) = match cause {
         Cause::Founded => return Some("You made the group".into()),
         Cause::Added => return Some("You were added".into()),
         Cause::Rejoined { .. } => {
             return Some("You have new keys, and can read on from here".into());
         }
-        Cause::Commit { added, removed, policy, admins, .. } => (added, removed, policy, admins),
+        Cause::Commit { added, removed, staying, policy, admins, .. } => {
+            (added, removed, staying, policy, admins)
+        }
     };
-    let list = |peers: &[Peer], verb| {
+    let list = |peers: &[Peer], stays, verb| {
+        let peers = Vec::from_iter(peers.iter().filter(|it| staying.contains(&it.person) == stays));
         let people: BTreeSet<_> = peers.iter().map(|peer| &peer.person).collect();
         let devices = if peers.len() > people.len() {
             format!(" ({} devices)", peers.len())
@@ -192,7 +195,13 @@ fn change(cause: &Cause) -> Option<String> {
         (!peers.is_empty()).then(|| format!("{verb}: {}{devices}", names(people)))
     };
     let rules = rules.as_ref().map(|rules| format!("New rules: {}", policy(rules, admins)));
-    let parts = [list(added, "Joined"), list(removed, "Left or removed"), rules];
+    let parts = [
+        list(added, false, "Joined"),
+        list(removed, false, "Left or removed"),
+        list(added, true, "Added a device"),
+        list(removed, true, "Lost a device, but is still here"),
+        rules,
+    ];
     parts.into_iter().flatten().reduce(|all, part| format!("{all}. {part}"))
 }
 

@@ -211,3 +211,22 @@ fn the_demo_passes_its_own_checks() {
     let shown = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success() && shown[0].contains("codes match"), "{}", shown.concat());
 }
+
+#[test]
+fn someone_who_leaves_on_one_of_two_devices_is_not_shown_as_gone() {
+    let fleet = Fleet::start(1, "");
+    let [ada, rui] = ["ada", "rui"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "rui"]);
+    let (tablet, code) = (Member::at(&fleet, "tablet"), rui.ok(&["devices", "link", "--no-wait"]));
+    let enrolled = tablet.ok(&["enrol", text(&code[0]["code"]), "--region=r0"]);
+    rui.ok(&["devices", "share", text(&enrolled[0]["device"])]);
+    let shown_after_leaving = |member: &Member| {
+        member.ok(&["leave", "Quay"]);
+        ada.ok(&["send", "Quay", "who is left?"]);
+        String::from_utf8(ada.plain(&["read", "Quay"]).output().unwrap().stdout).unwrap()
+    };
+    let shown = shown_after_leaving(&rui);
+    assert!(shown.contains("still here: rui") && !shown.contains("Left or removed"), "{shown}");
+    assert_eq!(shown.matches("Joined: rui").count(), 1, "{shown}");
+    assert!(shown_after_leaving(&tablet).contains("Left or removed: rui"));
+}

@@ -33,8 +33,13 @@ impl Member {
     }
 
     pub(crate) fn command(&self, args: &[&str]) -> Command {
+        self.plain(&[&["--json"], args].concat())
+    }
+
+    /// A command that prints for a person.
+    pub(crate) fn plain(&self, args: &[&str]) -> Command {
         let mut command = Command::new(HAWSER);
-        command.arg("--json").args(args).env_clear().stdin(Stdio::null());
+        command.args(args).env_clear().stdin(Stdio::null());
         command.env("HAWSER_HOME", &self.home).env("HAWSER_KEY_FILE", &self.key_file);
         command.envs(self.environment.clone());
         command.env("HAWSER_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
