@@ -219,3 +219,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H13: One sender could hold every connection, or keep out every large commit](h13-one-sender-held-every-place.md)
 - [Exit codes that were not true](a14-exit-codes-that-were-not-true.md)
 - [Someone was shown as gone who read on](a15-someone-was-shown-as-gone-who-read-on.md)
+- [A paused request loses messages](m17-a-paused-request-loses-messages.md)

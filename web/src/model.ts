@@ -30,7 +30,7 @@ export interface Summary {
   unverifiedName: string | null;
   status: "creating" | "joining" | "member" | "rejoining" | "unconfirmed" | "removed";
   /** Set if a stranger added this device, until the user answers. */
-  request: { from: string; paused: boolean } | null;
+  request: { from: string; paused: boolean; days: number } | null;
   /** Why this group alone is making no progress. */
   trouble: string | null;
   muted: boolean;

@@ -121,6 +121,7 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
                     outcome.map_err(|it| if changes { if_unsaved(it, Stop::Unsure) } else { it });
                 // What is not told now is kept for the next command.
                 drop(devices::announce(&session.client, devices::warn).await);
+                drop(requests::warn_of_paused(&session).await);
                 session.client.close().await;
                 outcome
             }

@@ -44,12 +44,13 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
     let (me, habits) = (phone.device.person(), phone.notes.habits(group.id()));
     let conversation = phone.conversations.get(&group.id());
     let unread = conversation.map(|it| habits.unread(it, me)).unwrap_or_default();
+    let days = phone.device.retention().target_days();
     json!({
         "id": group.id().to_string(),
         "name": group.name(),
         "unverifiedName": group.unverified_name(),
         "status": group.status().name(),
-        "request": group.request().map(|it| json!({ "from": it.adder.person, "paused": it.paused })),
+        "request": group.request().map(|it| json!({ "from": it.adder.person, "paused": it.paused, "days": days })),
         "trouble": group.trouble().map(ToString::to_string),
         "muted": habits.muted,
         "unread": unread.count,

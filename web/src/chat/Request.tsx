@@ -15,7 +15,8 @@ export function Request({ group: { id: group, request } }: { group: Group }) {
       <UserPlus size={22} />
       <span>
         You were added by <bdi>{request.from}</bdi>, who is in none of your groups.
-        {request.paused && " Nothing more is fetched until you accept."}
+        {request.paused &&
+          ` Nothing more is fetched until you accept, and each message is lost when it is ${request.days} days old.`}
       </span>
       <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
         Accept

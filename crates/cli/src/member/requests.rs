@@ -41,6 +41,23 @@ pub(super) async fn list(session: &Session) -> Result<()> {
     })
 }
 
+/// Warns that paused requests will lose messages, which begins only when the first is as old as
+/// the retention period.
+pub(super) async fn warn_of_paused(session: &Session) -> Result<()> {
+    let look = |device: &Device| {
+        let paused = device.groups().filter(|it| it.request().is_some_and(|it| it.paused));
+        (paused.count(), device.retention().target_days())
+    };
+    if let (paused @ 1.., days) = session.client.inspect(look).await? {
+        eprintln!(
+            "hawser: nothing is fetched for {}. Unless you accept, each message there is lost when \
+             it is {days} days old: see `hawser requests`",
+            count(paused, "paused request")
+        );
+    }
+    Ok(())
+}
+
 pub(super) async fn accept(group: GroupId, session: &Session) -> Result<()> {
     session.client.accept(group).await?;
     session.freshen().await?;

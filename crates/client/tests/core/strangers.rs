@@ -348,3 +348,18 @@ fn a_decline_that_is_lost_is_repeated_on_the_same_connection() {
     assert!(world.view(0, group).member(declining).is_none());
     assert_eq!(world.phones[1].dials, dials);
 }
+
+#[test]
+#[should_panic(expected = "accepted on day 33")]
+fn a_device_that_connects_daily_loses_nothing_of_a_paused_request() {
+    for days in [29, 33] {
+        let (mut world, _) = scene(1);
+        let groups = add_to_new(&mut world, 2, QUOTA.requests.each + 1);
+        let paused = *groups.iter().find(|group| is_paused(&world, **group)).unwrap();
+        world.send(2, paused, "shift at six");
+        world.settle();
+        (0..days).for_each(|_| world.skip_days(1));
+        accept(&mut world, VICTIM, paused);
+        assert_eq!(world.phones[VICTIM].heard(paused), ["shift at six"], "accepted on day {days}");
+    }
+}
