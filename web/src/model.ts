@@ -205,7 +205,7 @@ export interface Commands {
   react(_: In<{ record: number; emoji: string }>): void;
   edit(_: In<{ record: number; text: string }>): void;
   delete(_: In<{ record: number }>): void;
-  label(_: In<{ name: string; topic: string }>): void;
+  label(_: In<{ name: string | null; topic: string | null }>): void;
   add(_: In<{ people: string[] }>): void;
   remove(_: In<{ people: string[] }>): void;
   leave(_: In): void;

@@ -50,11 +50,12 @@ use crate::wish::{Hold, Wish, WishId};
 use breaker::Breaker;
 use claims::Claims;
 pub(crate) use content::Content;
+pub use content::NAME_BYTES;
 use doubt::Known;
 use feed::Feed;
 use member::Member;
-pub use name::NAME_BYTES;
 use name::Name;
+pub(crate) use name::sign as sign_label;
 use offers::Offers;
 use outbox::Outbox;
 use reseat::Evidence;
@@ -318,10 +319,13 @@ impl Group {
         if let Standing::Member(member) = &mut self.standing {
             let may_post = member.roster.policy().may_post(cx.device.identity.account());
             member.revoked.spread(&self.departing, may_post, &mut self.outbox, cx);
+            if held_by.is_none() {
+                self.name.repeat(may_post, &mut self.outbox, cx);
+            }
             if self.outbox.first().is_some() && !member.roster.may_rename(cx.device.id) {
                 // The commit that took the right closed the window, so no earlier copy can get in.
                 let denial = Reason::Forbidden.because("only admins may rename the group");
-                self.outbox.withdraw_if(|it| matches!(it.content, Content::Name(_)), &denial, cx);
+                self.outbox.withdraw_if(|it| it.content.is_new_name(), &denial, cx);
             }
             let waiting = self.outbox.first();
             if !member.footing.copied {

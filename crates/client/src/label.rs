@@ -1,9 +1,8 @@
-//! A group's name and topic, which travel as one text so that a Welcome brings both.
+//! A group's name and topic, written as one text.
 
 use std::fmt;
 
-/// The first line is the name, and the rest the topic. Together they fit in
-/// [`NAME_BYTES`](crate::NAME_BYTES).
+/// The first line is the name, and the rest the topic.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Label<'a> {
     /// What the group is called.
@@ -17,6 +16,13 @@ impl<'a> Label<'a> {
     pub fn parse(text: &'a str) -> Self {
         let (name, topic) = text.split_once('\n').unwrap_or((text, ""));
         Self { name, topic }
+    }
+
+    /// The text by which [`rename`](crate::Device::rename) sets these halves, and leaves any other
+    /// as it then is. It must fit in [`NAME_BYTES`](crate::NAME_BYTES).
+    pub fn edit(name: Option<&str>, topic: Option<&str>) -> String {
+        let name = name.unwrap_or_default().replace('\n', " ");
+        topic.map_or(name.clone(), |topic| format!("{name}\n{topic}"))
     }
 }
 

@@ -1,7 +1,5 @@
 //! A group's name, signed so that any member can pass it on to a newcomer.
 
-use bytes::Bytes;
-
 use crate::identity::Identity;
 use crate::statement::Statement;
 use crate::wire::{GroupId, GroupName};
@@ -9,7 +7,7 @@ use crate::wire::{GroupId, GroupName};
 impl GroupName {
     /// This text as a group's name, signed by this device.
     pub fn new(group: GroupId, text: &str, signer: &Identity) -> Self {
-        let name = Self { text: text.into(), signer: signer.device(), signature: Bytes::new() };
+        let name = Self { text: text.into(), signer: signer.device(), ..Self::default() };
         Self { signature: Statement::name(group, &name).sign(signer.key()), ..name }
     }
 

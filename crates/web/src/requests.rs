@@ -34,7 +34,7 @@ pub(crate) enum Request {
     Delete { group: String, record: u64 },
     Cancel { group: String, id: u64 },
     CancelFetch { position: Position },
-    Label { group: String, name: String, topic: String },
+    Label { group: String, name: Option<String>, topic: Option<String> },
     Add { group: String, people: Vec<String> },
     Remove { group: String, people: Vec<String> },
     Leave { group: String },
@@ -117,7 +117,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Label { group, name, topic } => {
-            let label = Label { name: &name, topic: &topic }.to_string();
+            let label = Label::edit(name.as_deref(), topic.as_deref());
             let sent = phone.device.rename(group.parse()?, &label, now_ms);
             phone.tell(group.parse()?, sent)?.into()
         }

@@ -109,9 +109,15 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
 function Relabel({ group, onClose }: { group: Group; onClose: () => void }) {
   const [name, setName] = useState(group.name);
   const [topic, setTopic] = useState(group.topic);
+  // Only what was edited is sent, so that another admin's change to the other half stands.
+  const [shown] = useState(group);
+  const edited = (text: string, was: string) => (text.trim() === was ? null : text.trim());
   const save = async (event: FormEvent) => {
     event.preventDefault();
-    await attempt(call("label", { group: group.id, name: name.trim(), topic: topic.trim() }));
+    const edit = { name: edited(name, shown.name), topic: edited(topic, shown.topic) };
+    if (edit.name !== null || edit.topic !== null) {
+      await attempt(call("label", { group: group.id, ...edit }));
+    }
     onClose();
   };
   return (

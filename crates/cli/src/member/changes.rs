@@ -169,7 +169,5 @@ pub(super) async fn relabel(
     topic: Option<&str>,
     session: &Session,
 ) -> Result<Ticket> {
-    let old = session.view(group, |it| (it.name().to_owned(), it.topic().to_owned())).await?;
-    let label = Label { name: name.unwrap_or(&old.0), topic: topic.unwrap_or(&old.1) };
-    Ok(session.client.rename(group, &label.to_string()).await?)
+    Ok(session.client.rename(group, &Label::edit(name, topic)).await?)
 }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::rules::judge_group;
-use hawser_protocol::wire::{Federation, GroupName, Invitation, Policy, Reason, Relay};
+use hawser_protocol::wire::{Federation, Invitation, Policy, Reason, Relay};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, GroupId, Identity};
 
 use super::Device;
@@ -15,7 +15,7 @@ use crate::consent::Consent;
 use crate::context::Scope;
 use crate::error::CommandError;
 use crate::event::{LookupId, MessageId};
-use crate::group::{Content, Group, GroupView, NAME_BYTES};
+use crate::group::{Content, Group, GroupView, NAME_BYTES, sign_label};
 use crate::roster::Roster;
 use crate::wish::{Wish, WishId};
 
@@ -64,8 +64,8 @@ impl Device {
         self.write_in(group, now_ms, |group, cx| group.send(Content::Payload(payload), cx))
     }
 
-    /// Queues a message that gives the group a new [`Label`](crate::Label): a name, and perhaps a
-    /// topic. Only an admin may, if the group has any.
+    /// Queues a new name for the group, a new topic, or both, as [`Label::edit`](crate::Label::edit)
+    /// writes them. Each is a message, and this returns the last. Only an admin may, if the group has any.
     pub fn rename(
         &mut self,
         group: GroupId,
@@ -77,7 +77,7 @@ impl Device {
             if !group.may_rename(cx.device.id) {
                 return Err(Reason::Forbidden.because("only admins may rename the group").into());
             }
-            group.send(Content::Name(GroupName::new(cx.group, name, &cx.device.identity)), cx)
+            sign_label(name, cx).into_iter().try_fold(0, |_, it| group.send(Content::Name(it), cx))
         })
     }
 

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use hawser_protocol::wire::{GroupName, Message, Revocation};
 use serde::{Deserialize, Serialize};
 
-use super::name;
+/// The longest name or topic of a group.
+pub const NAME_BYTES: usize = 256;
+const SIGNATURE_BYTES: usize = 64;
 
 const BLANK: u8 = 0;
 const PAYLOAD: u8 = 1;
@@ -24,6 +26,11 @@ pub(crate) enum Content {
 }
 
 impl Content {
+    /// Whether it sets a name or a topic, and does not only repeat one.
+    pub(super) fn is_new_name(&self) -> bool {
+        matches!(self, Self::Name(name) if name.record == 0)
+    }
+
     pub(super) fn to_plaintext(&self) -> Vec<u8> {
         match self {
             Self::Blank => vec![BLANK],
@@ -36,7 +43,7 @@ impl Content {
     pub(super) fn from_plaintext(mut plaintext: Bytes) -> Self {
         match bytes::Buf::try_get_u8(&mut plaintext) {
             Ok(PAYLOAD) => Self::Payload(plaintext),
-            Ok(NAME) => name::decode(&plaintext).map_or(Self::Blank, Self::Name),
+            Ok(NAME) => decode_name(&plaintext).map_or(Self::Blank, Self::Name),
             Ok(REVOCATION) => {
                 // A copy, so that keeping it does not keep the whole plaintext.
                 Revocation::decode(&plaintext[..])
@@ -45,4 +52,11 @@ impl Content {
             _ => Self::Blank,
         }
     }
+}
+
+/// `None` unless it is well formed and within the limits.
+pub(super) fn decode_name(bytes: &[u8]) -> Option<GroupName> {
+    let fits =
+        |it: &GroupName| it.text.len() <= NAME_BYTES && it.signature.len() <= SIGNATURE_BYTES;
+    GroupName::decode(bytes).ok().filter(fits)
 }

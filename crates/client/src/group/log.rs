@@ -12,7 +12,6 @@ use hawser_protocol::wire::{
 use hawser_protocol::{DeviceId, Window, planted, sequence_in};
 
 use super::content::Content;
-use super::name::Name;
 use super::offers::Offers;
 use super::outbox::Echo;
 use super::reseat::Evidence;
@@ -113,9 +112,15 @@ impl Group {
                 cx.event(GroupEvent::Received(received));
             }
             Some((_, Content::Revocation(revocation))) => self.hear_of(&[*revocation], cx),
-            Some((_, Content::Name(name))) if self.may_rename(sender) => {
-                cx.event(GroupEvent::Renamed { by: sender, name: name.text.clone() });
-                self.name = Name::verified(name);
+            Some((_, Content::Name(name))) => {
+                let Some(roster) = self.roster().cloned() else { return };
+                self.name.hear(
+                    name,
+                    (record.number, message),
+                    !self.offers.is_empty(),
+                    &roster,
+                    cx,
+                );
             }
             _ => {}
         }
@@ -145,6 +150,7 @@ impl Group {
             self.hear_of(&Warrants::carried_by(&verdict.commit).revocations, cx);
         }
         self.senders.note(verdict, cx);
+        self.name.note(change, epoch, cx);
         self.tell_wishes(verdict, record.time_ms, cx);
         // A relay serves no device that has expired, so this one has not.
         if verdict.expired.binary_search(&me).is_ok() {

@@ -1,66 +1,182 @@
-//! A group's name, and whether the device has reason to believe it.
+//! A group's name and topic, and whether the device has reason to believe them.
 //!
-//! Only admins may name a group, but any member may be the one that adds a newcomer. So the name
-//! travels with the signature of the member that set it, and the newcomer checks that.
+//! Each is set by itself, so that changing one never undoes a change to the other.
+//!
+//! Only admins may name a group, but any member may be the one that adds a newcomer. So each
+//! travels with the signature of the member that set it, and the newcomer checks that. A Welcome
+//! may have been built before a change, which the newcomer cannot read either. The member that
+//! made the change and the one that built the Welcome then both repeat it.
 
 use hawser_mls::Extensions;
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::{GroupName, Message};
+use hawser_protocol::wire::{GroupName, Message, MessageBody};
+use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use super::content::{Content, decode_name};
+use super::outbox::Outbox;
 use crate::context::Scope;
+use crate::event::{Change, GroupEvent};
+use crate::label::Label;
 use crate::roster::Roster;
+use crate::store::Part;
 
-/// The longest name of a group.
-pub const NAME_BYTES: usize = 256;
-/// The extension that holds the name, in the GroupInfo inside a Welcome and in no other.
-const EXTENSION: u16 = 0xF0A2;
-const SIGNATURE_BYTES: usize = 64;
+/// The extensions that hold the name and the topic, in the GroupInfo inside a Welcome and in no other.
+const EXTENSIONS: [u16; 2] = [0xF0A2, 0xF0A4];
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Name {
+    /// The name, and then the topic.
+    halves: [Half; 2],
+    /// The last epoch into which a commit of this device's welcomed anyone.
+    welcomed_epoch: u64,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Half {
     signed: GroupName,
     /// Whether a member that may name the group is known to have chosen it.
     verified: bool,
+    /// The member whose Welcome it came in, and who may therefore correct it.
+    welcomer: Option<DeviceId>,
+    repeat: Repeat,
+}
+
+/// Whether this device is to send a half again, for newcomers that may have missed it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Repeat {
+    #[default]
+    No,
+    IfNextCommitAdds,
+    Due,
 }
 
 impl Name {
-    /// One that this device chose, or heard from a member that may name the group.
-    pub(super) fn verified(signed: GroupName) -> Self {
-        Self { signed, verified: true }
+    /// The label that this device chose for a new group.
+    pub(super) fn founded(label: &str, cx: &Scope) -> Self {
+        let mut name = Self::default();
+        for signed in sign(label, cx) {
+            let place = place(&signed);
+            name.halves[place] = Half { signed, verified: true, ..Half::default() };
+        }
+        name
     }
 
-    /// The name among a Welcome's extensions, judged by the roster that the Welcome leads to.
-    pub(super) fn from_welcome(extensions: &Extensions, group: GroupId, roster: &Roster) -> Self {
-        let signed = extensions.get(EXTENSION).and_then(decode).unwrap_or_default();
-        let signer = roster.member(signed.signer).filter(|_| roster.may_rename(signed.signer));
-        let verified =
-            signer.is_some_and(|it| signed.is_signed_by(group, it.node().signature_key()));
-        Self { signed, verified }
+    /// What a Welcome's extensions hold, judged by the roster that the Welcome leads to.
+    pub(super) fn from_welcome(
+        extensions: &Extensions,
+        welcomer: Option<DeviceId>,
+        group: GroupId,
+        roster: &Roster,
+    ) -> Self {
+        let half = |at: usize| {
+            let signed = extensions.get(EXTENSIONS[at]).and_then(decode_name);
+            let signed = signed.filter(|it| place(it) == at).unwrap_or_default();
+            let verified = is_authorised(&signed, group, roster);
+            Half { signed, verified, welcomer, repeat: Repeat::No }
+        };
+        Self { halves: [0, 1].map(half), welcomed_epoch: 0 }
     }
 
     /// The extensions for a Welcome. A device that may name the group signs afresh, as the member
     /// that first did may have left.
     pub(super) fn for_welcome(&self, roster: &Roster, cx: &Scope) -> Extensions {
-        let own = (self.verified && roster.may_rename(cx.device.id))
-            .then(|| GroupName::new(cx.group, &self.signed.text, &cx.device.identity));
-        Extensions::default().with(EXTENSION, own.as_ref().unwrap_or(&self.signed).encode_to_vec())
+        let mut extensions = Extensions::default();
+        for (half, extension) in self.halves.iter().zip(EXTENSIONS) {
+            let mut signed = half.signed.clone();
+            if half.verified && roster.may_rename(cx.device.id) {
+                let own = GroupName::new(cx.group, &signed.text, &cx.device.identity);
+                signed = GroupName { record: signed.record, ..own };
+            }
+            if !signed.text.is_empty() {
+                extensions = extensions.with(extension, signed.encode_to_vec());
+            }
+        }
+        extensions
     }
 
-    /// The text if it is verified, and otherwise nothing.
-    pub(super) fn text(&self) -> &str {
-        if self.verified { &self.signed.text } else { "" }
+    /// Those halves that are verified.
+    pub(super) fn label(&self) -> Label<'_> {
+        let [name, topic] =
+            self.halves.each_ref().map(|it| if it.verified { &*it.signed.text } else { "" });
+        Label { name: Label::parse(name).name, topic: Label::parse(topic).topic }
     }
 
-    /// The text if it is only the word of the member that added this device.
-    pub(super) fn unverified_text(&self) -> Option<&str> {
-        (!self.verified && !self.signed.text.is_empty()).then_some(&self.signed.text)
+    /// The name if it is only the word of the member that added this device.
+    pub(super) fn unverified(&self) -> Option<&str> {
+        let Half { signed, verified, .. } = &self.halves[0];
+        (!verified && !signed.text.is_empty()).then(|| Label::parse(&signed.text).name)
+    }
+
+    /// Notes the commit that began `epoch`.
+    pub(super) fn note(&mut self, change: &Change, epoch: u64, cx: &Scope) {
+        let adds = !change.added.is_empty();
+        if adds && change.committer == cx.device.id {
+            self.welcomed_epoch = epoch;
+        }
+        for half in self.halves.iter_mut().filter(|it| it.repeat == Repeat::IfNextCommitAdds) {
+            half.repeat = if adds { Repeat::Due } else { Repeat::No };
+        }
+    }
+
+    /// Queues the repeats that are due, as soon as there is room for them.
+    pub(super) fn repeat(&mut self, may_post: bool, outbox: &mut Outbox, cx: &mut Scope) {
+        for half in self.halves.iter_mut().filter(|it| it.repeat == Repeat::Due) {
+            if !may_post || outbox.push_ahead(Content::Name(half.signed.clone()), cx) {
+                half.repeat = Repeat::No;
+                cx.touch(Part::Header);
+            }
+        }
+    }
+
+    /// Takes a name or a topic from a record. `is_committing` says that a commit of this device's
+    /// may end the epoch.
+    pub(super) fn hear(
+        &mut self,
+        mut signed: GroupName,
+        (record, message): (u64, &MessageBody),
+        is_committing: bool,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) {
+        let (half, sender) = (&mut self.halves[place(&signed)], message.sender);
+        let (is_own, is_admin) = (sender == cx.device.id, roster.may_rename(sender));
+        let by = if is_admin { sender } else { signed.signer };
+        if signed.record == 0 && is_admin {
+            let unaware_epoch = if is_own { roster.epoch() } else { self.welcomed_epoch };
+            let repeat = match message.epoch < unaware_epoch {
+                true => Repeat::Due,
+                false if is_own || is_committing => Repeat::IfNextCommitAdds,
+                false => Repeat::No,
+            };
+            signed.record = record;
+            *half = Half { signed, verified: true, welcomer: None, repeat };
+        } else if signed.record > half.signed.record
+            && (is_admin
+                || half.welcomer == Some(sender) && is_authorised(&signed, cx.group, roster))
+        {
+            (half.signed, half.verified) = (signed, true);
+        } else {
+            return;
+        }
+        cx.event(GroupEvent::Renamed { by, name: self.label().to_string() });
     }
 }
 
-/// `None` unless it is well formed and within the limits.
-pub(super) fn decode(bytes: &[u8]) -> Option<GroupName> {
-    let fits =
-        |it: &GroupName| it.text.len() <= NAME_BYTES && it.signature.len() <= SIGNATURE_BYTES;
-    GroupName::decode(bytes).ok().filter(fits)
+/// The halves that a text sets: a name unless it begins with a line feed, and a topic if it has one.
+pub(crate) fn sign(label: &str, cx: &Scope) -> Vec<GroupName> {
+    let (name, topic) = label.split_at(label.find('\n').unwrap_or(label.len()));
+    let name = (!name.is_empty() || topic.is_empty()).then_some(name);
+    let texts = name.into_iter().chain((!topic.is_empty()).then_some(topic));
+    texts.map(|text| GroupName::new(cx.group, text, &cx.device.identity)).collect()
+}
+
+/// Which half this is.
+fn place(signed: &GroupName) -> usize {
+    signed.text.starts_with('\n').into()
+}
+
+/// Whether a member that may name the group has signed it.
+fn is_authorised(signed: &GroupName, group: GroupId, roster: &Roster) -> bool {
+    let signer = roster.member(signed.signer).filter(|_| roster.may_rename(signed.signer));
+    signer.is_some_and(|it| signed.is_signed_by(group, it.node().signature_key()))
 }

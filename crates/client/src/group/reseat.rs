@@ -127,8 +127,8 @@ impl Group {
             return self.watch(roster, record.number, unopened(record.time_ms, cx), cx);
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
-        if self.name.text().is_empty() {
-            self.name = Name::from_welcome(&extensions, cx.group, &roster);
+        if self.name.label().name.is_empty() {
+            self.name = Name::from_welcome(&extensions, None, cx.group, &roster);
         }
         if self.must_rejoin() {
             self.stand(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hawser_mls::{Extensions, TreeSource, Welcome};
 use hawser_protocol::DeviceId;
 use hawser_protocol::rules::earlier_siblings;
-use hawser_protocol::wire::{Entry, GroupName, Head, Reason, Record, Seat};
+use hawser_protocol::wire::{Entry, Head, Reason, Record, Seat};
 
 use super::consent::marked_request;
 use super::doubt::Known;
@@ -34,7 +34,7 @@ impl Group {
         }
         cx.touch(Part::Header);
         let (standing, read_ms) = (Standing::Member(Box::new(member)), cx.device.log_ms());
-        let name = Name::verified(GroupName::new(cx.group, name, &cx.device.identity));
+        let name = Name::founded(name, cx);
         Self { name, standing, read_ms, ..Self::default() }
     }
 
@@ -125,7 +125,8 @@ impl Group {
             return signer;
         };
         member.announce(entry.record, entry.time_ms, Via::Welcome, cx);
-        self.name = Name::from_welcome(&extensions, cx.group, &roster);
+        let welcomer = signer.as_ref().map(|peer| peer.device);
+        self.name = Name::from_welcome(&extensions, welcomer, cx.group, &roster);
         self.stand(Standing::Member(Box::new(member)), cx);
         // A newcomer cannot tell when the other devices of its account came.
         let is_first = earlier_siblings(roster.public(), &[cx.device.id]).is_empty();

@@ -10,7 +10,6 @@ use super::content::Content;
 use super::{Group, Standing};
 use crate::consent::GroupRequest;
 use crate::event::{Doubt, MessageId, Peer, Trouble};
-use crate::label::Label;
 use crate::roster::Roster;
 use crate::wish::{Hold, WishId};
 
@@ -79,18 +78,18 @@ impl<'a> GroupView<'a> {
     /// Its name, which the relay does not know. Empty until the device has joined, and while it
     /// has only an [unverified](Self::unverified_name) one.
     pub fn name(&self) -> &'a str {
-        Label::parse(self.group.name.text()).name
+        self.group.name.label().name
     }
 
     /// What the member that added this device says that the group is called, if no present admin
     /// has signed that. It may be true, as when the admin who chose it has left, or a deception.
     pub fn unverified_name(&self) -> Option<&'a str> {
-        self.group.name.unverified_text().map(|text| Label::parse(text).name)
+        self.group.name.unverified()
     }
 
     /// What it is for, which the relay does not know either. It may be empty.
     pub fn topic(&self) -> &'a str {
-        Label::parse(self.group.name.text()).topic
+        self.group.name.label().topic
     }
 
     /// Where the device stands.

@@ -143,7 +143,7 @@ impl Client {
         queueing.await
     }
 
-    /// Gives a group a new [`Label`](crate::Label). Only an admin may, if it has any.
+    /// Makes an [edit](crate::Label::edit) of a group's name or topic. Only an admin may, if it has any.
     pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
         let name = name.to_owned();
         let id = self.run(move |device, now| device.rename(group, &name, now)).await?;

@@ -1,0 +1,79 @@
+//! A group's name and its topic change by themselves, and every member ends with the same.
+
+use hawser_client::{GroupEvent, Label, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, Subject};
+
+use crate::world::{World, account};
+
+fn edit(world: &mut World, phone: usize, group: GroupId, name: Option<&str>, topic: Option<&str>) {
+    world.phones[phone].device.rename(group, &Label::edit(name, topic), world.now_ms).unwrap();
+    world.pump(phone);
+}
+
+fn label(world: &World, phone: usize, group: GroupId) -> (&str, &str) {
+    (world.view(phone, group).name(), world.view(phone, group).topic())
+}
+
+#[test]
+fn a_new_name_and_a_new_topic_both_stand_whoever_queued_them() {
+    for other in [0, 1] {
+        let mut world = World::new(1);
+        let admins = vec![account("p0"), account("p1")];
+        let group = world.form_group(3, Policy { admins, ..Policy::default() });
+        (0..2).for_each(|phone| world.go_offline(phone));
+        edit(&mut world, 0, group, Some("berth 9"), None);
+        edit(&mut world, other, group, None, Some("Muster at gate 4"));
+        (0..2).for_each(|phone| world.go_online(phone));
+        let late = world.enrol("late");
+        world.settle();
+        world.grant(2, group, Wish::Add(vec![world.id(late)]));
+        (0..=late)
+            .for_each(|it| assert_eq!(label(&world, it, group), ("berth 9", "Muster at gate 4")));
+
+        edit(&mut world, 1, group, None, Some(""));
+        world.settle();
+        (0..=late).for_each(|phone| assert_eq!(label(&world, phone, group), ("berth 9", "")));
+        let is_rename = |it: &&GroupEvent| matches!(it, GroupEvent::Renamed { .. });
+        assert_eq!(world.phones[2].events(group).filter(is_rename).count(), 3);
+    }
+}
+
+#[test]
+fn a_welcomes_committer_corrects_its_name_if_the_renamer_has_gone_offline() {
+    for lead_ms in (0..200).step_by(10) {
+        let mut world = World::new(1);
+        let group =
+            world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::default() });
+        let eve = world.enrol("eve");
+        world.run(10_000);
+        world.wish(1, group, Wish::Add(vec![world.id(eve)]));
+        world.run(lead_ms);
+        edit(&mut world, 0, group, Some("dock 9"), None);
+        world.go_offline(0);
+        world.settle();
+        (1..=eve).for_each(|it| assert_eq!(label(&world, it, group).0, "dock 9", "lead {lead_ms}"));
+    }
+}
+
+#[test]
+fn a_repeat_undoes_no_later_name() {
+    let (mut world, group) = World::with_group(3);
+    let eve = world.enrol("eve");
+    edit(&mut world, 0, group, Some("dock 8"), None);
+    world.settle();
+    world.go_offline(0);
+    world.grant(1, group, Wish::Add(vec![world.id(eve)]));
+    // The repeat is queued, but lost on its way.
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Post).then(Vec::new));
+    world.go_online(0);
+    world.run(1000);
+    world.go_offline(0);
+    world.run(1000);
+    world.intercept = Box::new(|_| None);
+    edit(&mut world, 2, group, Some("dock 9"), None);
+    world.settle();
+    world.go_online(0);
+    world.settle();
+    (0..=eve).for_each(|phone| assert_eq!(label(&world, phone, group).0, "dock 9"));
+}
