@@ -200,6 +200,7 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: "The disks are too small for full redundancy: history is lost if more than 5 further nodes are"
+              description: "While nodes are down the disks fill, and then messages wait. Start or replace those nodes or, if they are gone for good, run `hawser admin declare-dead`."
 
   - name: archiving stalls
     interval: 1m
