@@ -68,6 +68,7 @@ impl Node {
         let levels = live.iter().copied().filter(votes).map(level).collect();
         let before = self.space.level;
         self.space.judge(levels, voters);
+        self.sequencer.set_short_of_room(self.space.level > SpaceLevel::Ample);
         // Unarchived records count in full, and their fragments are smaller, so sealing makes room.
         if self.space.level > before {
             shards.for_each(|shard| self.archive.seal_soon(shard));

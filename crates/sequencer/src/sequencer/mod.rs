@@ -88,6 +88,8 @@ pub struct Sequencer {
     reigns: Vec<Option<Reign>>,
     reigns_begun: u64,
     time_in_doubt: bool,
+    /// Whether the cluster's disks are nearly full.
+    short_of_room: bool,
     /// For a shard of which this node is the first leader.
     spare_stamp_key: StampKey,
     alarms: BTreeSet<(Instant, GroupId)>,
@@ -111,6 +113,7 @@ impl Sequencer {
             reigns: (0..layout.shards()).map(|_| None).collect(),
             reigns_begun: 0,
             time_in_doubt: false,
+            short_of_room: false,
             spare_stamp_key: StampKey::default(),
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
@@ -302,8 +305,7 @@ impl Sequencer {
                 self.tree_supplied(group, tree, checkpoint)
             }
             Outcome::Exported { group, epoch, checkpoint } => {
-                let shard = self.state.layout.group_shard(group);
-                self.propose(shard, Action::Checkpoint { group, epoch, checkpoint });
+                self.exported(group, epoch, checkpoint)
             }
         }
     }

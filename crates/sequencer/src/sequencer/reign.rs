@@ -37,8 +37,10 @@ pub(super) struct Reign {
     pub(super) is_acknowledging: bool,
     /// When the latest sweep began, or was proposed.
     pub(super) swept_ms: u64,
-    /// Groups whose trees must be checkpointed again.
-    pub(super) stale: Vec<GroupId>,
+    /// Groups whose trees must be checkpointed again, each with the time of its checkpoint.
+    pub(super) stale: BTreeSet<(u64, GroupId)>,
+    /// The group whose checkpoint held history back furthest, when room was last short.
+    pub(super) oldest: Option<GroupId>,
     /// Whether any has been since the last sweep, or retention has changed, so that another would free more.
     pub(super) refreshed: bool,
 }

@@ -1,6 +1,14 @@
 //! Letting old history go, without losing the tree of a group that has been silent all along.
+//!
+//! Such a tree is checkpointed again, and is then on the disks twice until the old copy expires.
+//! With room to spare that is done ahead of time. Without, it is done only for trees that hold
+//! history back already, oldest first and a batch at a time. A sweep after each batch frees the old
+//! copies, so the reserve need only take a batch and a segment.
 
 use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_protocol::GroupId;
 
 use super::Sequencer;
 use super::loading::Errand;
@@ -12,8 +20,15 @@ const UPKEEP: Duration = Duration::from_secs(1);
 const SWEEP_MS: u64 = 60 * 60 * 1000;
 /// How many silent groups of a shard are checkpointed again in one round of upkeep.
 const REFRESHES: usize = 64;
+/// A round begins no more of them once their trees have this many bytes.
+const REFRESH_BYTES: u64 = 512 << 10;
 
 impl Sequencer {
+    /// Says whether the cluster's disks are nearly full, so that expiry must take little room.
+    pub fn set_short_of_room(&mut self, short: bool) {
+        self.short_of_room = short;
+    }
+
     pub(super) fn upkeep(&mut self) {
         self.upkeep_at = self.now.instant + UPKEEP;
         let evicted = self.trees.evict(self.now.instant);
@@ -25,12 +40,18 @@ impl Sequencer {
         for shard in 0..shards {
             // This comes first, so that no sweep goes by a period that has since been lengthened.
             self.copy_retention(shard);
-            let Some(reign) = &mut self.reigns[usize::from(shard)] else { continue };
-            let stale = reign.stale.split_off(reign.stale.len().saturating_sub(REFRESHES));
+            let stale = self.next_to_refresh(shard);
+            let Some(reign) = &self.reigns[usize::from(shard)] else { continue };
             let overdue = self.now.wall_ms >= next_sweep_ms(reign.swept_ms, shard, shards);
-            let would_free_more = reign.refreshed && !self.state.shard(shard).sweep.is_under_way();
-            if stale.is_empty() && (overdue || would_free_more) {
-                (reign.swept_ms, reign.refreshed) = (self.now.wall_ms, false);
+            // Nothing is freed while the oldest is left, as it is if it cannot be read.
+            let would_free_more = reign.refreshed
+                && !self.state.shard(shard).sweep.is_under_way()
+                && !reign.oldest.is_some_and(|group| self.is_stale(group));
+            if stale.is_empty()
+                && (overdue || would_free_more)
+                && let Some(reign) = &mut self.reigns[usize::from(shard)]
+            {
+                (reign.swept_ms, reign.refreshed, reign.oldest) = (self.now.wall_ms, false, None);
                 self.propose(shard, Action::Sweep);
             }
             if !self.time_in_doubt {
@@ -44,6 +65,48 @@ impl Sequencer {
         }
     }
 
+    /// Takes this round's batch of the groups that sweeps have found stale.
+    fn next_to_refresh(&mut self, shard: ShardId) -> Vec<GroupId> {
+        let (state, short) = (self.state.shard(shard), self.short_of_room);
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let Some(reign) = &mut self.reigns[usize::from(shard)] else { return batch };
+        // Which is the oldest is known only once the sweep is over.
+        if reign.stale.is_empty() || short && state.sweep.is_under_way() {
+            return batch;
+        }
+        let cutoff_ms = state.retention.setting.cutoff_ms(state.time_ms);
+        while batch.len() < REFRESHES
+            && bytes < REFRESH_BYTES
+            && let Some((time_ms, id)) = reign.stale.pop_first()
+        {
+            let Some(group) = self.state.group(id) else { continue };
+            if !short || time_ms < cutoff_ms && !group.checkpoints.is_lost() {
+                bytes += group.checkpoints.tree_bytes();
+                batch.push(id);
+            }
+        }
+        if short {
+            // The next sweep will find the rest again.
+            reign.stale.clear();
+            reign.oldest = batch.first().copied();
+        }
+        batch
+    }
+
+    fn is_stale(&self, group: GroupId) -> bool {
+        let state = self.state.shard(self.state.layout.group_shard(group));
+        let checkpoints = self.state.group(group).map(|group| &group.checkpoints);
+        checkpoints.is_some_and(|it| it.is_stale(state.time_ms, &state.retention.setting))
+    }
+
+    /// A stale group's tree is ready to be logged, unless another has been meanwhile.
+    pub(super) fn exported(&mut self, group: GroupId, epoch: u64, checkpoint: Bytes) {
+        if self.is_stale(group) {
+            let shard = self.state.layout.group_shard(group);
+            self.propose(shard, Action::Checkpoint { group, epoch, checkpoint });
+        }
+    }
+
     /// A slice of a sweep has been applied. The leader proposes the next only now, so that other
     /// entries come between them.
     pub(super) fn note_swept(&mut self, shard: ShardId, swept: Swept) {
@@ -52,7 +115,7 @@ impl Sequencer {
         for id in swept.groups {
             let Some(group) = self.state.group(id) else { continue };
             if group.checkpoints.is_stale(state.time_ms, &state.retention.setting) {
-                reign.stale.push(id);
+                reign.stale.extend(group.checkpoints.newest().map(|mark| (mark.time_ms, id)));
             }
             if let Some(desk) = reign.desks.get_mut(&id) {
                 match group.is_disbanded() {

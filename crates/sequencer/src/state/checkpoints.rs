@@ -21,7 +21,7 @@ pub(crate) struct Mark {
     /// Its number in the group's stream of checkpoints.
     pub(crate) number: u64,
     pub(crate) epoch: u64,
-    time_ms: u64,
+    pub(crate) time_ms: u64,
     /// When the last epoch that rests on it began.
     used_ms: u64,
 }
@@ -82,6 +82,11 @@ impl Checkpoints {
     /// Whether the newest is about to hold history back.
     pub(crate) fn is_stale(&self, time_ms: u64, retention: &Retention) -> bool {
         self.marks.last().is_some_and(|last| last.time_ms < retention.cutoff_ms(time_ms + AGE_MS))
+    }
+
+    /// The size of the newest.
+    pub(crate) fn tree_bytes(&self) -> u64 {
+        self.tree_bytes
     }
 
     /// The checkpoint to replay from, unless the epoch has expired.
