@@ -432,6 +432,12 @@ impl Archive {
         self.context.shards[shard.index()].unstored_bytes()
     }
 
+    /// The part of that which waits only for this node's own jobs, and for no later entry of the
+    /// log. Stop applying the log while this is large.
+    pub fn unbuilt_bytes(&self, shard: ShardId) -> usize {
+        self.context.shards[shard.index()].unbuilt_bytes()
+    }
+
     /// All that is stored, by how it is coded.
     pub fn inventory(&self) -> Inventory {
         self.context.inventory()

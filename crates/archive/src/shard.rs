@@ -209,6 +209,10 @@ impl Shard {
         outbox.discard(mem::replace(self, Self { catalog, register, ..Self::new(self.id) }));
     }
 
+    pub(crate) fn unbuilt_bytes(&self) -> usize {
+        self.sealed.iter().map(|sealed| sealed.tail.bytes()).sum()
+    }
+
     pub(crate) fn unstored_bytes(&self) -> usize {
         let tails: usize = self.tails().map(|(_, tail)| tail.bytes()).sum();
         tails + self.built.values().map(|segment| segment.bytes.len()).sum::<usize>()

@@ -133,6 +133,13 @@ impl Cluster {
         self.shards[usize::from(shard.0)].propose(data)
     }
 
+    /// Says how many more bytes of a shard's entries the application can take, in place of any
+    /// earlier figure. At first there is no limit. The rest wait in the log, and the node goes on
+    /// voting, but falls behind as far as serving goes.
+    pub fn set_delivery_credit(&mut self, shard: ShardId, bytes: usize) {
+        self.shards[usize::from(shard.0)].delivery_credit = bytes;
+    }
+
     /// The size of this node's proposals that have not been applied yet, for backpressure.
     pub fn uncommitted_bytes(&self, shard: ShardId) -> usize {
         self.shards[usize::from(shard.0)].uncommitted_bytes()

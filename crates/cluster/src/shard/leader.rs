@@ -113,7 +113,8 @@ impl Shard {
     }
 
     pub(super) fn open_if_applied(&mut self, context: &mut Context) {
-        if matches!(self.phase(), Some(Phase::Opening(index)) if index <= self.applied) {
+        if matches!(self.phase(), Some(Phase::Opening(index)) if index <= self.applied.min(self.delivered))
+        {
             self.set_phase(Phase::Open { uncommitted_bytes: 0 }, context);
         }
     }

@@ -51,8 +51,11 @@ pub(crate) struct Shard {
     state: ShardState,
     /// How far Raft has applied, which is never beyond what is durable here.
     applied: u64,
-    /// How far the application has been given entries, which may be further.
+    /// How far the application has been given entries, which may be further, or less far if it
+    /// has no room for them.
     delivered: u64,
+    /// How many more bytes of entries it will take. The last entry may overdraw this.
+    pub(crate) delivery_credit: usize,
     /// The membership that Raft is going by.
     membership: Arc<Membership>,
     /// Whether there has been input since the last `advance`.
@@ -101,6 +104,7 @@ impl Shard {
             state,
             applied,
             delivered: applied,
+            delivery_credit: usize::MAX,
             membership,
             dirty: true,
             writes: Writes::new(state),

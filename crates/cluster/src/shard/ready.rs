@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use raft::{GetEntriesContext, Storage};
 
 use super::{Shard, tracker};
 use crate::context::Context;
@@ -21,6 +22,8 @@ use crate::wire::{Item, ShardItem};
 const LEADER_CACHE_BYTES: usize = 8 << 20;
 /// Enough for a follower that has just been elected to bring the others level.
 const FOLLOWER_CACHE_BYTES: usize = 256 << 10;
+/// The most that is read back in one round for an application that has fallen behind.
+const LATE_BYTES: usize = 512 << 10;
 
 /// What has been decided and is not yet durable.
 pub(super) struct Writes {
@@ -84,7 +87,7 @@ impl Shard {
     /// Whether there is more to do at once. A long replay is done a megabyte at a time, with a
     /// return to the driver in between.
     pub(crate) fn has_backlog(&self) -> bool {
-        self.dirty || self.node.has_ready()
+        self.dirty || self.node.has_ready() || self.may_deliver() && self.delivered < self.applied
     }
 
     pub(crate) fn resume(&mut self) {
@@ -130,6 +133,7 @@ impl Shard {
         if reconfigured {
             self.follow_membership(context);
         }
+        self.deliver_late(context);
         committed.into_iter().for_each(|entry| self.apply(entry, context));
         self.deliver_ahead(context);
 
@@ -145,7 +149,7 @@ impl Shard {
 
     /// The last index that has come out of a `Ready`.
     fn logged(&self) -> u64 {
-        raft::Storage::last_index(self.log()).unwrap_or_default()
+        self.log().last_index().unwrap_or_default()
     }
 
     fn apply(&mut self, entry: Entry, context: &mut Context) {
@@ -155,13 +159,33 @@ impl Shard {
             self.writes.next();
             self.follow_membership(context);
         }
-        if entry.index > self.delivered {
+        if entry.index == self.delivered + 1 && self.may_deliver() {
             self.deliver(entry, context);
+        }
+    }
+
+    fn may_deliver(&self) -> bool {
+        self.delivery_credit > 0
+    }
+
+    /// Reads back some of the entries that Raft applied while the application had no room for them.
+    fn deliver_late(&mut self, context: &mut Context) {
+        if !self.may_deliver() || self.delivered >= self.applied {
+            return;
+        }
+        let (low, high) = (self.delivered + 1, self.applied + 1);
+        let bytes = self.delivery_credit.min(LATE_BYTES) as u64;
+        let read = self.log().entries(low, high, bytes, GetEntriesContext::empty(false));
+        for entry in read.unwrap_or_default() {
+            if self.may_deliver() {
+                self.deliver(entry, context);
+            }
         }
     }
 
     fn deliver(&mut self, entry: Entry, context: &mut Context) {
         self.delivered = entry.index;
+        self.delivery_credit = self.delivery_credit.saturating_sub(entry.data.len());
         if is_proposal(&entry) {
             if let Some(leadership) = &mut self.leadership {
                 leadership.note_applied(entry.data.len());
@@ -174,6 +198,8 @@ impl Shard {
     /// A committed entry is on a majority of disks, so the application need not wait for this one.
     fn deliver_ahead(&mut self, context: &mut Context) {
         while self.delivered < self.state.commit
+            && self.may_deliver()
+            && self.delivered >= self.applied
             && self.applied >= self.node.raft.raft_log.persisted
             && let Some(entry) = self.log().cached(self.delivered + 1)
         {

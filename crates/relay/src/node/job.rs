@@ -67,7 +67,8 @@ impl Job {
     }
 
     /// Whether it may give way to messages in an overload. Only memory is at stake, and that is
-    /// bounded, as a shard refuses requests while too much of it is unarchived.
+    /// bounded, as a leader refuses requests while too much of its shard is unarchived, and a
+    /// follower stops applying the log.
     pub fn may_yield(&self) -> bool {
         matches!(&self.0, Work::Archive(job) if job.is_sealing())
     }

@@ -71,6 +71,16 @@ impl Node {
         Ok(())
     }
 
+    /// Leaves entries in the log while this node's archive is too far behind to take them. A leader
+    /// refuses requests for its own backlog sooner, but knows nothing of a follower's.
+    pub(super) fn limit_delivery(&mut self) {
+        for shard in 0..self.settings.layout.shards() {
+            let unbuilt_bytes = self.archive.unbuilt_bytes(hawser_archive::ShardId(shard));
+            let credit = (2 * self.settings.backlog_bytes).saturating_sub(unbuilt_bytes);
+            self.cluster.set_delivery_credit(ShardId(shard), credit);
+        }
+    }
+
     /// Acts on all that the sequencer has put out. This must follow every call into it, so that
     /// its state never runs ahead of what gateways, the archive and the log have been told.
     pub(super) fn drain_sequencer(&mut self) {

@@ -308,6 +308,7 @@ impl Node {
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
         }
         self.drain_events()?;
+        self.limit_delivery();
         self.encode_next_snapshot();
         self.announce_retention();
         self.review_service();
