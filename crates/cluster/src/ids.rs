@@ -22,8 +22,14 @@ impl ReplicaId {
     const NONCE_BITS: usize = 8 * Self::NONCE_BYTES;
 
     pub(crate) fn fresh(node: NodeId, rng: &mut fastrand::Rng) -> Self {
-        // Raft reserves the id zero.
-        Self::from_parts(node, rng.u64(1..1 << Self::NONCE_BITS))
+        // Raft reserves the id zero, and the nonce one marks a placeholder.
+        Self::from_parts(node, rng.u64(2..1 << Self::NONCE_BITS))
+    }
+
+    /// An id that no replica ever has. It stands for a voting node that has yet to get its vote, so
+    /// that the node counts towards the size of a majority, as one that is down does.
+    pub(crate) fn placeholder(node: NodeId) -> Self {
+        Self::from_parts(node, 1)
     }
 
     pub(crate) fn from_parts(node: NodeId, nonce: u64) -> Self {

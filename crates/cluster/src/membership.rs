@@ -48,6 +48,11 @@ impl Membership {
         self.replicas().any(|id| id.node() == node)
     }
 
+    /// The id under which a node votes, or a placeholder if it has no vote.
+    pub(crate) fn voter_or_placeholder(&self, node: NodeId) -> ReplicaId {
+        self.replicas().find(|id| id.node() == node).unwrap_or(ReplicaId::placeholder(node))
+    }
+
     /// How many voters beyond a quorum are `present`; negative if there is no quorum.
     pub(crate) fn spare(&self, present: impl Fn(ReplicaId) -> bool) -> i32 {
         let spare = |set: &BTreeSet<ReplicaId>| {

@@ -17,8 +17,8 @@ pub fn relays_digest(relays: &[Relay]) -> u64 {
 }
 
 impl Federation {
-    /// Puts these relays in service, and retires the rest. Known relays keep their places, except
-    /// that a full list gives up the retired relay that it learned of last.
+    /// Takes these relays as they are listed, and retires the rest. Known relays keep their places,
+    /// except that a full list gives up the retired relay that it learned of last.
     pub fn learn_relays(&mut self, listed: &[Relay]) {
         let regions = self.regions.len();
         let sound = |relay: &&Relay| {
@@ -29,7 +29,7 @@ impl Federation {
             let same = |old: &Relay| old.name == new.name && old.address == new.address;
             let full = self.relays.len() >= RELAYS;
             let spare = || self.relays.iter().rposition(|old| full && old.retired);
-            let new = Relay { retired: false, ..new.clone() };
+            let new = new.clone();
             match self.relays.iter().position(same).or_else(spare) {
                 Some(place) => self.relays[place] = new,
                 None => self.relays.push(new),

@@ -98,6 +98,23 @@ fn a_device_learns_of_new_relays_and_outlives_all_that_it_was_invited_to() {
 }
 
 #[test]
+fn devices_are_told_of_a_joining_relay_as_a_last_resort() {
+    let mut fleet = Fleet::start(1, "");
+    let [mut ana] = Phone::crew(&fleet, [0]);
+    fleet.spare();
+    fleet.admin(&["add", "n1"]);
+    let first = std::iter::from_fn(|| ana.line.wait()).find_map(|notice| match notice {
+        Kind::Relays(list) => Some(list.relays),
+        _ => None,
+    });
+    let mut known = fleet.invite(&["late"]).federation;
+    known.relays.clear();
+    known.learn_relays(&first.unwrap());
+    let known = known.relays.iter().map(|relay| (relay.name.as_str(), relay.retired));
+    assert_eq!(Vec::from_iter(known), [("n0", false), ("n1", true)]);
+}
+
+#[test]
 fn a_relay_that_is_stopping_names_the_others_before_it_turns_its_devices_away() {
     let mut fleet = Fleet::start(3, "");
     let [mut ana] = Phone::crew(&fleet, [1]);

@@ -254,13 +254,15 @@ impl Shard {
 
     fn transmit(&self, mut message: Message, context: &mut Context) {
         let (kind, accepted) = (message.msg_type, !message.reject);
-        let (due, complete) = (self.slack_ends(context), context.is_complete());
+        let due = self.slack_ends(context);
+        let complete = context.is_complete() && self.writes.durable.whole;
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
         if kind == MessageType::MsgHeartbeat && self.node.raft.commit_to_current_term() {
             message.index = self.node.raft.raft_log.committed;
         }
         if kind == MessageType::MsgHeartbeat {
-            message.log_term = self.is_keeping_up(ReplicaId(message.to)).into();
+            let follower = self.follower(ReplicaId(message.to));
+            message.log_term = follower.is_some_and(|it| it.caught_up).into();
         } else if kind == MessageType::MsgHeartbeatResponse {
             message.index = complete.into();
         }

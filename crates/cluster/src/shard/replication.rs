@@ -29,7 +29,10 @@ pub(super) struct Follower {
     /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
     /// the log when it was taken on, which covers all that its node's former ids acknowledged.
     pub(super) keeping_up: bool,
-    /// Whether it has said that its node is [complete](crate::Completeness).
+    /// Whether it has reached its first goal, however slowly.
+    pub(super) caught_up: bool,
+    /// Whether it has said that its node is [complete](crate::Completeness), and that its disk is
+    /// marked as whole. A cold start takes a voter without that mark for one that was emptied.
     pub(super) complete: bool,
     /// No snapshot is to be sent before this time.
     pub(super) snapshot_after: Duration,
@@ -47,6 +50,7 @@ impl Follower {
             told_commit: 0,
             goal,
             keeping_up: false,
+            caught_up: false,
             complete: false,
             snapshot_after: now,
             snapshot_sent: 0,
@@ -144,7 +148,7 @@ impl Shard {
             let prompt = now <= since + context.config.timing.election_timeout;
             let sound = prompt && follower.is_present(context);
             if progress.matched >= goal && progress.state == ProgressState::Replicate {
-                follower.keeping_up = sound;
+                (follower.keeping_up, follower.caught_up) = (sound, true);
                 follower.goal = (raft.raft_log.last_index(), now);
             }
             follower.keeping_up &= sound;

@@ -2,6 +2,9 @@
 //!
 //! One rule covers restarts, new nodes and removals: each voting node's vote belongs to its replica that
 //! is keeping up, once that is complete. Every change of voters goes through joint consensus.
+//!
+//! The voting nodes are always those of one list. A mixture of the old list and the new, such as the
+//! nodes that are on both, would not outlast a minority of either.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +23,11 @@ impl Shard {
 
     /// Completes the changes that the list now shows. For shard 0 only.
     pub(crate) fn complete_roster(&mut self, context: &mut Context) {
-        self.replace_roster(context.roster.version, Roster::completed, context);
+        // Until the votes follow, a minority of the new list may be a majority of the voters.
+        let next = context.roster.completed();
+        if next.is_some_and(|next| self.voters_on(next.voters()).is_some()) {
+            self.replace_roster(context.roster.version, Roster::completed, context);
+        }
     }
 
     fn replace_roster(
@@ -51,34 +58,44 @@ impl Shard {
             if let Some(roster) = roster {
                 next.roster = roster;
             }
-            let voters = self.rightful_voters(context);
-            let keeping_up = |id| id == self.id() || self.is_keeping_up(id);
-            // Voters that could not commit anything would leave the shard stuck while joint.
-            if voters != current.voters
-                && let proposed = (Membership { voters, ..Membership::default() })
-                && proposed.has_quorum(keeping_up)
-            {
-                (next.voters, next.outgoing) = (proposed.voters, current.voters.clone());
+            if let Some(voters) = self.rightful_voters(context).filter(|it| *it != current.voters) {
+                (next.voters, next.outgoing) = (voters, current.voters.clone());
             }
         }
         let differs = current.is_joint() || next.is_joint() || next.roster != current.roster;
         // A leader on its way out leaves the last step to its successor.
-        if differs && next.voters.contains(&self.id()) {
+        if differs && next.contains(self.id()) {
             self.node.raft.pending_conf_index = self.append(next.to_entry());
         }
     }
 
-    /// Goes by a committed list of nodes, since a proposed one may come to nothing.
-    fn rightful_voters(&self, context: &Context) -> BTreeSet<ReplicaId> {
+    /// Goes by a committed list of nodes, since a proposed one may come to nothing. The nodes that
+    /// vote now go on doing so until a majority of that list keeps up.
+    fn rightful_voters(&self, context: &Context) -> Option<BTreeSet<ReplicaId>> {
         let own = &self.membership.roster;
         let roster = if context.roster.version > own.version { &context.roster } else { own };
-        let followers = self.leadership.iter().flat_map(|all| all.followers.values());
-        let caught_up = followers.filter(|it| it.keeping_up && it.complete).map(|it| it.id);
-        let mut voters: BTreeSet<_> = caught_up.chain([self.id()]).collect();
-        let nodes: BTreeSet<NodeId> = voters.iter().map(|id| id.node()).collect();
-        voters.extend(self.membership.voters.iter().filter(|id| !nodes.contains(&id.node())));
-        voters.retain(|id| *id == self.id() || roster.votes(id.node()));
-        voters
+        let present = self.membership.voters.iter().map(|id| id.node());
+        self.voters_on(roster.voters()).or_else(|| self.voters_on(present))
+    }
+
+    /// A voter for each of these nodes, unless too few of them keep up to commit anything, which
+    /// would leave the shard stuck while joint.
+    fn voters_on(&self, nodes: impl Iterator<Item = NodeId>) -> Option<BTreeSet<ReplicaId>> {
+        let followers = &self.leadership.as_ref()?.followers;
+        let voter = |node| {
+            let held = self.membership.voter_or_placeholder(node);
+            // A vote that is slow is better than none.
+            let vacant = held == ReplicaId::placeholder(node);
+            match followers.get(&node) {
+                _ if node == self.id().node() => self.id(),
+                Some(it) if it.complete && (it.keeping_up || vacant && it.caught_up) => it.id,
+                _ => held,
+            }
+        };
+        let proposed = Membership { voters: nodes.map(voter).collect(), ..Membership::default() };
+        proposed
+            .has_quorum(|id| id == self.id() || self.is_keeping_up(id))
+            .then_some(proposed.voters)
     }
 
     pub(super) fn is_keeping_up(&self, id: ReplicaId) -> bool {

@@ -32,16 +32,22 @@ impl Node {
         let near = cluster.members().filter(|node| Some(&node.region) == home);
         self.neighbours = near.map(|node| node.id).collect();
 
-        let active =
-            cluster.members().filter(|it| cluster.standing(it.id) == Some(Standing::Active));
+        let with = |standing| {
+            cluster.members().filter(move |it| cluster.standing(it.id) == Some(standing))
+        };
         let going = matches!(self.service, Service::Parting(_)).then(|| cluster.id());
-        let relays = active.filter(|node| Some(node.id) != going).map(|node| Relay {
+        let relay = |node: &hawser_cluster::Node, retired| Relay {
             name: node.name.clone(),
             region: region(&node.region).into(),
             address: node.client_address.clone(),
-            retired: false,
-        });
-        let relays: Vec<_> = relays.collect();
+            retired,
+        };
+        let active = with(Standing::Active).filter(|node| Some(node.id) != going);
+        let mut relays: Vec<_> = active.map(|node| relay(node, false)).collect();
+        // Joining nodes are a last resort, in case all that serve now are lost before they take over.
+        if !relays.is_empty() {
+            relays.extend(with(Standing::Joining).map(|node| relay(node, true)));
+        }
         if relays != self.relays {
             self.relays = relays;
             if !self.relays.is_empty() {
