@@ -174,9 +174,18 @@ impl Context {
         self.roster.nodes.values().map(|(node, _)| node).chain(configured)
     }
 
-    /// Takes up a committed list of nodes, if it is newer than ours.
+    /// Takes up a list from this node's own log. An emptied node may have believed another cluster's
+    /// list before it had a log, and that gives way.
+    pub(crate) fn learn_from_log(&mut self, roster: &Roster) {
+        if ![0, self.roster.lineage].contains(&roster.lineage) {
+            (self.roster.version, self.roster.lineage) = (0, 0);
+        }
+        self.learn(roster);
+    }
+
+    /// Takes up a committed list of nodes, if it is a later version of ours.
     pub(crate) fn learn(&mut self, roster: &Roster) {
-        if roster.version > self.roster.version {
+        if roster.succeeds(&self.roster) {
             // The configuration may have given a request's id to another node than the cluster did.
             let mut requests = std::mem::take(&mut self.requests);
             requests.retain(|change| {

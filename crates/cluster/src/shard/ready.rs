@@ -211,7 +211,7 @@ impl Shard {
     fn follow_membership(&mut self, context: &mut Context) {
         let (id, log) = (self.id(), self.node.store());
         let applied = log.membership_at(self.applied);
-        context.learn(&applied.roster);
+        context.learn_from_log(&applied.roster);
         let later = log.memberships_from(self.applied);
         let named = later.clone().any(|membership| membership.contains(id));
         let cold = later.rev().find(|membership| membership.cold && membership.contains(id));

@@ -52,7 +52,7 @@ impl Shard {
         let current = &*self.membership;
         let mut next = Membership { outgoing: BTreeSet::new(), cold: false, ..current.clone() };
         if !current.is_joint() {
-            if context.roster.version > next.roster.version {
+            if context.roster.succeeds(&next.roster) {
                 next.roster = context.roster.clone();
             }
             if let Some(roster) = roster {
@@ -73,7 +73,7 @@ impl Shard {
     /// vote now go on doing so until a majority of that list keeps up.
     fn rightful_voters(&self, context: &Context) -> Option<BTreeSet<ReplicaId>> {
         let own = &self.membership.roster;
-        let roster = if context.roster.version > own.version { &context.roster } else { own };
+        let roster = if context.roster.succeeds(own) { &context.roster } else { own };
         let present = self.membership.voters.iter().map(|id| id.node());
         self.voters_on(roster.voters()).or_else(|| self.voters_on(present))
     }

@@ -1,0 +1,16 @@
+# Another founding's disk rewrote the list of nodes
+
+Bug: R16
+
+**How it showed.** One node was restored from an earlier founding of the same federation, whose list had a higher version. A healthy
+node was then struck off as dead on the sound leader.
+
+**Cause.** Lists spread by gossip and were compared by version alone. Only the logs had a lineage.
+
+**Fix.** The list carries a lineage of its own, drawn at the founding, and a node takes up only later versions of the same lineage. A leader
+logs no other. An emptied node has no lineage and believes the first list that it hears, but the list in the log that it then follows replaces a foreign one.
+
+**Cost.** The list is about nine bytes longer, so the peers' protocol and the log's format each have a new version. An emptied node that hears a
+foreign list first, in which every leader is struck off, dials no leader until it is restarted.
+
+**Tests.** `another_clusters_disk_does_not_change_the_list_of_nodes`. `another_nodes_directory_is_refused_and_left_alone` expects the new format's number.
