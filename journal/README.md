@@ -226,3 +226,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A follower with a slow archive grew in memory without limit](r15-a-slow-follower-grew-without-limit.md)
 - [During a replacement, a shard could shrink to one voter](r2-voters-were-a-mixture-of-two-lists.md)
 - [Another founding's disk rewrote the list of nodes](r16-a-foreign-disk-rewrote-the-list.md)
+- [Restored founders formed a second cluster](r3-restored-founders-formed-a-second-cluster.md)

@@ -35,6 +35,6 @@ new one. The rule stays because that argument fails when the list is changing, a
 ## Limits
 
 - If the nodes in a *stale* configuration all lose their disks, they found a new cluster, though they may by now be a
-  minority. Nothing on an empty disk can prevent that. `may_found = false` does, and a node warns when it is outgrown.
+  minority. Nothing on an empty disk can prevent that. Founding is now [possible only once](r3-restored-founders-formed-a-second-cluster.md).
 - A majority rolled back at once cannot be seen, and loses what only they held.
 - Declaring a majority dead is taken as the operator's leave to lose data.

@@ -22,13 +22,13 @@ pub struct Config {
     /// by the least value.
     pub nodes_per_leader: NonZeroU8,
     /// Whether to found a cluster on finding that every one of `nodes` has an empty disk.
-    /// Turn it off once the cluster has grown, or `nodes` may be a minority that founds another.
+    /// Turn it off once the cluster is founded, or `nodes` may be a minority that founds another.
     pub may_found: bool,
     /// Timers.
     pub timing: Timing,
 }
 
-/// Timers. None of them bears on safety. The defaults suit round trips of up to 200 ms.
+/// Timers. Only the wait for a newer list of nodes, before a cold start, bears on safety. The defaults suit round trips of up to 200 ms.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// The least time between frames to one peer. An idle link sends at once.

@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
+    /// Whether any node with a newer list has had time to reach this one since it started.
+    pub(crate) has_listened: bool,
 
     pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
@@ -64,6 +66,7 @@ impl Context {
             requests: Vec::new(),
             peers: BTreeMap::new(),
             leavers: BTreeSet::new(),
+            has_listened: false,
             completeness: Completeness::Complete,
             serving: false,
             leaving: false,
@@ -200,13 +203,6 @@ impl Context {
             self.placement =
                 Placement::new(roster, &self.config.homes, self.placement.nodes_per_leader());
             self.events.push_back(Event::NodesChanged);
-            let founders = self.config.nodes.iter().filter(|node| roster.is_member(node.id));
-            if self.config.may_found && 2 * founders.count() <= roster.members().count() {
-                tracing::warn!(
-                    "the cluster has outgrown this node's configuration: list the new nodes or \
-                     forbid founding, or the old ones may found another if they lose their disks"
-                );
-            }
         }
     }
 

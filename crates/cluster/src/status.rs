@@ -8,6 +8,8 @@ use crate::roster::{Node, Standing};
 pub struct Status {
     /// Whether this node is caught up and in touch.
     pub serving: bool,
+    /// The version of the list of nodes. Zero until the cluster has agreed on one.
+    pub list_version: u64,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
@@ -85,7 +87,7 @@ impl ColdStart {
             Self::Foreign(nodes) => {
                 format!("the logs on {} are another cluster's: empty the wrong disks", list(nodes))
             }
-            Self::Unfounded => "no node has a log, and this one may not found a new cluster".into(),
+            Self::Unfounded => "no node has a log, and this one has no `may-found` file with which to found a new cluster".into(),
             Self::Resuming => {
                 "every node is here, and the shard is resuming from the best log".into()
             }

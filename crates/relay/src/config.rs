@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer};
 
 use crate::federation::{Federation, Member, load_directory_key, split_address};
 use crate::file::{self, FileError};
+use crate::founding::Permit;
 use crate::gateway::{self, Limits};
 use crate::node;
 
@@ -25,6 +26,7 @@ pub struct Config {
     /// The federation that the node belongs to.
     pub federation: Federation,
     id: u16,
+    pub(crate) permit: Permit,
 }
 
 /// The keys of `relay.toml`.
@@ -102,7 +104,7 @@ table!(Threads, "The `[threads]` table.":
 );
 
 table!(Cluster, "The `[cluster]` table.":
-    may_found: bool = true,
+    may_found: bool = false,
     balance: bool = true,
     nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
     pulse_ms: u32 = 5,
@@ -162,7 +164,8 @@ impl Config {
         }
         let federation = load(&file.federation)?;
         let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
-        Ok(Self { file, federation, id })
+        let permit = Permit::new(path, &file.data_dir);
+        Ok(Self { file, federation, id, permit })
     }
 
     /// This node, as the federation's file describes it.
@@ -198,7 +201,7 @@ impl Config {
             nodes: known.map(Into::into).collect(),
             homes: homes.collect(),
             nodes_per_leader: table.nodes_per_leader,
-            may_found: table.may_found && listed,
+            may_found: listed && (table.may_found || self.permit.is_held()),
             timing: Timing {
                 tick: Duration::from_micros(table.tick_us.into()),
                 sync_gap: Duration::from_micros(table.sync_gap_us.into()),

@@ -132,13 +132,25 @@ impl Survey {
         self.statuses().any(Status::is_history_unreadable)
     }
 
+    /// Two nodes that take devices but have different lists of nodes, the older list's first.
+    pub(super) fn disagreement(&self) -> Option<[&Status; 2]> {
+        let list = |view: &Status| {
+            let nodes = view.nodes.iter().map(|node| (node.entry.uid, node.standing));
+            (view.list_version, Vec::from_iter(nodes))
+        };
+        let ready = || self.statuses().filter(|it| it.ready);
+        let newest = ready().max_by_key(|view| view.list_version)?;
+        let other = ready().filter(|view| list(view) != list(newest));
+        Some([other.min_by_key(|view| view.list_version)?, newest])
+    }
+
     /// The node whose view is most to be trusted.
     pub(super) fn best(&self) -> Result<(&Member, &Status)> {
         let answers =
             self.0.iter().filter_map(|(node, status)| Some((node, status.as_ref().ok()?)));
         let best = answers.max_by_key(|(node, status)| {
             let applied: u64 = status.shards.iter().map(|shard| shard.applied).sum();
-            (status.ready, node.listed, status.spare_nodes, applied)
+            (status.ready, node.listed, status.list_version, status.spare_nodes, applied)
         });
         best.ok_or_else(|| {
             let why = self

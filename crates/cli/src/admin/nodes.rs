@@ -128,8 +128,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     }
     if console.directory.federation != before {
         eprintln!(
-            "Copy federation.toml to every node, which finds the others by it if it loses its disk.\n\
-             Until then, any with `cluster.may_found` left on could help to found a second cluster."
+            "Copy federation.toml to every node, which finds the others by it if it loses its disk."
         );
     }
     Ok(())

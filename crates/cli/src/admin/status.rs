@@ -56,6 +56,7 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
     console.say(json, text)?;
     stopped.map_or(Ok(()), |why| Err(Stop::WritesStopped(why)))?;
     ensure!(!unreadable, "some acknowledged history cannot be read");
+    check_one_list(console, survey)?;
     check_not_rolled_back(survey)
 }
 
@@ -65,6 +66,7 @@ pub(super) fn wait(console: &mut Console) -> Result<()> {
     loop {
         let lacking = match look(console) {
             Ok((survey, view)) => {
+                check_one_list(console, &survey)?;
                 check_not_rolled_back(&survey)?;
                 lack(&survey, &view)
             }
@@ -78,6 +80,29 @@ pub(super) fn wait(console: &mut Console) -> Result<()> {
         thread::sleep(5 * PAUSE);
     }
     console.say(json!({ "whole": true }), "Every node votes, and history outlasts any minority.")
+}
+
+/// A new list reaches every node that takes devices within moments. One that keeps another list
+/// for longer than a cut-off node stays ready belongs to a second cluster.
+fn check_one_list(console: &Console, survey: &Survey) -> Result<()> {
+    let Some([older, newer]) = survey.disagreement() else { return Ok(()) };
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        thread::sleep(PAUSE);
+        let later = console.survey(&[]);
+        if later.disagreement().is_none_or(|[it, _]| it.list_version != older.list_version) {
+            return Ok(());
+        }
+    }
+    bail!(
+        "{} and {} both take devices, but disagree on the list of nodes (versions {} and {}), so there \
+         are two clusters. Stop the nodes that were put back from a backup, empty their `data_dir`, \
+         and start them with the present federation.toml",
+        older.name,
+        newer.name,
+        older.list_version,
+        newer.list_version
+    )
 }
 
 /// No wait mends a rollback, so it is an error until the operator has acknowledged it.

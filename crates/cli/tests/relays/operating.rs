@@ -19,7 +19,14 @@ fn a_config_is_checked_beside_the_running_relay() {
     let host = fleet.address(0).replace(":7400", "");
     for (file, old, new, code, complaint) in [
         ("relay.toml", "# [cluster]", "[cluster]\nmay_found = false", 0, ""),
-        ("relay.toml", "# [cluster]", "[cluster]", 0, "`cluster.may_found` is on"),
+        ("relay.toml", "# [cluster]", "[cluster]", 0, ""),
+        (
+            "relay.toml",
+            "# [cluster]",
+            "[cluster]\nmay_found = true",
+            0,
+            "`cluster.may_found` is on",
+        ),
         ("relay.toml", ":7400", ":443", 0, "others will dial"),
         ("relay.toml", "workers = 1", "wrokers = 1", 1, "wrokers"),
         ("relay.toml", ":7401", ":7400", 1, "`listen.peers`"),

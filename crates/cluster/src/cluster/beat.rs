@@ -20,6 +20,7 @@ const GRACE_TIMEOUTS: u32 = 5;
 
 impl Cluster {
     pub(super) fn beat(&mut self) {
+        self.review_introductions();
         self.choose_links();
         let context = &mut self.context;
         let timing = context.config.timing;

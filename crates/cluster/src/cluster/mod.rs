@@ -4,6 +4,7 @@
 //! node does by itself on each heartbeat.
 
 mod beat;
+mod introductions;
 mod io;
 mod stall;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use self::introductions::Introductions;
 pub use self::stall::Stall;
 use crate::clock::Clock;
 use crate::completeness::Completeness;
@@ -55,6 +57,7 @@ pub struct Cluster {
     due: VecDeque<(NodeId, Lane)>,
     /// The nodes to keep links with.
     links: Vec<Node>,
+    introductions: Introductions,
     clock: Clock,
 }
 
@@ -107,6 +110,7 @@ impl Cluster {
             writing_since: None,
             due: VecDeque::new(),
             links: Vec::new(),
+            introductions: Introductions::default(),
             clock: Clock::default(),
         };
         cluster.choose_links();
@@ -239,6 +243,11 @@ impl Cluster {
         self.current && self.context.failure.is_none()
     }
 
+    /// Whether this node has a committed entry of every shard, so that none is left to be founded.
+    pub fn is_founded(&self) -> bool {
+        self.shards.iter().all(Shard::is_founded)
+    }
+
     /// This node's id.
     pub fn id(&self) -> NodeId {
         self.context.config.id
@@ -315,6 +324,7 @@ impl Cluster {
         });
         Status {
             serving: context.serving,
+            list_version: context.roster.version,
             nodes: nodes.collect(),
             shards: self.shards.iter().map(Shard::status).collect(),
             spare_nodes: self.shards.iter().map(|s| s.spare_nodes(context)).min().unwrap_or(0),

@@ -1,4 +1,6 @@
 //! The first frame that each side of a connection sends: who it is, and what it expects.
+//!
+//! A caller that only introduces its list of nodes puts that after its hello, and gets no answer.
 
 use bytes::Bytes;
 
@@ -6,7 +8,7 @@ use crate::codec::{Malformed, Reader, Writer};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::Lane;
-use crate::roster::Node;
+use crate::roster::{Node, Roster};
 use crate::wire::VERSION;
 
 #[derive(Clone, Copy)]
@@ -69,7 +71,7 @@ impl Hello {
         Ok(())
     }
 
-    pub(super) fn encode(&self) -> Bytes {
+    pub(super) fn encode(&self, introduction: Option<&Roster>) -> Bytes {
         let mut out = Writer::default();
         out.byte(VERSION);
         out.node(self.from);
@@ -78,10 +80,11 @@ impl Hello {
         out.varint(self.uid);
         out.varint(self.shards.into());
         out.varint(self.homes.into());
+        introduction.inspect(|roster| roster.encode(&mut out));
         out.finish()
     }
 
-    pub(crate) fn decode(frame: Bytes) -> Result<Self, Refusal> {
+    pub(crate) fn decode(frame: Bytes) -> Result<(Self, Option<Roster>), Refusal> {
         let mut input = Reader(frame);
         match input.byte()? {
             VERSION => {}
@@ -91,6 +94,7 @@ impl Hello {
         let lane = *Lane::ALL.get(usize::from(input.byte()?)).ok_or(Malformed("lane"))?;
         let (uid, shards) = (input.varint()?, input.short()?);
         let homes = input.varint()?.try_into().map_err(|_| Malformed("checksum"))?;
-        Ok(Self { from, to, lane, uid, shards, homes })
+        let introduction = (!input.is_empty()).then(|| Roster::decode(&mut input)).transpose()?;
+        Ok((Self { from, to, lane, uid, shards, homes }, introduction))
     }
 }

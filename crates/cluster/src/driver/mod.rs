@@ -22,7 +22,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use self::dialer::Dialer;
 use self::disk::Disk;
 use self::network::Network;
 pub use self::tls::Tls;
@@ -94,7 +93,7 @@ impl Driver {
         let seed = tls.random_seed()?;
         let listener = mio::net::TcpListener::bind(site.listen)
             .map_err(|error| DriverError::Listen(site.listen, error))?;
-        let network = Network::new(poll, listener, tls, &config, Dialer::new(&config, site.dial))?;
+        let network = Network::new(poll, listener, tls, &config, site.dial)?;
         let (store, cluster) = disk::recover(&site.data_dir, &config, seed)?;
         let wake = waker.clone();
         let disk = Disk::start(store, move || wake.wake())?;

@@ -2,6 +2,9 @@
 //!
 //! The node with the lower id dials. A connection carries frames once both sides have sent a
 //! [`Hello`] that their certificates bear out. One that falls silent is closed and dialled again.
+//!
+//! Whatever its id, a node also dials the peers that it has no link with, only to introduce its list
+//! of nodes. They close that connection once they have read it.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -21,7 +24,7 @@ use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
-use crate::roster::Node;
+use crate::roster::{Node, Roster};
 
 pub(super) const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
@@ -44,6 +47,9 @@ pub(super) struct Network {
     /// Links that have more to read than one turn allows.
     unread: Vec<Token>,
     dialer: Dialer,
+    /// The latest connection on which each node was offered our list, and when to make the next.
+    introductions: BTreeMap<NodeId, Token>,
+    introducer: Dialer,
     next_tend: Instant,
     last_complaint: Option<Instant>,
     buffer: Box<[u8]>,
@@ -51,7 +57,7 @@ pub(super) struct Network {
 
 struct Link {
     connection: Connection,
-    /// Unknown for a caller, until its hello.
+    /// Unknown for a caller, until its hello. An introduction has none.
     route: Option<(NodeId, Lane)>,
     up: bool,
     /// When it was opened or, once up, last heard from.
@@ -64,7 +70,7 @@ impl Network {
         mut listener: TcpListener,
         tls: Authenticator,
         config: &Config,
-        dialer: Dialer,
+        overrides: BTreeMap<String, String>,
     ) -> io::Result<Self> {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
@@ -78,7 +84,9 @@ impl Network {
             last_token: LISTENER,
             routes: BTreeMap::new(),
             unread: Vec::new(),
-            dialer,
+            dialer: Dialer::new(config, overrides.clone()),
+            introductions: BTreeMap::new(),
+            introducer: Dialer::new(config, overrides),
             next_tend: Instant::now(),
             last_complaint: None,
             buffer: vec![0; 128 << 10].into(),
@@ -133,6 +141,7 @@ impl Network {
             self.accept(now);
             self.prune(cluster, now);
             self.dial(cluster, now);
+            self.introduce(cluster, now);
         }
         Ok(())
     }
@@ -178,7 +187,10 @@ impl Network {
         cluster: &mut Cluster,
         now: Instant,
     ) -> Result<(), Refusal> {
-        let hello @ Hello { from, to, lane, .. } = Hello::decode(frame)?;
+        let (hello @ Hello { from, to, lane, .. }, introduction) = Hello::decode(frame)?;
+        if let Some(roster) = introduction {
+            return self.hear_introduction(token, &hello, roster, cluster);
+        }
         let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
         let node = cluster.links().iter().find(|node| node.id == from);
         let node = node.ok_or(Refusal::Stranger(from))?;
@@ -190,7 +202,7 @@ impl Network {
         if link.route.is_none() {
             // This goes out even to a peer that is then refused, so that both log the reason.
             // A failure to write shows again when the link is next flushed.
-            let _ = link.connection.send(&Hello { to: from, lane, ..self.hello }.encode());
+            let _ = link.connection.send(&Hello { to: from, lane, ..self.hello }.encode(None));
         }
         self.hello.check(&hello, node)?;
         (link.route, link.up, link.heard) = (Some((from, lane)), true, now);
@@ -203,11 +215,44 @@ impl Network {
         Ok(())
     }
 
+    /// Passes on a caller's list of nodes, if its certificate bears out its place there, and hangs up.
+    fn hear_introduction(
+        &mut self,
+        token: Token,
+        hello: &Hello,
+        roster: Roster,
+        cluster: &mut Cluster,
+    ) -> Result<(), Refusal> {
+        let from = hello.from;
+        let link = self.links.get(&token).filter(|link| link.route.is_none());
+        let session = link.ok_or(Refusal::Misdialled(from, hello.to))?.connection.tls();
+        if hello.to != self.hello.from {
+            return Err(Refusal::Misdialled(from, hello.to));
+        }
+        if roster.succeeds(cluster.roster()) {
+            let node = roster.members().find(|it| it.id == from).ok_or(Refusal::Stranger(from))?;
+            self.tls.verify(session, &node.name).map_err(|error| Refusal::Impostor(from, error))?;
+            self.hello.check(hello, node)?;
+            // A former member's certificate is still valid, and names its host as well as itself.
+            let mut former = cluster.roster().nodes.values().filter(|(_, it)| !it.is_member());
+            if let Some((node, _)) =
+                former.find(|(it, _)| self.tls.verify(session, &it.name).is_ok())
+            {
+                return Err(Refusal::Stranger(node.id));
+            }
+            cluster.handle_introduction(from, roster);
+        }
+        self.links.remove(&token);
+        Ok(())
+    }
+
     fn close(&mut self, token: Token, why: &io::Error, cluster: &mut Cluster, now: Instant) {
         let Some(link) = self.links.remove(&token) else { return };
         let peer = link.route.map(|(node, _)| node.0);
         let quiet = self.last_complaint.is_none_or(|at| now > at + Duration::from_secs(5));
-        if why.kind() == ErrorKind::InvalidData && quiet {
+        // A former member's address may be anybody's by now.
+        let introduced = self.introductions.values().any(|it| *it == token);
+        if why.kind() == ErrorKind::InvalidData && quiet && !introduced {
             self.last_complaint = Some(now);
             tracing::warn!(peer, %why, "refused a peer");
         } else {
@@ -258,16 +303,54 @@ impl Network {
         }
     }
 
+    /// Offers our list to the nodes that may not know this one. A machine that starts must be
+    /// reached within its wait, so a dial that nothing answers is soon made afresh.
+    fn introduce(&mut self, cluster: &Cluster, now: Instant) {
+        self.introductions.retain(|_, token| {
+            let Some(link) = self.links.get(token) else { return false };
+            let late = now > link.heard + cluster.link_timeout() / 4;
+            let unanswered = late && !link.connection.is_connected();
+            if unanswered {
+                self.links.remove(token);
+            }
+            !unanswered
+        });
+        for node in cluster.nodes_to_introduce_to() {
+            let link = self.routes.get(&(node.id, Lane::Log)).and_then(|it| self.links.get(it));
+            let has_its_address = |it: &Node| it.id != node.id && it.address == node.address;
+            if !link.is_some_and(|link| link.up)
+                && !cluster.members().any(has_its_address)
+                && !self.introductions.contains_key(&node.id)
+                && let Some(address) = self.introducer.poll(node, Lane::Log, now)
+            {
+                let hello = Hello { to: node.id, ..self.hello }.encode(Some(cluster.roster()));
+                if let Ok(token) = self.call(node, address, &hello, None, now) {
+                    self.introductions.insert(node.id, token);
+                }
+            }
+        }
+    }
+
     fn connect(&mut self, node: &Node, lane: Lane, to: SocketAddr, now: Instant) -> io::Result<()> {
+        let hello = Hello { to: node.id, lane, ..self.hello }.encode(None);
+        let token = self.call(node, to, &hello, Some((node.id, lane)), now)?;
+        self.routes.insert((node.id, lane), token);
+        Ok(())
+    }
+
+    fn call(
+        &mut self,
+        node: &Node,
+        to: SocketAddr,
+        hello: &[u8],
+        route: Option<(NodeId, Lane)>,
+        now: Instant,
+    ) -> io::Result<Token> {
         let tls = self.tls.dial(&node.name).map_err(io::Error::other)?;
         let (token, mut connection) = self.register(TcpStream::connect(to)?, tls)?;
-        connection.send(&Hello { to: node.id, lane, ..self.hello }.encode())?;
-        self.routes.insert((node.id, lane), token);
-        self.links.insert(
-            token,
-            Link { connection, route: Some((node.id, lane)), up: false, heard: now },
-        );
-        Ok(())
+        connection.send(hello)?;
+        self.links.insert(token, Link { connection, route, up: false, heard: now });
+        Ok(token)
     }
 
     /// After an error, such as running out of descriptors, the next tending tries again.

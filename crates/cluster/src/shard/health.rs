@@ -53,6 +53,10 @@ impl Shard {
             && !self.membership.has_quorum(|id| self.end_of(id, context).is_some())
     }
 
+    pub(crate) fn is_founded(&self) -> bool {
+        self.applied > 0
+    }
+
     pub(crate) fn has_quorum_on(&self, nodes: impl Fn(NodeId) -> bool) -> bool {
         self.membership.has_quorum(|id| nodes(id.node()))
     }

@@ -42,6 +42,7 @@ use crate::cluster::{Cluster, Frame, StartError};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
+use crate::roster::Roster;
 use crate::storage::{Done, Job};
 
 /// How often a node finds out which of its links are up.
@@ -72,6 +73,7 @@ enum Kind {
     Timeout,
     Frame(NodeId, Lane, Bytes),
     Link(NodeId, LinkState),
+    Introduction(NodeId, Roster),
     Job(Job),
     /// The snapshots that found no room are tried again.
     RetrySaves,
@@ -89,6 +91,7 @@ impl Input {
             Kind::Link(node, state) => {
                 Lane::ALL.into_iter().for_each(|lane| cluster.handle_link(now, node, lane, state));
             }
+            Kind::Introduction(from, roster) => cluster.handle_introduction(from, roster),
             Kind::Done(done) => cluster.handle_done(now, done),
         }
         cluster.handle_timeout(now);
@@ -106,6 +109,8 @@ struct Machine {
     frozen_until: Option<Instant>,
     timer: Option<Instant>,
     next_dial: Option<Instant>,
+    /// The nodes that it kept links with when it last dialled.
+    links: Vec<NodeId>,
     /// When the disk will be free for another snapshot job.
     files_free: Option<Instant>,
     /// The snapshots that are waiting for room, in order.
@@ -193,12 +198,17 @@ impl Hardware {
         &mut self.machine(node).disk
     }
 
-    /// Starts a node from its disk, with a sound monotonic clock.
+    /// Starts a node from its disk, with a sound monotonic clock. Until some disk has been written,
+    /// a node does not wait for a newer list of nodes, so that a run begins with the founding.
     pub fn boot(&mut self, config: Config) -> Result<Cluster, StartError> {
         let (node, now, seed) = (config.id, self.now, self.rng.u64(..));
+        let is_unfounded = self.machines.values().all(|machine| machine.disk.tally.writes == 0);
         let machine = self.machine(node);
         assert!(!machine.running, "node {node} is already running");
-        let cluster = Cluster::new(config, machine.disk.recover()?, seed, now)?;
+        let mut cluster = Cluster::new(config, machine.disk.recover()?, seed, now)?;
+        if is_unfounded {
+            cluster.skip_listening();
+        }
         let (disk, run) = (std::mem::take(&mut machine.disk), machine.run + 1);
         *machine = Machine { disk, run, connected: true, running: true, ..Machine::default() };
         machine.timer = Some(now);
@@ -335,7 +345,17 @@ impl Hardware {
 
     fn dial(&mut self, cluster: &mut Cluster) {
         let (node, now, clock) = (cluster.id(), self.now, self.clock(cluster.id()));
-        for peer in cluster.links().iter().map(|peer| peer.id).collect::<Vec<_>>() {
+        for peer in cluster.nodes_to_introduce_to().map(|peer| peer.id) {
+            // A connection needs both directions. A peer that knows this node gets its list by the link.
+            let is_cut = [(node, peer), (peer, node)].iter().any(|it| self.cuts.contains(it));
+            if !is_cut && self.machine(peer).running && !self.machine(peer).links.contains(&node) {
+                let at = now + 5 * (self.delay)(node, peer);
+                self.schedule(at, peer, Kind::Introduction(node, cluster.roster().clone()));
+            }
+        }
+        let links = Vec::from_iter(cluster.links().iter().map(|peer| peer.id));
+        self.machine(node).links.clone_from(&links);
+        for peer in links {
             let state = match (self.machine(peer).connected, self.chance(self.weather.hiccups)) {
                 (true, false) => LinkState::Ready,
                 (true, true) if self.rng.bool() => LinkState::Busy,

@@ -4,7 +4,9 @@ use crate::outcome::{Outcome, load, workload};
 
 fn run(bug: &str) -> Outcome {
     let workload = workload("crates/harness/tests/planted.toml");
-    Outcome::of(load().arg("run").arg(workload).env("HAWSER_PLANT", bug))
+    // With no syncs, the power cut empties every log. The relays must go on for the loss to show.
+    let founding = "--relay-toml=[cluster]\nmay_found = true";
+    Outcome::of(load().arg("run").arg(workload).arg(founding).env("HAWSER_PLANT", bug))
 }
 
 #[track_caller]

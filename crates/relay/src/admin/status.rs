@@ -51,6 +51,9 @@ pub struct Status {
     pub certificate_expires_s: u64,
     /// Its `cluster.nodes_per_leader`, which should be the same on every node.
     pub nodes_per_leader: u8,
+    /// The version of its list of nodes, which rises with every change.
+    #[serde(default)]
+    pub list_version: u64,
     /// Every node that is or was a member.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.

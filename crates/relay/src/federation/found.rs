@@ -9,6 +9,7 @@ use super::certificates::Root;
 use super::directory::{Directory, DirectoryError, LIFETIME, PUBLIC, ROOT_KEY, SECRET, write};
 use super::node_plan::NodePlan;
 use super::{AUTHORITY_KEY, FILE, Federation};
+use crate::founding;
 
 /// The federation to make.
 #[derive(Debug, Clone)]
@@ -52,7 +53,10 @@ pub fn found(dir: &Path, plan: &Plan) -> Result<Founded, DirectoryError> {
     let directory = Directory { path: dir.into(), federation };
     directory.renew_operator(LIFETIME)?;
     let configs = plan.nodes.iter().map(|node| directory.equip(node, LIFETIME));
-    let configs = configs.collect::<Result<_, _>>()?;
+    let configs: Vec<_> = configs.collect::<Result<_, _>>()?;
+    for config in &configs {
+        write(&config.with_file_name(founding::FILE), founding::TEXT, PUBLIC)?;
+    }
     directory.save()?;
     Ok(Founded { federation: directory.federation, authority, configs })
 }

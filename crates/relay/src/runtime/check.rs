@@ -50,7 +50,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if days < 30 {
         warnings.push(format!("the certificate expires in {days} days"));
     }
-    if config.cluster().may_found && config.log_dir().exists() {
+    if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }
     Ok(warnings)

@@ -105,8 +105,9 @@ impl Relay {
         let node = Node::new(now(), config.node(directory_key), cluster, rand::random());
         let rest = Duration::from_micros(config.file.threads.rest_us.into());
         let balanced = config.file.cluster.balance.then_some(config.file.limits.connections);
+        let permit = config.permit.clone();
         threads.spawn("node", move |shared| {
-            ordering::run(node, driver, workers, rest, balanced, shared)
+            ordering::run(node, driver, workers, rest, balanced, permit, shared)
         })?;
         for (poll, index) in polls.into_iter().zip(0..=u8::MAX) {
             let gateway = Gateway::new(now(), config.gateway(index), rand::random());

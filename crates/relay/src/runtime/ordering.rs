@@ -12,6 +12,7 @@ use super::kernel::{Starvation, tcp_counters};
 use super::shared::{GatewayMail, NodeMail, Shared, now};
 use super::workers::Workers;
 use crate::flow::{Controller, Signals};
+use crate::founding::Permit;
 use crate::latency::Stage;
 use crate::link::Update;
 use crate::node::{Load, Node, PARTING};
@@ -36,13 +37,14 @@ pub(super) fn run(
     workers: Workers,
     rest: Duration,
     balanced: Option<usize>,
+    permit: Permit,
     shared: &Shared,
 ) -> Result<(), RelayError> {
     let (mut mail, mut backlog) = (Vec::new(), Backlog::default());
     let mut batches: Vec<Vec<GatewayMail>> = shared.gateways.iter().map(|_| Vec::new()).collect();
     let (mut controller, mut leaving_since) = (Controller::default(), None);
     let (mut began, mut starvation) = (Instant::now(), Starvation::default());
-    let mut starting = true;
+    let (mut starting, mut permit) = (true, Some(permit));
     while !shared.is_stopped() && !leaving_since.is_some_and(|since| has_left(&node, shared, since))
     {
         driver.flush(node.cluster_mut());
@@ -55,6 +57,7 @@ pub(super) fn run(
             true => std::thread::sleep(STARTING_POLL),
             false => driver.turn(node.cluster_mut(), Some(deadline))?,
         }
+        permit.take_if(|_| node.cluster().is_founded()).inspect(Permit::spend);
 
         let now = now();
         began = now.instant;

@@ -101,6 +101,7 @@ impl Report {
             halts: inside.halts,
             certificate_expires_s: certificate.expires_s(),
             nodes_per_leader: config.file.cluster.nodes_per_leader.get(),
+            list_version: inside.cluster.list_version,
             nodes: inside.nodes(),
             shards: inside.shards(config),
         };
