@@ -227,3 +227,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [During a replacement, a shard could shrink to one voter](r2-voters-were-a-mixture-of-two-lists.md)
 - [Another founding's disk rewrote the list of nodes](r16-a-foreign-disk-rewrote-the-list.md)
 - [Restored founders formed a second cluster](r3-restored-founders-formed-a-second-cluster.md)
+- [A leader whose archive hung kept its shards](r12-a-hung-archive-kept-its-shards.md)

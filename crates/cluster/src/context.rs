@@ -41,6 +41,8 @@ pub(crate) struct Context {
     pub(crate) serving: bool,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
+    /// The application's own work on the disk is overdue.
+    pub(crate) storage_is_slow: bool,
     /// The write in flight is waiting for room.
     pub(crate) disk_is_full: bool,
     pub(crate) failure: Option<DiskError>,
@@ -71,6 +73,7 @@ impl Context {
             serving: false,
             leaving: false,
             disk_is_slow: false,
+            storage_is_slow: false,
             disk_is_full: false,
             failure: None,
             events: VecDeque::new(),

@@ -34,7 +34,9 @@ impl Cluster {
         if writing_for > DISK_TIMEOUT {
             return self.halt(DiskError::Failed(format!("a write has taken {writing_for:.0?}")));
         }
-        context.disk_is_slow = context.disk_is_full || writing_for > timing.election_timeout;
+        context.disk_is_slow = context.disk_is_full
+            || context.storage_is_slow
+            || writing_for > timing.election_timeout;
 
         self.forward_requests();
         for shard in &mut self.shards {

@@ -229,6 +229,12 @@ impl Cluster {
         }
     }
 
+    /// Says whether the application's own work on the disk is overdue. As with a slow log, the node
+    /// then hands over what it leads, unless most others are no better off.
+    pub fn set_storage_slow(&mut self, slow: bool) {
+        self.context.storage_is_slow = slow;
+    }
+
     /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
     /// majority.
     ///

@@ -149,6 +149,11 @@ impl Disk {
         }
     }
 
+    /// Gives up waiting for the threads to end, as one may be in a sync that never does.
+    pub(super) fn abandon(&mut self) {
+        self.threads.clear();
+    }
+
     pub(super) fn poll(&self) -> Option<Done> {
         // This comes first, so that it seldom follows the answer to the write that found no room.
         self.files.take_found_full().then_some(Done::Full).or_else(|| self.done.try_recv().ok())

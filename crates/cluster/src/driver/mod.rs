@@ -42,7 +42,8 @@ pub struct Site {
     pub tls: Tls,
 }
 
-/// Runs a [`Cluster`]'s I/O. Dropping it closes the links and waits for the disk's threads.
+/// Runs a [`Cluster`]'s I/O. Dropping it closes the links, and waits for the disk's threads unless
+/// the disk has failed.
 pub struct Driver {
     network: Network,
     disk: Disk,
@@ -144,7 +145,9 @@ impl Driver {
         if beats {
             self.network.send(cluster, now);
         }
-        cluster.failure().map_or(Ok(()), |failure| Err(failure.clone().into()))
+        let Some(failure) = cluster.failure() else { return Ok(()) };
+        self.disk.abandon();
+        Err(failure.clone().into())
     }
 
     /// A handle by which other threads can end a turn.

@@ -178,6 +178,24 @@ fn a_disk_that_refuses_a_write_takes_its_node_out() {
     rack.settle();
 }
 
+/// Opening a pipe that nobody reads hangs, as a sync on a dying disk may.
+#[test]
+fn a_node_whose_disk_has_failed_ends_without_waiting_for_a_hung_write() {
+    let mut rack = Rack::serving(1);
+    rack.write("first");
+    let draft = rack.dir(0).join("log/snapshots/draft");
+    assert!(std::process::Command::new("mkfifo").arg(draft).status().unwrap().success());
+    let mut node = rack.nodes[0].take().unwrap();
+    node.cluster.save_snapshot(ShardId(0), node.applied[0], "first".into());
+    node.turn().unwrap();
+    let failure = Done::Failed(DiskError::Failed("a write has taken a minute".into()));
+    node.cluster.handle_done(Instant::now(), failure);
+    assert!(node.turn().is_err());
+
+    let ending = std::thread::spawn(move || drop(node.driver));
+    rack.run_until("the driver has ended", |_| ending.is_finished());
+}
+
 #[test]
 fn a_log_that_cannot_grow_takes_its_node_out() {
     let mut rack = Rack::serving(1);

@@ -1,5 +1,8 @@
 //! A node's slow work, for other threads to do.
 
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use hawser_archive::{BlobName, Disk};
 use hawser_protocol::DeviceId;
@@ -31,7 +34,8 @@ pub enum Class {
 
 pub(super) enum Work {
     Sequencer(hawser_sequencer::Job),
-    Archive(hawser_archive::Job),
+    /// With its number among the [`ArchiveJobs`].
+    Archive(u64, hawser_archive::Job),
     Snapshot(u16, Box<Capture>),
     Decode {
         shard: u16,
@@ -45,11 +49,37 @@ pub(super) enum Work {
 
 pub(super) enum Outcome {
     Sequencer(hawser_sequencer::Done),
-    Archive(hawser_archive::Done),
+    Archive(u64, hawser_archive::Done),
     Snapshot { shard: u16, index: u64, bytes: Bytes },
     Decoded { shard: u16, index: u64, capture: Result<Box<Capture>, NodeError> },
     Digest(UploadId, Bytes, [u8; 32]),
     Nothing,
+}
+
+/// When each of the archive's unfinished jobs was given out, by which a disk that hangs is noticed.
+#[derive(Default)]
+pub(super) struct ArchiveJobs {
+    begun: BTreeMap<u64, Instant>,
+    last_number: u64,
+}
+
+impl ArchiveJobs {
+    /// Far longer than a job takes on a disk that is merely busy.
+    const OVERDUE: Duration = Duration::from_secs(20);
+
+    pub(super) fn begin(&mut self, job: hawser_archive::Job, now: Instant) -> Job {
+        self.last_number += 1;
+        self.begun.insert(self.last_number, now);
+        Job(Work::Archive(self.last_number, job))
+    }
+
+    pub(super) fn end(&mut self, number: u64) {
+        self.begun.remove(&number);
+    }
+
+    pub(super) fn any_is_overdue(&self, now: Instant) -> bool {
+        self.begun.values().next().is_some_and(|oldest| now > *oldest + Self::OVERDUE)
+    }
 }
 
 impl Job {
@@ -59,8 +89,8 @@ impl Job {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
             Work::Sequencer(job) if job.is_background() => Class::Storing,
             Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
-            Work::Archive(job) if job.is_urgent() => Class::Reading,
-            Work::Archive(_) | Work::Snapshot(..) | Work::Decode { .. } | Work::Discard(_) => {
+            Work::Archive(_, job) if job.is_urgent() => Class::Reading,
+            Work::Archive(..) | Work::Snapshot(..) | Work::Decode { .. } | Work::Discard(_) => {
                 Class::Storing
             }
         }
@@ -70,14 +100,14 @@ impl Job {
     /// bounded, as a leader refuses requests while too much of its shard is unarchived, and a
     /// follower stops applying the log.
     pub fn may_yield(&self) -> bool {
-        matches!(&self.0, Work::Archive(job) if job.is_sealing())
+        matches!(&self.0, Work::Archive(_, job) if job.is_sealing())
     }
 
     /// Does the work.
     pub fn run(self, disk: &(impl Disk + ?Sized)) -> Done {
         Done(match self.0 {
             Work::Sequencer(job) => Outcome::Sequencer(job.run()),
-            Work::Archive(job) => Outcome::Archive(job.run(disk)),
+            Work::Archive(number, job) => Outcome::Archive(number, job.run(disk)),
             Work::Digest(id, part) => {
                 let digest = hawser_mls::hash(&[&part]);
                 Outcome::Digest(id, part, digest)

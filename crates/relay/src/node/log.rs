@@ -206,7 +206,9 @@ impl Node {
                 Output::Send { to, datagram } => {
                     _ = self.send(NodeId(to.0 as u16), Datagram::Archive(datagram));
                 }
-                Output::Job(job) => self.jobs.push_back(Job(Work::Archive(job))),
+                Output::Job(job) => {
+                    self.jobs.push_back(self.archive_jobs.begin(job, self.now.instant))
+                }
                 Output::Read { ticket, result } => {
                     if let Some(reader) = self.readers.remove(&ticket) {
                         self.answer_read(reader, result);

@@ -42,8 +42,8 @@ pub use self::deferred::Deferred;
 pub use self::error::NodeError;
 pub use self::files::FileLimits;
 use self::files::Files;
+use self::job::{ArchiveJobs, Outcome, Work};
 pub use self::job::{Class, Done, Job};
-use self::job::{Outcome, Work};
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
 use self::pulse::{Batch, Pulse};
@@ -122,6 +122,7 @@ pub struct Node {
     /// Likewise.
     deferred: Option<Vec<Deferred>>,
     jobs: VecDeque<Job>,
+    archive_jobs: ArchiveJobs,
     stats: Stats,
 }
 
@@ -158,6 +159,7 @@ impl Node {
             unpublished: None,
             deferred: None,
             jobs: VecDeque::new(),
+            archive_jobs: ArchiveJobs::default(),
             stats: Stats::default(),
             settings,
             cluster,
@@ -265,7 +267,10 @@ impl Node {
                 self.sequencer.handle_done(self.now, done);
                 self.drain_sequencer();
             }
-            Outcome::Archive(done) => self.archive.handle_done(done),
+            Outcome::Archive(number, done) => {
+                self.archive_jobs.end(number);
+                self.archive.handle_done(done);
+            }
             Outcome::Digest(id, part, digest) => self.part_hashed(id, &part, digest),
             Outcome::Snapshot { shard, index, bytes } => self.save_snapshot(shard, index, bytes),
             Outcome::Decoded { shard, index, capture } => {
@@ -467,6 +472,7 @@ impl Node {
             }
             self.hasten_snapshot(shard);
         }
+        self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
         self.forget_idle_transfers();
         self.complete_changes();
         self.review_balance();

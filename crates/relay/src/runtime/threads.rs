@@ -4,9 +4,14 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{Builder, JoinHandle};
+use std::time::{Duration, Instant};
 
 use super::error::RelayError;
 use super::shared::Shared;
+
+/// How long the others are waited for once a thread has failed. One may be stuck on the same disk.
+const GRACE: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// When any of these threads ends, for whatever reason, the rest are told to.
 pub(super) struct Threads {
@@ -33,10 +38,18 @@ impl Threads {
         Ok(())
     }
 
-    /// Waits for every thread, and returns the first failure.
+    /// Waits for every thread, though not for long once one has failed, and returns that failure.
     pub(super) fn join(&mut self) -> Result<(), RelayError> {
-        let outcomes: Vec<_> = self.handles.drain(..).map(JoinHandle::join).collect();
-        outcomes.into_iter().flatten().collect()
+        let (mut handles, mut failure) = (std::mem::take(&mut self.handles), None);
+        while !handles.is_empty() && failure.as_ref().is_none_or(|(by, _)| Instant::now() < *by) {
+            std::thread::sleep(POLL_INTERVAL);
+            for ended in handles.extract_if(.., |handle| handle.is_finished()) {
+                if let Ok(Err(error)) = ended.join() {
+                    failure.get_or_insert((Instant::now() + GRACE, error));
+                }
+            }
+        }
+        failure.map_or(Ok(()), |(_, error)| Err(error))
     }
 }
 
@@ -44,5 +57,25 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.shared.stop();
         drop(self.join());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::runtime::mailbox::Mailbox;
+
+    #[test]
+    fn a_failure_is_returned_though_another_thread_hangs() {
+        let mut threads = Threads::new(Shared::new(Mailbox::new(|| {}), Vec::new()));
+        let (release, hang) = std::sync::mpsc::channel();
+        let storing = move |_: &Shared| {
+            _ = hang.recv_timeout(24 * GRACE);
+            Ok(())
+        };
+        threads.spawn("storing", storing).unwrap();
+        threads.spawn("node", |_| Err(RelayError::Panicked("node"))).unwrap();
+        assert!(threads.join().is_err());
+        assert!(release.send(()).is_ok(), "the hung thread was waited for");
     }
 }
