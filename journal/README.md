@@ -228,3 +228,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Another founding's disk rewrote the list of nodes](r16-a-foreign-disk-rewrote-the-list.md)
 - [Restored founders formed a second cluster](r3-restored-founders-formed-a-second-cluster.md)
 - [A leader whose archive hung kept its shards](r12-a-hung-archive-kept-its-shards.md)
+- [A replacement that was ordered in an outage could not be called off](r20-an-order-in-an-outage-could-not-be-called-off.md)

@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub(crate) placement: Placement,
     /// Changes that the operator asked this node for, and that `roster` does not yet show.
     pub(crate) requests: Vec<Change>,
+    /// Those that were called off under this version of the list. A leader may have had them already.
+    withdrawn: Vec<Change>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
@@ -66,6 +68,7 @@ impl Context {
             roster,
             config,
             requests: Vec::new(),
+            withdrawn: Vec::new(),
             peers: BTreeMap::new(),
             leavers: BTreeSet::new(),
             has_listened: false,
@@ -201,6 +204,7 @@ impl Context {
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
                     && matches!(roster.after(change), Ok(Some(_)))
             });
+            requests.extend(self.withdrawn.drain(..).filter_map(|change| roster.undoing(&change)));
             self.requests = requests;
             self.roster = roster.clone();
             self.placement =
@@ -221,10 +225,22 @@ impl Context {
         };
         // The operator's latest word on a node stands.
         self.requests.retain(|earlier| !change.supersedes(earlier));
+        self.withdrawn.retain(|earlier| !change.supersedes(earlier));
         if needed {
             self.requests.push(change);
         }
         Ok(())
+    }
+
+    /// Drops the requests that would have a node begin to join or to leave, and counts them.
+    pub(crate) fn withdraw_requests(&mut self) -> usize {
+        let begins = |change: &mut Change| {
+            let next = self.roster.after(change).ok().flatten();
+            next.is_some_and(|next| next.undoing(change).is_some())
+        };
+        let before = self.withdrawn.len();
+        self.withdrawn.extend(self.requests.extract_if(.., begins));
+        self.withdrawn.len() - before
     }
 
     /// The nodes that this one has been told are dead, though the list does not show it yet.

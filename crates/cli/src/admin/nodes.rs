@@ -50,6 +50,18 @@ pub(super) fn replace(console: Console, pairs: Vec<String>, mode: Mode) -> Resul
 }
 
 pub(super) fn call_off(mut console: Console) -> Result<()> {
+    // An order that the cluster could not record yet waits on whichever node was given it.
+    let mut withdrawn = 0;
+    for (node, status) in &console.checked_survey(&[])?.0 {
+        match status {
+            Ok(_) => withdrawn += console.order::<usize>(node, &Order::Withdraw)?,
+            Err(_) => eprintln!(
+                "{} does not answer. If it was given an order and has not restarted, call that off \
+                 again when it is back.",
+                node.name
+            ),
+        }
+    }
     let survey = console.checked_survey(&[])?;
     let (_, view) = survey.best()?;
     let undo = |standing, goal| {
@@ -58,6 +70,10 @@ pub(super) fn call_off(mut console: Console) -> Result<()> {
     };
     let goals = undo(Standing::Leaving, Goal::Kept).chain(undo(Standing::Joining, Goal::Removed));
     match Vec::from_iter(goals) {
+        goals if goals.is_empty() && withdrawn > 0 => console.say(
+            json!({ "withdrawn": withdrawn }),
+            "The change had not been recorded yet, and is withdrawn.",
+        ),
         goals if goals.is_empty() => bail!("no node is joining or leaving"),
         goals => change(console, goals, Mode::default()),
     }

@@ -290,6 +290,12 @@ impl Cluster {
         self.context.request(change)
     }
 
+    /// Stops asking for nodes to join or to leave, and says how many such changes were waiting. If
+    /// one of them is recorded all the same, as a leader already had it, this node asks to undo it.
+    pub fn withdraw_changes(&mut self) -> usize {
+        self.context.withdraw_requests()
+    }
+
     /// Gives the joining nodes their votes, and takes the leaving nodes'. Call it, on every node,
     /// for as long as the application is ready for that under the list that
     /// [`members`](Self::members) now shows. Only shard 0's leader acts, and only on that list.

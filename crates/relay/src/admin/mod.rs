@@ -39,6 +39,9 @@ pub enum Order {
     Remove(Uid),
     /// Strikes a node off at once, and for good.
     DeclareDead(Uid),
+    /// Withdraws the additions and removals that this node was given and that the cluster has yet to
+    /// record. Answered with how many there were.
+    Withdraw,
     /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
     AcknowledgeRollbacks(u64),
     /// Answered with a [`GroupReport`], if there is such a group.

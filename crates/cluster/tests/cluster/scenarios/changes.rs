@@ -140,3 +140,18 @@ fn nodes_that_disagree_on_how_many_lead_found_a_cluster_and_keep_its_leaders() {
     assert!(world.all_serve());
     assert_eq!(world.elections, elections);
 }
+
+/// The leader has appended the removal, but the others' answers are lost until it is withdrawn.
+#[test]
+fn a_withdrawn_change_that_is_recorded_all_the_same_is_undone() {
+    let mut world = World::serving(26, 3, 1);
+    world.holds_changes = true;
+    world.partition(&[NodeId(0)], false, true);
+    world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(2))).unwrap();
+    world.run(secs(5));
+    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Leaving));
+    assert_eq!(world.cluster(NodeId(0)).withdraw_changes(), 1);
+    world.hardware.heal();
+    world.run(secs(5));
+    assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Active));
+}

@@ -44,6 +44,10 @@ pub(super) fn obey(
         Order::Drain(uid) => change_one(uid, Change::Drain),
         Order::Remove(uid) => change_one(uid, Change::Remove),
         Order::DeclareDead(uid) => change_one(uid, Change::DeclareDead),
+        Order::Withdraw => {
+            tracing::info!("an operator called off the changes of nodes that were waiting");
+            Some(Response::json(&shared.visit(|node| node.cluster_mut().withdraw_changes())?))
+        }
         Order::AcknowledgeRollbacks(until_ms) => {
             tracing::info!(until_ms, "an operator acknowledged a rollback");
             Some(Response::json(&shared.visit(move |node| node.acknowledge_rollbacks(until_ms))?))

@@ -1,0 +1,16 @@
+# A replacement that was ordered in an outage could not be called off
+
+Bug: R20
+
+**How it showed.** `replace` was interrupted while a majority was away. `call-off` said that no node was joining or leaving, and the old node
+was removed ten seconds after the majority came back.
+
+**Cause.** A node repeats an order for as long as it runs, and `call-off` looked only at the list, which did not show it yet.
+
+**Fix.** `call-off` first has every node that answers withdraw its waiting additions and removals, and names those that do not answer. A leader may
+have appended such an order already. So if the next list that the node hears of shows it as begun, the node asks for it to be undone, as `call-off` would.
+
+**Cost.** There is one new order. If the same change is given to another node as the very next change, it is undone once, and its command repeats it.
+As with any `call-off`, it is too late if the cluster completes the change first.
+
+**Tests.** `a_replacement_that_was_ordered_in_an_outage_can_be_called_off` and `a_withdrawn_change_that_is_recorded_all_the_same_is_undone`.
