@@ -33,6 +33,10 @@ pub struct Status {
     pub awaited: Vec<String>,
     /// How many more nodes may be lost before some shard stops. Negative if one already has.
     pub spare_nodes: i32,
+    /// Whether restarting this node would stop the cluster, until those that are down are back or
+    /// are declared dead.
+    #[serde(default)]
+    pub restart_would_stop_cluster: bool,
     /// What the cluster refuses for want of room on its disks.
     #[serde(default)]
     pub space: SpaceLevel,

@@ -1,8 +1,9 @@
 //! Finding out whether a relay could start, without disturbing one that is running.
 
-use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
+use std::time::Duration;
 
 use hawser_cluster::Driver;
 use rustix::fs::{Access, access};
@@ -11,10 +12,16 @@ use rustls::pki_types::UnixTime;
 use super::devices::Site;
 use super::error::RelayError;
 use super::tls::Certificate;
+use crate::admin::Status;
 use crate::config::Config;
 use crate::federation::split_address;
 
 const DAY_S: u64 = 86_400;
+/// How long a running relay is given to say how it stands.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so restarting this one \
+    stops it until those that are down are back, or are declared dead";
 
 /// Returns the error with which [`Relay::start`](super::Relay::start) would fail on this
 /// configuration, or else warnings of what is allowed but is probably a mistake.
@@ -53,7 +60,20 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }
+    if running_status(file.listen.admin).is_some_and(|it| it.restart_would_stop_cluster) {
+        warnings.push(NO_SPARE_NODE.into());
+    }
     Ok(warnings)
+}
+
+/// The status of the relay that is listening there, if there is one and it will say.
+fn running_status(admin: SocketAddr) -> Option<Status> {
+    let (mut socket, mut answer) =
+        (TcpStream::connect_timeout(&admin, PATIENCE).ok()?, String::new());
+    socket.set_read_timeout(Some(PATIENCE)).ok()?;
+    socket.write_all(b"GET /status HTTP/1.1\r\n\r\n").ok()?;
+    socket.read_to_string(&mut answer).ok()?;
+    serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
 }
 
 /// Checks that this user could write in a directory, or could make it.

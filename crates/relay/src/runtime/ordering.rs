@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hawser_cluster::Driver;
 
 use super::backlog::Backlog;
+use super::check::NO_SPARE_NODE;
 use super::error::RelayError;
 use super::kernel::{Starvation, tcp_counters};
 use super::shared::{GatewayMail, NodeMail, Shared, now};
@@ -76,6 +77,9 @@ pub(super) fn run(
                 NodeMail::Visit(visit) => visit(&mut node),
                 NodeMail::Renew(tls) => driver.renew_tls(*tls)?,
                 NodeMail::Leave => {
+                    if node.cluster().status().restart_would_stop_cluster() {
+                        tracing::error!("{NO_SPARE_NODE}");
+                    }
                     tracing::info!("handing over");
                     node.cluster_mut().hand_over();
                     leaving_since.get_or_insert_with(Instant::now);

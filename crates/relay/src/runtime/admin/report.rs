@@ -86,6 +86,7 @@ impl Report {
             waiting_for,
             awaited: inside.awaited(config),
             spare_nodes: inside.cluster.spare_nodes,
+            restart_would_stop_cluster: inside.cluster.restart_would_stop_cluster(),
             space: inside.space,
             retention: inside.retention.clone(),
             archive: ArchiveStatus {
