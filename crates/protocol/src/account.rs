@@ -106,6 +106,20 @@ impl Ending {
     }
 }
 
+impl Revocation {
+    /// The evidence in the encoded entry that ended a device, given its account's certificates.
+    pub fn from_entry(
+        device: DeviceId,
+        entry: &Bytes,
+        certificate: impl FnOnce(DeviceId) -> Option<Bytes>,
+    ) -> Option<Self> {
+        let ListEntry { event, countersignature, .. } = decode(entry).ok()?;
+        let amendment = if let Some(Event::Amended(it)) = event { Some(it) } else { None };
+        let revoker = amendment.as_ref().and_then(|it| certificate(it.signer()?));
+        Some(Self { device, amendment, revoker: revoker.unwrap_or_default(), countersignature })
+    }
+}
+
 impl ListedDevice {
     /// From this time on, the device should renew.
     pub fn renew_from_ms(&self) -> u64 {
@@ -241,12 +255,8 @@ impl Account {
     /// The evidence that a device has ended, if it has.
     pub fn revocation(&self, device: DeviceId) -> Option<Revocation> {
         let (_, position) = self.device(device)?.ended?;
-        let ListEntry { event, countersignature, .. } =
-            decode(&self.entries[position as usize]).ok()?;
-        let amendment = if let Some(Event::Amended(it)) = event { Some(it) } else { None };
-        let revoker = amendment.as_ref().and_then(|it| self.device(it.signer()?));
-        let revoker = revoker.map(|it| it.certificate.encode_to_vec().into()).unwrap_or_default();
-        Some(Revocation { device, amendment, revoker, countersignature })
+        let certificate = |id| Some(self.device(id)?.certificate.encode_to_vec().into());
+        Revocation::from_entry(device, &self.entries[position as usize], certificate)
     }
 
     fn length(&self) -> u64 {

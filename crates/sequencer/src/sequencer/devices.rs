@@ -9,8 +9,8 @@ use hawser_mls::KeyPackage;
 use hawser_protocol::limits::{KEY_PACKAGE_BYTES, STOCK_PACKAGES};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
-    Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Revoked,
-    Stock, amendment,
+    Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Stock,
+    amendment,
 };
 use hawser_protocol::{About, Denial, DeviceId};
 
@@ -131,10 +131,8 @@ impl Sequencer {
         if !ended.is_empty() {
             self.acknowledge_endings_everywhere();
         }
-        for device in ended {
-            self.out.push_back(Output::Revoked(device));
-            self.expel(device);
-        }
+        self.out.extend(ended.iter().copied().map(Output::Revoked));
+        (0..self.state.layout.shards()).for_each(|shard| self.expel(shard, &ended));
     }
 
     pub(super) fn acknowledge_endings_everywhere(&mut self) {
@@ -253,10 +251,7 @@ impl Sequencer {
                 }
             }
             Event::Amended(amendment) => match amendment.revoked() {
-                Some(device) => {
-                    self.revoking.retain(|(old, of)| (old.device, *of) != (to.device, device));
-                    self.revoking.push((to, device));
-                }
+                Some(device) => self.revokers.add(to, device),
                 None => {
                     let entries = self.state.directory(request.account).entries(request.account);
                     let from = amendment.seen.length.saturating_sub(1);
@@ -290,15 +285,6 @@ impl Sequencer {
             }
         }
         Ok(())
-    }
-
-    /// Answers each revocation that every shard has acknowledged, once its device's groups have all
-    /// halted. The leaders of other shards hear of it no sooner than this one does.
-    pub(super) fn answer_revokers(&mut self) {
-        while let Some(place) = self.revoking.iter().position(|it| self.state.is_shut_out(it.1)) {
-            let (to, device) = self.revoking.remove(place);
-            self.notify(to, Revoked { device });
-        }
     }
 
     /// Answers a claim with its one-time package, or else with the last resort.

@@ -4,6 +4,7 @@ mod additions;
 mod commits;
 mod devices;
 mod entries;
+mod expulsions;
 mod halts;
 mod inspection;
 mod loading;
@@ -32,6 +33,7 @@ use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Notice, Reason, Refusal, Request, Subject, request::Kind};
 use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
 
+use self::expulsions::Revokers;
 pub use self::halts::{
     DepartureReport, FailedTurns, HaltCause, HaltCounts, HaltReport, NamedDevice,
 };
@@ -96,8 +98,7 @@ pub struct Sequencer {
     upkeep_at: Instant,
     rations: Rations,
     quota: Quota,
-    /// Who waits to hear that which device is revoked, until it is shut out of every group.
-    revoking: Vec<(Origin, DeviceId)>,
+    revokers: Revokers,
     now: Now,
     out: VecDeque<Output>,
 }
@@ -119,7 +120,7 @@ impl Sequencer {
             upkeep_at: now.instant,
             rations: Rations::default(),
             quota: Quota::new(),
-            revoking: Vec::new(),
+            revokers: Revokers::default(),
             now,
             out: VecDeque::new(),
         }
@@ -312,7 +313,7 @@ impl Sequencer {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn deadline(&self) -> Instant {
-        if self.shard_to_review().is_some() {
+        if self.shard_to_review().is_some() || self.has_expulsions_due() {
             return self.now.instant;
         }
         self.alarms.first().map_or(self.upkeep_at, |(at, _)| self.upkeep_at.min(*at))
@@ -330,6 +331,7 @@ impl Sequencer {
         if let Some(shard) = self.shard_to_review() {
             self.review_slice(shard);
         }
+        self.continue_expulsions();
         if self.upkeep_at <= now.instant {
             self.upkeep();
         }

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use hawser_protocol::{About, GroupId};
 
 use super::Sequencer;
+use super::expulsions::Expulsion;
 use crate::desk::Desk;
 use crate::entry::Action;
 use crate::job::DeviceRequest;
@@ -24,6 +25,8 @@ pub(super) struct Reign {
     pub(super) halted: BTreeSet<GroupId>,
     /// The first group that has yet to be [reviewed](super::review), if any has.
     pub(super) unreviewed: Option<GroupId>,
+    /// The people whose ended devices' groups are being halted, in the order of their next slices.
+    pub(super) expulsions: VecDeque<Expulsion>,
     /// How many entries have been proposed and applied since it began.
     pub(super) proposed: u64,
     pub(super) applied: u64,

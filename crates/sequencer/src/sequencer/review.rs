@@ -30,9 +30,9 @@ impl Sequencer {
                 reign.unreviewed = Some(id);
                 break;
             }
-            let is_revoked = |device: &DeviceId| self.state.has_ended(*device);
+            let is_revoked = |it: &DeviceId| self.state.has_ended(*it) && !group.has_expelled(*it);
             let mut revoked = Vec::from_iter(group.members().filter(is_revoked));
-            revoked.sort_unstable();
+            revoked.sort_by_cached_key(|device| (self.state.person(*device), *device));
             work += 1 + group.members().len();
             if !revoked.is_empty() || !group.departure.devices.is_empty() {
                 work += SCHEDULE_MEMBERS * (1 + revoked.len());
@@ -40,7 +40,8 @@ impl Sequencer {
             }
         }
         for (group, revoked) in unsettled {
-            revoked.into_iter().for_each(|device| self.expel_from(group, device));
+            let people = revoked.chunk_by(|a, b| self.state.person(*a) == self.state.person(*b));
+            Vec::from_iter(people).into_iter().for_each(|devices| self.expel(shard, devices));
             self.schedule(group);
             self.note_halt(group);
         }

@@ -13,7 +13,7 @@ use super::loading::Errand;
 use crate::desk::{Move, Task, check_removal, check_targets, find_siblings, split};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
-use crate::owner::{Candidate, Owner};
+use crate::owner::Candidate;
 use crate::trees::Tree;
 
 /// The least time before the end of a group is logged again, and how much more for each byte of it.
@@ -127,26 +127,6 @@ impl Sequencer {
         desk.take_removal(removal, state, now)
     }
 
-    /// Halts each group of a device that has ended that this node leads, until it is removed.
-    pub(super) fn expel(&mut self, device: DeviceId) {
-        if self.state.has_ended(device) {
-            let groups = Vec::from_iter(self.state.groups_of(device));
-            groups.into_iter().for_each(|group| self.expel_from(group, device));
-        }
-    }
-
-    pub(super) fn expel_from(&mut self, group: GroupId, device: DeviceId) {
-        let Some(revocation) = self.state.revocation(device) else { return };
-        let (owner, now) = (Owner::of(&self.state, device), self.now.instant);
-        let Ok(desk) = self.desk(group) else { return };
-        // It is logged even for a device that is departing, in case members doubt that warrant.
-        if desk.tip.seat(device).is_ok() && !desk.tip.has_expelled(device) {
-            desk.note_ended(owner, now);
-            self.depart(group, Warrants { removals: vec![], revocations: vec![revocation] });
-            self.schedule(group);
-        }
-    }
-
     /// A member does not know that its group is over: the departures expired before it read them.
     pub(super) fn restate_end(&mut self, group: GroupId) -> Result<(), Denial> {
         let now = self.now.instant;
@@ -160,7 +140,7 @@ impl Sequencer {
         Err(Reason::Halted.because("every member has left, so the group is over"))
     }
 
-    fn depart(&mut self, group: GroupId, warrants: Warrants) {
+    pub(super) fn depart(&mut self, group: GroupId, warrants: Warrants) {
         let now = self.now.instant;
         for warrants in split(warrants) {
             let logged = self.append(group, Body::Departure(warrants), None);

@@ -14,6 +14,8 @@ pub(crate) struct Device {
     pub(super) position: u64,
     pub(super) valid_until_ms: u64,
     pub(crate) ended: Option<Ending>,
+    /// Where the entry that ended it is in that list.
+    pub(super) ended_at: u32,
     pub(crate) last_resort: Bytes,
     batch: u64,
     /// The unclaimed part of the device's stream of key packages.
@@ -31,8 +33,12 @@ impl Device {
     }
 
     /// Marks it as ended, and drops its key packages.
-    pub(super) fn end(&mut self, ending: Ending) {
-        *self = Self { ended: Some(ending), ..Self::new(self.account, self.position) };
+    pub(super) fn end(&mut self, ending: Ending, position: u64) {
+        *self = Self {
+            ended: Some(ending),
+            ended_at: position as u32,
+            ..Self::new(self.account, self.position)
+        };
     }
 
     pub(crate) fn shelf(&self, time_ms: u64) -> Shelf {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{Certificate, DeviceList, ListEntry, Message, Reason};
+use hawser_protocol::wire::{Certificate, DeviceList, ListEntry, Message, Reason, Revocation};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,13 @@ impl Directory {
             Some(Event::Enrolled(enrolment)) => enrolment.certificate,
             _ => Bytes::new(),
         }
+    }
+
+    /// The evidence that a device has ended, without replaying its list.
+    pub(super) fn revocation(&self, id: DeviceId) -> Option<Revocation> {
+        let device = self.device(id).filter(|device| device.ended.is_some())?;
+        let entry = self.entries(device.account).get(device.ended_at as usize)?;
+        Revocation::from_entry(id, entry, |signer| Some(self.certificate(self.device(signer)?)))
     }
 
     /// The handle of an account, without replaying its list.
@@ -156,8 +163,8 @@ impl Directory {
         }
         let device = self.device_mut(id).expect("it was just inserted");
         let old_until_ms = std::mem::replace(&mut device.valid_until_ms, valid_until_ms);
-        if let Some((ending, _)) = ended {
-            device.end(ending);
+        if let Some((ending, position)) = ended {
+            device.end(ending, position);
             self.ended.insert(id, self.last_ending);
         }
         self.terms.remove(&(old_until_ms, id));

@@ -39,7 +39,7 @@ impl State {
     }
 
     /// Whether a device has ended, and every shard's log has acknowledged that.
-    pub(super) fn is_ending_acknowledged(&self, device: DeviceId) -> bool {
+    pub(crate) fn is_ending_acknowledged(&self, device: DeviceId) -> bool {
         let source = self.layout.device_shard(device);
         let mark = self.shard(source).directory.ending_mark(device);
         mark.is_some_and(|mark| self.shards.iter().all(|it| it.known_endings.of(source) >= mark))

@@ -154,8 +154,7 @@ impl State {
 
     /// The evidence of that, for members.
     pub(crate) fn revocation(&self, id: DeviceId) -> Option<Revocation> {
-        let device = self.device(id).filter(|device| device.ended.is_some())?;
-        self.account(device.account).revocation(id)
+        self.shard(self.layout.device_shard(id)).directory.revocation(id)
     }
 
     /// A device that is enrolled and has not ended.
@@ -204,6 +203,19 @@ impl State {
         });
         let later = &self.shards[shard.map_or(0, |shard| usize::from(shard) + 1)..];
         resumed.chain(later.iter().flat_map(move |shard| shard.memberships.of(device)))
+    }
+
+    /// The same, in one shard alone.
+    pub(crate) fn spans_in_shard(
+        &self,
+        shard: ShardId,
+        device: DeviceId,
+        first: Option<Span>,
+    ) -> impl Iterator<Item = Span> {
+        let memberships = &self.shard(shard).memberships;
+        let resumed = first.map(|span| memberships.of_from(device, (span.group, span.record)));
+        let all = first.is_none().then(|| memberships.of(device));
+        resumed.into_iter().flatten().chain(all.into_iter().flatten())
     }
 
     /// Those in one group.
