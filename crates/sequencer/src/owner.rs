@@ -16,6 +16,12 @@ impl Owner {
     }
 }
 
+impl From<AccountId> for Owner {
+    fn from(person: AccountId) -> Self {
+        Self(person.to_bytes())
+    }
+}
+
 /// A connected member that could be given a turn.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Candidate {

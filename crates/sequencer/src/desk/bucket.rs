@@ -31,10 +31,10 @@ impl Bucket {
 
 /// A bucket for each person.
 #[derive(Default)]
-pub(super) struct Buckets(HashMap<Owner, Bucket>);
+pub(crate) struct Buckets(HashMap<Owner, Bucket>);
 
 impl Buckets {
-    pub(super) fn charge(
+    pub(crate) fn charge(
         &mut self,
         owner: Owner,
         cost: Duration,
@@ -50,7 +50,7 @@ impl Buckets {
     }
 
     /// How long until a person's bucket of this size has a token, if it has none now.
-    pub(super) fn wait(&self, owner: Owner, burst: Duration, now: Instant) -> Option<Duration> {
+    pub(crate) fn wait(&self, owner: Owner, burst: Duration, now: Instant) -> Option<Duration> {
         Some(self.0.get(&owner)?.empty_until(burst, now)? - now)
     }
 }

@@ -27,6 +27,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use self::additions::Additions;
 use self::attempts::Tried;
+pub(crate) use self::bucket::Buckets;
 pub(crate) use self::fan_out::FanOut;
 pub(crate) use self::moves::{Move, Task};
 use self::pacing::{Pacing, are_owned_by};

@@ -44,7 +44,7 @@ pub(crate) struct ListRequest {
     /// Filled in by the check.
     pub(crate) account: AccountId,
     entry: ListEntry,
-    skeleton: String,
+    pub(crate) skeleton: String,
 }
 
 impl DeviceRequest {

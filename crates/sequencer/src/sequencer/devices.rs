@@ -10,12 +10,11 @@ use hawser_protocol::limits::{KEY_PACKAGE_BYTES, STOCK_PACKAGES};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
     Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Stock,
-    amendment,
 };
 use hawser_protocol::{About, Denial, DeviceId};
 
-use super::Sequencer;
 use super::lookups::list_from;
+use super::{Sequencer, not_leading};
 use crate::entry::Action;
 use crate::history::Stream;
 use crate::job::{DeviceRequest, ListRequest, Work};
@@ -173,12 +172,14 @@ impl Sequencer {
         let layout = self.state.layout;
         let (shard, action) = match request.clone() {
             DeviceRequest::List(request) => {
-                if !self.needs_logging(origin.device, &request)? {
+                let shard = layout.account_shard(request.account);
+                let reign = self.reigns[usize::from(shard)].as_mut().ok_or_else(not_leading)?;
+                if !reign.lists.admit(origin.device, &request, &self.state, self.now)? {
                     self.answer_listed(origin, *request)?;
                     self.answer_revokers();
                     return Ok(());
                 }
-                (layout.account_shard(request.account), request.action())
+                (shard, request.action())
             }
             DeviceRequest::Stock(Stock { batch, one_time, last_resort }, _) => {
                 let (device, expires_ms) = (origin.device, first_expiry_ms(&one_time));
@@ -196,46 +197,17 @@ impl Sequencer {
         Ok(())
     }
 
-    /// Keeps out of the log what this node's copy of the list refuses, or has already taken. This
-    /// node may have been deposed, so it refuses for good only what no later entry could allow.
-    fn needs_logging(&self, sender: DeviceId, request: &ListRequest) -> Result<bool, Denial> {
-        let mut account = self.state.account(request.account);
-        let entry = ListEntry { event: Some(request.event.clone()), ..ListEntry::default() };
-        let verdict = account.append(entry, self.now.wall_ms);
-        let is_spent = |it: &Denial| matches!(it.reason, Reason::InvitationUsed | Reason::Revoked);
-        let Event::Amended(amendment) = &request.event else {
-            return verdict.err().filter(is_spent).map_or(Ok(true), Err);
-        };
-        let behind = || Reason::Unavailable.because("the leader's device list does not allow this");
-        let signer = amendment.signer();
-        if let Some(signer) = signer.filter(|signer| account.device(*signer).is_none()) {
-            // The sender has enrolled, so if it signed, this node has missed that.
-            let forged =
-                || Reason::BadCredential.because("its signer is neither listed nor its sender");
-            return Err(if signer == sender { behind() } else { forged() });
-        }
-        let is_renaming = matches!(amendment.action, Some(amendment::Action::DisplayName(_)));
-        let has_seen_more = amendment.seen.length > account.head().length;
-        let is_replay = signer.is_some_and(|signer| signer != sender);
-        match verdict {
-            Ok(true) => Ok(true),
-            // A name is the only repeat that a later entry could make new again.
-            Ok(false) => Ok(is_renaming && !is_replay),
-            Err(denial) if is_spent(&denial) || denial.reason == Reason::Forbidden => Err(denial),
-            Err(denial) if denial.reason == Reason::Invalid && !has_seen_more => Err(denial),
-            Err(_) if is_replay || has_seen_more => Err(behind()),
-            // A listed device or the authority may know more than this node, so the log decides.
-            Err(_) => Ok(true),
-        }
-    }
-
     /// Counts an applied entry, and answers the request that it came from, if one is waiting.
     /// `refusal` is why a device list did not take the entry, if one did not.
     pub(super) fn answer_applied(&mut self, shard: ShardId, refusal: Option<Denial>) {
         let Some(reign) = &mut self.reigns[usize::from(shard)] else { return };
         reign.applied += 1;
         let applied = reign.applied;
-        if let Some((_, origin, about, request)) = reign.unanswered.pop_front_if(|u| u.0 == applied)
+        let waiting = reign.unanswered.pop_front_if(|u| u.0 == applied);
+        if let Some((.., DeviceRequest::List(request))) = &waiting {
+            reign.lists.note_applied(request.account);
+        }
+        if let Some((_, origin, about, request)) = waiting
             && let Some(denial) = refusal.or_else(|| self.answer(origin, about, request).err())
         {
             self.refuse(origin, about, denial);

@@ -7,6 +7,7 @@ mod entries;
 mod expulsions;
 mod halts;
 mod inspection;
+mod list_gate;
 mod loading;
 mod lookups;
 mod lost_trees;
@@ -50,7 +51,7 @@ use crate::continuity::StampKey;
 use crate::desk::Desk;
 use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
-use crate::job::{DirectoryKeys, Done, Job, Outcome, Work};
+use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
@@ -164,11 +165,16 @@ impl Sequencer {
         }
     }
 
-    /// An Amendment is never rationed, or a thief could use up the share of the phone's owner.
+    /// Each device may always have one Amendment checked, or a thief could use up the share of the
+    /// phone's owner.
     fn is_over_ration(&self, device: DeviceId, request: &Request) -> bool {
-        use Kind::{Commit, Create, Enter, Propose, Stock};
-        matches!(request.kind, Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Stock(_)))
-            && self.state.person(device).is_some_and(|person| self.rations.is_spent(person))
+        use Kind::{Amend, Commit, Create, Enter, Propose, Stock};
+        let is_rationed = match request.kind {
+            Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Stock(_)) => true,
+            Some(Amend(_)) => self.rations.has_job(device),
+            _ => false,
+        };
+        is_rationed && self.state.person(device).is_some_and(|person| self.rations.is_spent(person))
     }
 
     /// Someone who is over the quota can still read, leave, remove others and revoke.
@@ -293,7 +299,7 @@ impl Sequencer {
     /// Takes the result of an [`Output::Job`].
     pub fn handle_done(&mut self, now: Now, done: Done) {
         self.now = now;
-        done.1.iter().for_each(|(person, bytes)| self.rations.repay(*person, *bytes));
+        self.rations.repay(done.1);
         match done.0 {
             Outcome::Nothing => {}
             Outcome::Notice(to, notice) => self.notify(to, *notice),
@@ -422,10 +428,15 @@ impl Sequencer {
     }
 
     fn start(&mut self, work: Work) {
-        let debt =
-            work.cause().and_then(|(device, bytes)| Some((self.state.person(device)?, bytes)));
-        debt.iter().for_each(|(person, bytes)| self.rations.lend(*person, *bytes));
+        let debt = work.cause().and_then(|(device, bytes)| self.lend(device, bytes));
         self.out.push_back(Output::Job(Job::new(Arc::clone(&self.keys), work, debt)));
+    }
+
+    /// Charges work to the ration of a device's owner, until the debt is repaid.
+    fn lend(&mut self, device: DeviceId, bytes: usize) -> Debt {
+        let debt = Some((self.state.person(device)?, device, bytes));
+        self.rations.lend(debt);
+        debt
     }
 
     /// Has a worker free something large.

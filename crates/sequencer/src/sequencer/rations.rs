@@ -3,10 +3,13 @@
 //! Work is not queued for a person who has had a share, as a commit would hold its group's epoch
 //! while it waited. The request is refused, and the device repeats it.
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hawser_protocol::AccountId;
+use hawser_protocol::{AccountId, DeviceId};
+
+use crate::job::Debt;
 
 /// A person may start a job while those unfinished weigh less than this: many small, or one large.
 const SHARE_BYTES: usize = 64 << 10;
@@ -14,25 +17,41 @@ const SHARE_BYTES: usize = 64 << 10;
 const JOB_BYTES: usize = 1 << 10;
 pub(super) const RETRY: Duration = Duration::from_millis(200);
 
-/// The weight of each person's unfinished jobs.
 #[derive(Default)]
-pub(super) struct Rations(HashMap<AccountId, usize>);
+pub(super) struct Rations {
+    /// The weight of each person's unfinished jobs.
+    weights: HashMap<AccountId, usize>,
+    /// How many of them each device has started.
+    jobs: HashMap<DeviceId, usize>,
+}
 
 impl Rations {
     pub(super) fn is_spent(&self, person: AccountId) -> bool {
-        self.0.get(&person).is_some_and(|bytes| *bytes >= SHARE_BYTES)
+        self.weights.get(&person).is_some_and(|bytes| *bytes >= SHARE_BYTES)
     }
 
-    pub(super) fn lend(&mut self, person: AccountId, bytes: usize) {
-        *self.0.entry(person).or_default() += bytes + JOB_BYTES;
+    pub(super) fn has_job(&self, device: DeviceId) -> bool {
+        self.jobs.contains_key(&device)
     }
 
-    pub(super) fn repay(&mut self, person: AccountId, bytes: usize) {
-        if let Some(owed) = self.0.get_mut(&person) {
-            *owed = owed.saturating_sub(bytes + JOB_BYTES);
-            if *owed == 0 {
-                self.0.remove(&person);
-            }
+    pub(super) fn lend(&mut self, debt: Debt) {
+        if let Some((person, device, bytes)) = debt {
+            *self.weights.entry(person).or_default() += bytes + JOB_BYTES;
+            *self.jobs.entry(device).or_default() += 1;
         }
+    }
+
+    pub(super) fn repay(&mut self, debt: Debt) {
+        if let Some((person, device, bytes)) = debt {
+            subtract(&mut self.weights, person, bytes + JOB_BYTES);
+            subtract(&mut self.jobs, device, 1);
+        }
+    }
+}
+
+fn subtract<K: Eq + Hash>(owed: &mut HashMap<K, usize>, key: K, amount: usize) {
+    match owed.get_mut(&key) {
+        Some(left) if *left > amount => *left -= amount,
+        _ => drop(owed.remove(&key)),
     }
 }

@@ -7,6 +7,7 @@ use hawser_protocol::{About, GroupId};
 
 use super::Sequencer;
 use super::expulsions::Expulsion;
+use super::list_gate::ListGate;
 use crate::desk::Desk;
 use crate::entry::Action;
 use crate::job::DeviceRequest;
@@ -36,6 +37,7 @@ pub(super) struct Reign {
     pub(super) doubted: bool,
     /// Requests to answer once so many entries are applied.
     pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
+    pub(super) lists: ListGate,
     /// Whether an acknowledgement of endings has been proposed, and has yet to be applied.
     pub(super) is_acknowledging: bool,
     /// When the latest sweep began, or was proposed.

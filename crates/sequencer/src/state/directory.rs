@@ -113,6 +113,16 @@ impl Directory {
         terms.take_while(move |(until_ms, _)| *until_ms < time_ms).map(|(_, device)| *device)
     }
 
+    /// Refuses to open an account under a handle that is taken. That is final, as none is given up.
+    pub(crate) fn check_handle(&self, id: AccountId, skeleton: &str) -> Result<(), Denial> {
+        match self.entries(id).is_empty() && self.handles.get(skeleton).is_some() {
+            true => {
+                Err(Reason::HandleTaken.because("another account has this handle, or one like it"))
+            }
+            false => Ok(()),
+        }
+    }
+
     /// Appends to an account's list, if its rules allow. `skeleton` is that of the handle in the
     /// entry, if it has one. Returns `None` for a repeat.
     pub(super) fn append(
@@ -124,11 +134,7 @@ impl Directory {
     ) -> Result<Option<Appended>, Denial> {
         let mut account = self.account(id);
         let position = account.head().length;
-        if position == 0 && self.handles.get(skeleton).is_some() {
-            return Err(
-                Reason::HandleTaken.because("another account has this handle, or one like it")
-            );
-        }
+        self.check_handle(id, skeleton)?;
         if !account.append(entry, time_ms)? {
             return Ok(None);
         }

@@ -1,0 +1,164 @@
+//! Keeping what cannot change a device list out of the log, and judging it cheaply.
+//!
+//! Every node replays an account's list to apply an entry of it. An entry that the leader's own copy
+//! of the list accepts is therefore the only kind that is free, and the list's own allowance bounds
+//! those. The leader may have been deposed, so it must log some that its copy refuses too, and those
+//! draw on a token bucket of the account's. A thief who empties that blocks no revocation.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use hawser_protocol::wire::list_entry::Event;
+use hawser_protocol::wire::{ListEntry, Reason, amendment};
+use hawser_protocol::{Account, AccountId, Denial, DeviceId};
+
+use crate::desk::Buckets;
+use crate::job::ListRequest;
+use crate::origin::Now;
+use crate::owner::Owner;
+use crate::state::State;
+
+/// An account may have one doubtful entry logged this often, after a burst of 32.
+const DOUBTFUL: Duration = Duration::from_secs(1);
+const BURST: Duration = Duration::from_secs(31);
+/// The leader's copy lacks the entries that are in flight, so it accepts any number of rivals to
+/// them. Beyond this many, they count as doubtful. A revocation has a place of its own.
+const IN_FLIGHT: usize = 16;
+/// How many of the longest lists are kept replayed, and the least length that is worth it.
+const CACHED: usize = 64;
+const CACHED_ENTRIES: usize = 16;
+
+/// A leader's state for its shard's device lists.
+#[derive(Default)]
+pub(super) struct ListGate {
+    cache: Vec<Account>,
+    /// Each account's entries that are proposed but not applied, as the devices that they revoke.
+    in_flight: HashMap<AccountId, Vec<Option<DeviceId>>>,
+    doubtful: Buckets,
+}
+
+/// Whether a request must be logged, as far as the leader's copy of the list can tell.
+enum Verdict {
+    /// The list has it already.
+    Repeat,
+    Accepted,
+    /// The copy refuses it, but a later entry might allow it.
+    Doubtful,
+}
+
+impl ListGate {
+    /// Whether to log a request, which the caller must then do. If not, the list has it already.
+    pub(super) fn admit(
+        &mut self,
+        sender: DeviceId,
+        request: &ListRequest,
+        state: &State,
+        now: Now,
+    ) -> Result<bool, Denial> {
+        let (id, revoked) = (request.account, revoked_by(request));
+        let in_flight = self.in_flight.get(&id).map_or(&[][..], Vec::as_slice);
+        let has_place = match revoked {
+            Some(_) => !in_flight.contains(&revoked),
+            None => in_flight.len() < IN_FLIGHT,
+        };
+        if !has_place {
+            self.check_tokens(id, now.instant)?;
+        }
+        state.directory(id).check_handle(id, &request.skeleton)?;
+        let mut account = self.take_account(id, state);
+        let verdict = judge(&mut account, sender, request, now.wall_ms);
+        // If the copy took the entry, it is no longer the list that has been applied.
+        if !matches!(verdict, Ok(Verdict::Accepted)) {
+            self.keep_account(account);
+        }
+        match verdict? {
+            Verdict::Repeat => return Ok(false),
+            Verdict::Accepted if has_place => {}
+            Verdict::Accepted | Verdict::Doubtful => {
+                self.check_tokens(id, now.instant)?;
+                self.doubtful.charge(id.into(), DOUBTFUL, BURST + DOUBTFUL, now.instant);
+            }
+        }
+        self.in_flight.entry(id).or_default().push(revoked);
+        Ok(true)
+    }
+
+    /// The oldest of an account's entries in flight has been applied.
+    pub(super) fn note_applied(&mut self, id: AccountId) {
+        match self.in_flight.get_mut(&id) {
+            Some(entries) if entries.len() > 1 => drop(entries.remove(0)),
+            _ => drop(self.in_flight.remove(&id)),
+        }
+    }
+
+    fn check_tokens(&self, id: AccountId, now: Instant) -> Result<(), Denial> {
+        match self.doubtful.wait(Owner::from(id), BURST, now) {
+            Some(_) => Err(Reason::Unavailable.because("too many requests for this device list")),
+            None => Ok(()),
+        }
+    }
+
+    fn take_account(&mut self, id: AccountId, state: &State) -> Account {
+        let place = self.cache.iter().position(|account| account.id() == id);
+        let cached = place.map(|place| self.cache.swap_remove(place));
+        // A list only grows while this node leads its shard.
+        let length = state.directory(id).entries(id).len();
+        cached.filter(|it| it.entries().len() == length).unwrap_or_else(|| state.account(id))
+    }
+
+    fn keep_account(&mut self, account: Account) {
+        if account.entries().len() >= CACHED_ENTRIES {
+            self.cache.push(account);
+        }
+        if self.cache.len() > CACHED {
+            let shortest = (0..self.cache.len()).min_by_key(|at| self.cache[*at].entries().len());
+            self.cache.swap_remove(shortest.expect("the cache is not empty"));
+        }
+    }
+}
+
+fn revoked_by(request: &ListRequest) -> Option<DeviceId> {
+    if let Event::Amended(amendment) = &request.event { amendment.revoked() } else { None }
+}
+
+/// This node may have been deposed, so it refuses for good only what no later entry could allow.
+fn judge(
+    account: &mut Account,
+    sender: DeviceId,
+    request: &ListRequest,
+    time_ms: u64,
+) -> Result<Verdict, Denial> {
+    let entry = ListEntry { event: Some(request.event.clone()), ..ListEntry::default() };
+    let verdict = account.append(entry, time_ms);
+    let is_spent = |it: &Denial| matches!(it.reason, Reason::InvitationUsed | Reason::Revoked);
+    let Event::Amended(amendment) = &request.event else {
+        return match verdict {
+            Ok(true) => Ok(Verdict::Accepted),
+            Ok(false) => Ok(Verdict::Repeat),
+            Err(denial) if is_spent(&denial) => Err(denial),
+            Err(_) => Ok(Verdict::Doubtful),
+        };
+    };
+    let behind = || Reason::Unavailable.because("the leader's device list does not allow this");
+    let signer = amendment.signer();
+    if let Some(signer) = signer.filter(|signer| account.device(*signer).is_none()) {
+        // The sender has enrolled, so if it signed, this node has missed that.
+        let forged =
+            || Reason::BadCredential.because("its signer is neither listed nor its sender");
+        return Err(if signer == sender { behind() } else { forged() });
+    }
+    let is_renaming = matches!(amendment.action, Some(amendment::Action::DisplayName(_)));
+    let has_seen_more = amendment.seen.length > account.head().length;
+    let is_replay = signer.is_some_and(|signer| signer != sender);
+    match verdict {
+        Ok(true) => Ok(Verdict::Accepted),
+        // A name is the only repeat that a later entry could make new again.
+        Ok(false) if is_renaming && !is_replay => Ok(Verdict::Doubtful),
+        Ok(false) => Ok(Verdict::Repeat),
+        Err(denial) if is_spent(&denial) || denial.reason == Reason::Forbidden => Err(denial),
+        Err(denial) if denial.reason == Reason::Invalid && !has_seen_more => Err(denial),
+        Err(_) if is_replay || has_seen_more => Err(behind()),
+        // A listed device or the authority may know more than this node, so the log decides.
+        Err(_) => Ok(Verdict::Doubtful),
+    }
+}
