@@ -230,3 +230,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A leader whose archive hung kept its shards](r12-a-hung-archive-kept-its-shards.md)
 - [A replacement that was ordered in an outage could not be called off](r20-an-order-in-an-outage-could-not-be-called-off.md)
 - [With the largest minority dead, one restart stops the cluster](r21-a-restart-stops-a-bare-majority.md)
+- [H12: One person's Enters started any number of replays](h12-entries-started-any-number-of-replays.md)

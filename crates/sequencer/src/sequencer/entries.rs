@@ -27,7 +27,11 @@ impl Sequencer {
             let seat = seats.find(|seat| seat.epoch == enter.epoch).ok_or_else(stranger)?;
             (seat.epoch, seat.record > 0)
         };
-        self.with_tree(enter.group, epoch, Errand::Enter { to, about, welcomed });
+        // Whoever starts a load pays for the tree that it holds. The others only wait for it.
+        let is_loading = self.loads.contains_key(&(enter.group, epoch));
+        let bytes = if is_loading { 0 } else { group.checkpoints.tree_bytes() as usize };
+        let debt = self.lend(to.device, bytes);
+        self.with_tree(enter.group, epoch, Errand::Enter { to, about, welcomed, debt });
         Ok(())
     }
 

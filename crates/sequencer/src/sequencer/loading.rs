@@ -8,7 +8,7 @@ use hawser_protocol::{About, Denial, GroupId};
 
 use super::Sequencer;
 use crate::history::Stream;
-use crate::job::{Base, Offer, Proposals, Work};
+use crate::job::{Base, Debt, Offer, Proposals, Work};
 use crate::origin::Origin;
 use crate::output::{Output, Purpose, Ticket};
 use crate::trees::Tree;
@@ -22,6 +22,8 @@ pub(super) enum Errand {
         to: Origin,
         about: About,
         welcomed: bool,
+        /// What the wait for the tree has been charged.
+        debt: Debt,
     },
     Checkpoint,
     /// Only to have it in the cache.
@@ -76,7 +78,9 @@ impl Sequencer {
         let (stream, numbers) = match load.base.take_if(|_| load.reached == epoch) {
             Some(base) => {
                 let commits = std::mem::take(&mut load.commits);
-                return self.start(Work::Replay { group, epoch, base, commits });
+                // No commit can come to wait for the tree of an earlier epoch.
+                let urgent = self.state.group(group).is_some_and(|it| it.epoch() == epoch);
+                return self.start(Work::Replay { group, epoch, base, commits, urgent });
             }
             None if load.base.is_none() => {
                 (Stream::Checkpoints(group), load.checkpoint..=load.checkpoint)
@@ -122,6 +126,9 @@ impl Sequencer {
     }
 
     fn run_errand(&mut self, group: GroupId, errand: Errand, tree: Result<Arc<Tree>, Denial>) {
+        if let Errand::Enter { debt, .. } = errand {
+            self.rations.repay(debt);
+        }
         match (errand, tree) {
             // An error here means only that this node has stopped leading.
             (Errand::Schedule, Ok(tree)) => self.make_move(group, &tree).unwrap_or_default(),
@@ -132,7 +139,7 @@ impl Sequencer {
                 self.start(Work::Proposals(proposals, tree))
             }
             (Errand::Proposals(it), Err(denial)) => self.refuse(it.origin, it.about, denial),
-            (Errand::Enter { to, about, welcomed }, Ok(tree)) => {
+            (Errand::Enter { to, about, welcomed, .. }, Ok(tree)) => {
                 self.admit(to, about, welcomed, tree)
             }
             (Errand::Enter { to, about, .. }, Err(denial)) => self.refuse(to, about, denial),
