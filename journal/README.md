@@ -231,3 +231,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A replacement that was ordered in an outage could not be called off](r20-an-order-in-an-outage-could-not-be-called-off.md)
 - [With the largest minority dead, one restart stops the cluster](r21-a-restart-stops-a-bare-majority.md)
 - [H12: One person's Enters started any number of replays](h12-entries-started-any-number-of-replays.md)
+- [H14: A group that was over let its last member write outside the quota](h14-a-group-that-was-over-wrote-outside-the-quota.md)

@@ -17,6 +17,7 @@ mod tree_search;
 mod turned_away;
 mod turns;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -82,6 +83,8 @@ pub(crate) struct Desk {
     pub(crate) alarm: Option<Instant>,
     /// When this leader last logged a departure.
     pub(crate) departed: Option<Instant>,
+    /// How often it has logged the end of the group again for each member.
+    pub(crate) restated: BTreeMap<DeviceId, u32>,
 }
 
 pub(crate) struct Proposed {
@@ -112,6 +115,7 @@ impl Desk {
             proposed: None,
             alarm: None,
             departed: None,
+            restated: BTreeMap::new(),
         }
     }
 

@@ -61,7 +61,7 @@ impl Sequencer {
             return Ok(());
         }
         if desk.tip.is_over() {
-            return self.restate_end(group);
+            return self.restate_end(group, sender);
         }
         desk.repair.note_activity(now.instant);
         if desk.tip.is_halted() {

@@ -19,6 +19,8 @@ use crate::trees::Tree;
 /// The least time before the end of a group is logged again, and how much more for each byte of it.
 const RESTATE: Duration = Duration::from_secs(5);
 const RESTATE_PER_BYTE: Duration = Duration::from_millis(1);
+/// More than a record has besides its body.
+const RECORD_BYTES: usize = 128;
 const SIGNATURE_BYTES: usize = 64;
 
 impl Sequencer {
@@ -58,7 +60,7 @@ impl Sequencer {
             desk.recovery.report(member, person, ask.unreadable);
         }
         if desk.tip.is_over() {
-            return self.restate_end(group);
+            return self.restate_end(group, origin.device);
         }
         let (need, volunteers) =
             if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
@@ -128,14 +130,19 @@ impl Sequencer {
     }
 
     /// A member does not know that its group is over: the departures expired before it read them.
-    pub(super) fn restate_end(&mut self, group: GroupId) -> Result<(), Denial> {
-        let now = self.now.instant;
+    /// It pays for the new copy, and must wait twice as long for each further one.
+    pub(super) fn restate_end(&mut self, group: GroupId, asker: DeviceId) -> Result<(), Denial> {
+        let (Now { instant: now, wall_ms }, person) = (self.now, self.state.person(asker));
+        let has_quota = self.quota.wait_ms(|| person, wall_ms).is_none();
         let desk = self.desk(group)?;
-        let interval =
-            RESTATE + RESTATE_PER_BYTE * desk.tip.departure.warrants.encoded_len() as u32;
-        if desk.departed.is_none_or(|at| at + interval <= now) {
+        let bytes = desk.tip.departure.warrants.encoded_len();
+        let copies = desk.restated.entry(asker).or_default();
+        let interval = (RESTATE + RESTATE_PER_BYTE * bytes as u32) * (1 << (*copies).min(20));
+        if has_quota && desk.departed.is_none_or(|at| at + interval <= now) {
+            *copies += 1;
             let warrants = desk.tip.departure.warrants.clone();
             self.depart(group, warrants);
+            person.into_iter().for_each(|it| self.quota.charge(it, RECORD_BYTES + bytes, wall_ms));
         }
         Err(Reason::Halted.because("every member has left, so the group is over"))
     }
