@@ -232,3 +232,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [With the largest minority dead, one restart stops the cluster](r21-a-restart-stops-a-bare-majority.md)
 - [H12: One person's Enters started any number of replays](h12-entries-started-any-number-of-replays.md)
 - [H14: A group that was over let its last member write outside the quota](h14-a-group-that-was-over-wrote-outside-the-quota.md)
+- [H3: Revoking one's own devices hung every relay](h3-revoking-ones-own-devices-hung-every-relay.md)
+- [H4: Futile amendments stalled every group](h4-futile-amendments-stalled-every-group.md)

@@ -48,6 +48,12 @@ impl Node {
         }
     }
 
+    /// Gives the sequencer one timeout, with no time passing.
+    pub(crate) fn tick(&mut self) {
+        self.host.sequencer.handle_timeout(self.host.now);
+        self.settle();
+    }
+
     pub(crate) fn skip_days(&mut self, days: f64) {
         self.host.now.wall_ms += (days * 86_400_000.0) as u64;
         self.wait(Duration::from_secs(5));
