@@ -234,3 +234,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H14: A group that was over let its last member write outside the quota](h14-a-group-that-was-over-wrote-outside-the-quota.md)
 - [H3: Revoking one's own devices hung every relay](h3-revoking-ones-own-devices-hung-every-relay.md)
 - [H4: Futile amendments stalled every group](h4-futile-amendments-stalled-every-group.md)
+- [A23: Two handles could be drawn alike, or differ only in case](a23-handles-that-are-drawn-alike.md)

@@ -16,7 +16,7 @@ pub fn normalize(typed: &str) -> String {
 }
 
 /// Checks that a handle is normalised, and has only visible characters that UTS 39 allows in
-/// identifiers, with single spaces between words.
+/// identifiers, with single spaces between words, and that it is written in one direction.
 pub fn check(handle: &str) -> Result<(), BadCredential> {
     let is_visible = |it: char| unicode_security::skeleton(it.encode_utf8(&mut [0; 4])).count() > 0;
     let is_word = |word: &str| {
@@ -26,8 +26,31 @@ pub fn check(handle: &str) -> Result<(), BadCredential> {
     };
     let is_sound = handle.len() <= HANDLE_BYTES
         && handle.split(' ').all(is_word)
-        && unicode_normalization::is_nfkc(handle);
+        && unicode_normalization::is_nfkc(handle)
+        && has_one_direction(handle);
     if is_sound { Ok(()) } else { Err(BadCredential::BadHandle) }
+}
+
+/// The blocks of Hebrew, Arabic and Thaana. Identifiers allow no other right-to-left script.
+fn is_right_to_left(it: char) -> bool {
+    ('\u{590}'..='\u{8ff}').contains(&it)
+}
+
+/// The Bidi Rule of RFC 5893, without which two handles can be drawn in one order. A handle that is
+/// right-to-left must also not be made only of look-alikes of other letters, as it reads backwards.
+fn has_one_direction(handle: &str) -> bool {
+    let is_letter = |it: char| is_right_to_left(it) && it.is_alphabetic();
+    let is_arabic_digit = |it: char| ('\u{660}'..='\u{669}').contains(&it);
+    let mut bases = handle.chars().filter(|it| !is_combining_mark(*it));
+    !handle.contains(is_right_to_left)
+        || (handle.starts_with(is_letter)
+            && bases
+                .clone()
+                .all(|it| is_right_to_left(it) || !it.is_alphanumeric() || it.is_ascii_digit())
+            && !(handle.contains(is_arabic_digit)
+                && handle.contains(|it: char| it.is_numeric() && !is_arabic_digit(it)))
+            && bases.next_back().is_some_and(char::is_alphanumeric)
+            && skeleton(handle).contains(is_letter))
 }
 
 /// Whether a letter has the same mark twice, or an `i` or a `j` has a dot above it. Fonts may draw
@@ -55,7 +78,32 @@ fn has_hidden_mark(word: &str) -> bool {
 /// and again after each change of case.
 pub fn skeleton(handle: &str) -> String {
     let fold = |text: &str| String::from_iter(unicode_security::skeleton(text));
-    fold(&fold(&fold(handle).to_uppercase()).to_lowercase())
+    let folded = fold(&fold(&fold(&in_drawn_order(handle)).to_uppercase()).to_lowercase());
+    CASES.iter().fold(folded, |text, (one, other)| text.replace(one, other))
+}
+
+/// The skeletons of a letter's two cases, where they would differ: the first becomes the second.
+/// Some are missing, such as Greek nu, which would join the Latin letters `n` and `v`.
+const CASES: [(&str, &str); 10] = [
+    ("\u{299}", "b"),
+    ("\u{2202}", "d"),
+    ("\u{a793}", "e"),
+    ("\u{29c}", "h"),
+    ("n\u{329}", "h"),
+    ("\u{138}", "k"),
+    ("\u{28d}", "rn"),
+    ("\u{283}", "o"),
+    ("\u{1d1b}", "t"),
+    ("b\u{304}", "6"),
+];
+
+/// Numbers run left to right in a right-to-left handle, and some digits look like its letters.
+fn in_drawn_order(handle: &str) -> String {
+    let mut letters = Vec::from_iter(handle.chars());
+    if handle.starts_with(is_right_to_left) {
+        letters.chunk_by_mut(|a, b| a.is_numeric() && b.is_numeric()).for_each(<[char]>::reverse);
+    }
+    String::from_iter(letters)
 }
 
 /// The [partition](crate::AccountId::partition) of the account whose handle has this skeleton.
