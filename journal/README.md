@@ -235,3 +235,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H3: Revoking one's own devices hung every relay](h3-revoking-ones-own-devices-hung-every-relay.md)
 - [H4: Futile amendments stalled every group](h4-futile-amendments-stalled-every-group.md)
 - [A23: Two handles could be drawn alike, or differ only in case](a23-handles-that-are-drawn-alike.md)
+- [A24: A deposed leader writes old-epoch messages after a removal](a24-a-deposed-leader-writes-old-epoch-messages.md)
+- [A25: A captured relay can revive a revoked phone](a25-a-captured-relay-can-revive-a-revoked-phone.md)
+- [H18: Members can delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)

@@ -24,7 +24,8 @@ pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
 
 impl Device {
     /// Makes a group of one, ordered from the device's region. It can be used at once, and is
-    /// [entered](crate::GroupEvent::Entered) when the relay has saved it.
+    /// [entered](crate::GroupEvent::Entered) when the relay has saved it. [`Policy::default`] has no
+    /// admins, and lets any member remove any other.
     pub fn create_group(
         &mut self,
         name: &str,

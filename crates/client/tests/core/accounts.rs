@@ -418,3 +418,29 @@ fn a_device_list_that_has_lost_an_entry_is_announced() {
     let revokes_again = |(_, it): &(usize, Request)| matches!(&it.kind, Some(request::Kind::Amend(it)) if it.action == Some(Action::Revoke(world.id(stolen))));
     assert!(world.requests[before..].iter().any(revokes_again));
 }
+
+/// Bug A25. The captured relay goes back to its state from before the revocation.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_captured_relay_with_a_revoked_phone_cannot_add_a_reader() {
+    let (mut world, group) = World::with_group(2);
+    let ana = world.enrol("ana");
+    world.settle();
+    let stolen = world.enrol_sibling(ana);
+    world.run(10_000);
+    world.go_offline(stolen);
+    let before = world.relay.host.sequencer.snapshot(0);
+    revoke(&mut world, ana, stolen);
+    world.run(2000);
+    assert!(world.phones[ana].device.device_list().revocation(world.id(stolen)).is_some());
+
+    world.go_offline(ana);
+    let host = &mut world.relay.host;
+    host.sequencer.restore(host.now, 0, before);
+    world.relay.fail_over();
+    world.go_online(stolen);
+    world.grant(0, group, Wish::AddPeople(vec!["ana".into()]));
+    world.send(0, group, "for Ana only");
+    world.run(10_000);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0], "the thief reads");
+}

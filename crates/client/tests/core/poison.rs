@@ -334,7 +334,7 @@ fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
 }
 
 /// Phone 0 commits, and these phones report that sound commit as unreadable.
-fn accuse(world: &mut World, liars: Range<usize>, group: GroupId) {
+pub(crate) fn accuse(world: &mut World, liars: Range<usize>, group: GroupId) {
     let before = reseats(world, group);
     spoil_next_for_all(world, liars, group);
     world.wish(0, group, Wish::Rotate);

@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_mls::Proposal;
-use hawser_protocol::wire::{Ask, Need, Policy, Reason, Turn, Who};
+use hawser_mls::{Padding, Proposal};
+use hawser_protocol::sequence_data;
+use hawser_protocol::wire::{Ask, Need, Policy, Post, Reason, Turn, Who};
 
 use crate::commits::external_commit;
 use crate::dock::Dock;
-use crate::phone::GROUP;
+use crate::phone::{GROUP, Phone};
 
 const STEP: Duration = Duration::from_millis(50);
 const SENDER_STEPS: u32 = 10;
@@ -255,4 +256,43 @@ fn a_reported_commits_author_waits_for_each_victims_rejoin_but_only_once_for_eac
     assert!(is_held_after_rejoin(1, first));
     assert!(is_held_after_rejoin(3, first));
     assert!(!is_held_after_rejoin(1, first + 1));
+}
+
+/// Bug H18.
+#[test]
+#[should_panic(expected = "no message was taken in 30 s")]
+fn a_stream_of_removals_does_not_starve_a_slow_sender() {
+    let mut dock = Dock::new(80, Who::Admins);
+    let (mut in_flight, mut targets) = (VecDeque::new(), 2..80);
+    dock.ask_to_remove(0, targets.next().unwrap());
+    for now in 0..600 {
+        if let Some(turn) = dock.turns().pop() {
+            dock.take(turn);
+            dock.ask_to_remove(0, targets.next().unwrap());
+            // The sender encrypts again for each epoch, and needs a second to be heard.
+            in_flight.push_back((now + 2 * SENDER_STEPS, dock.phones[SENDER].post(1)));
+        }
+        if let Some((_, post)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
+            dock.node.request(dock.id(SENDER), post);
+        }
+        dock.node.wait(STEP);
+    }
+    assert!(!dock.messages().is_empty(), "no message was taken in 30 s");
+}
+
+/// Bug H18. A reader that has fallen behind may fetch history at as little as 650 kB a second.
+#[test]
+#[should_panic(expected = "bytes a second")]
+fn one_member_cannot_fill_a_small_groups_log_faster_than_a_reader_catches_up() {
+    let mut dock = Dock::open(3);
+    let (seconds, mut bytes) = (30, 0);
+    for _ in 0..seconds * 20 {
+        let data = sequence_data(dock.messages().len() as u64 + 1);
+        let Phone { group, rng, .. } = &mut dock.phones[SENDER];
+        let sealed = group.as_mut().unwrap().encrypt(&[0; 97_000], &data, Padding::None, rng);
+        let post = Post { group: GROUP, ciphertext: sealed.unwrap().into() };
+        bytes += if dock.refusal(SENDER, post).is_none() { 97_000 } else { 0 };
+        dock.node.wait(STEP);
+    }
+    assert!(bytes / seconds <= 650_000, "{} bytes a second", bytes / seconds);
 }
