@@ -4,9 +4,11 @@
 //! answers from the state. It never refuses a device as unknown or unstocked before that, as it may
 //! have been deposed without knowing it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
-use hawser_protocol::limits::{KEY_PACKAGE_BYTES, STOCK_PACKAGES};
+use hawser_protocol::limits::{GROUP_MEMBERS, KEY_PACKAGE_BYTES, STOCK_PACKAGES};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
     Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Stock,
@@ -21,10 +23,14 @@ use crate::job::{DeviceRequest, ListRequest, Work};
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
+use crate::owner::Owner;
 use crate::state::{Appended, ClaimId, Device};
 
 /// How many of a shard's devices are expired in one round of upkeep.
 const EXPIRIES: usize = 64;
+/// Every Claim is logged. A person gets one this often in a shard, and enough at once to fill a group.
+const CLAIM: Duration = Duration::from_millis(2);
+const CLAIM_BURST: Duration = CLAIM.saturating_mul(GROUP_MEMBERS as u32);
 
 impl Sequencer {
     /// The answer to a Hello from a device that has proved that it holds its certificate's key.
@@ -98,6 +104,14 @@ impl Sequencer {
         about: About,
         claim: Claim,
     ) -> Result<(), Denial> {
+        let (person, now) = (Owner::from(self.owner(origin.device)?), self.now.instant);
+        let claims = &mut self.reign(self.state.layout.device_shard(claim.device))?.claims;
+        if claims.wait(person, CLAIM_BURST, now).is_some() {
+            return Err(
+                Reason::Unavailable.because("this person is claiming too many key packages")
+            );
+        }
+        claims.charge(person, CLAIM, CLAIM_BURST + CLAIM, now);
         self.log(origin, about, DeviceRequest::Claim(claim))
     }
 

@@ -168,9 +168,9 @@ impl Sequencer {
     /// Each device may always have one Amendment checked, or a thief could use up the share of the
     /// phone's owner.
     fn is_over_ration(&self, device: DeviceId, request: &Request) -> bool {
-        use Kind::{Amend, Commit, Create, Enter, Propose, Stock};
+        use Kind::{Amend, Commit, Create, Enter, Propose, Register, Stock};
         let is_rationed = match request.kind {
-            Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Stock(_)) => true,
+            Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
             Some(Amend(_)) => self.rations.has_job(device),
             _ => false,
         };

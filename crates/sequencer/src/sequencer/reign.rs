@@ -8,7 +8,7 @@ use hawser_protocol::{About, GroupId};
 use super::Sequencer;
 use super::expulsions::Expulsion;
 use super::list_gate::ListGate;
-use crate::desk::Desk;
+use crate::desk::{Buckets, Desk};
 use crate::entry::Action;
 use crate::job::DeviceRequest;
 use crate::layout::ShardId;
@@ -38,6 +38,8 @@ pub(super) struct Reign {
     /// Requests to answer once so many entries are applied.
     pub(super) unanswered: VecDeque<(u64, Origin, About, DeviceRequest)>,
     pub(super) lists: ListGate,
+    /// Each person's token bucket for Claims.
+    pub(super) claims: Buckets,
     /// Whether an acknowledgement of endings has been proposed, and has yet to be applied.
     pub(super) is_acknowledging: bool,
     /// When the latest sweep began, or was proposed.

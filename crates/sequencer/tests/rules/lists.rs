@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use hawser_protocol::limits::{FREE_LIST_ENTRIES, PERSON_DEVICES, PERSON_GROUPS};
+use hawser_protocol::limits::{FREE_LIST_ENTRIES, GROUP_MEMBERS, PERSON_DEVICES, PERSON_GROUPS};
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::wire::{ListHead, Request, notice::Kind, record::Body};
+use hawser_protocol::wire::{Claim, ListHead, Request, notice::Kind, record::Body};
 use hawser_protocol::{DeviceId, GroupId};
 use hawser_sequencer::sim::{Entries, steps};
 use hawser_sequencer::{Layout, Origin, Output};
@@ -204,4 +204,29 @@ fn a_thiefs_amendments_take_only_a_share_of_the_workers_and_not_the_owners_place
             .count()
     };
     assert_eq!([jobs_for(thief, 0, 19_000), jobs_for(1, thief, 1)], [64, 1]);
+}
+
+#[test]
+fn one_persons_claims_enter_the_log_at_a_bounded_rate_whatever_their_devices() {
+    let mut dock = Dock::open(2);
+    let devices = Vec::from_iter((0..4).map(|_| dock.sponsor(1)));
+    dock.node.host.stalled = true;
+    let mut logged = |phone: usize, count: u64| {
+        let (before, device) = (dock.node.host.uncommitted.len(), dock.id(0));
+        (0..count).for_each(|id| dock.node.request(dock.id(phone), Claim { id, device }));
+        dock.node.host.uncommitted.len() - before
+    };
+    let entries: usize = devices.into_iter().map(|phone| logged(phone, 10_000)).sum();
+    assert_eq!((entries, logged(0, 1)), (GROUP_MEMBERS + 1, 1));
+}
+
+#[test]
+fn registers_from_a_device_take_only_a_share_of_the_workers() {
+    let mut dock = Dock::open(1);
+    let origin = Origin { node: 0, session: 1, device: dock.id(0), near: true };
+    let used = Request::from(dock.phones[0].identity.certificate().grant.clone());
+    let host = &mut dock.node.host;
+    (0..19_000).for_each(|_| host.sequencer.handle_request(host.now, origin, used.clone()));
+    let outputs = std::iter::from_fn(|| host.sequencer.poll());
+    assert_eq!(outputs.filter(|it| matches!(it, Output::Job(_))).count(), 64);
 }
