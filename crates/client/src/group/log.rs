@@ -92,7 +92,7 @@ impl Group {
             let me = || cx.device.identity.certificate().clone().into();
             content.filter(|content| matches!(content, Content::Name(_))).map(|it| (me(), it))
         } else if let Some(member) = member {
-            let content = member.read(record, message, &mut self.senders, cx);
+            let content = member.read(record, message, self.read_ms, &mut self.senders, cx);
             content.inspect(|_| self.weigh_message(message.sender, cx))
         } else {
             self.senders.miss(message.sender, cx);
@@ -363,15 +363,22 @@ impl Member {
         &mut self,
         record: &Record,
         message: &MessageBody,
+        previous_ms: u64,
         senders: &mut Senders,
         cx: &mut Scope,
     ) -> Option<(Peer, Content)> {
         let MessageBody { sender, sequence, epoch, .. } = *message;
         // Only a message that raced this device's entry can be from before it.
         if epoch < self.footing.since
-            && record.time_ms.saturating_sub(self.footing.since_ms) <= Window::SPAN_MS
+            && self.footing.window.oldest(record.time_ms) == self.footing.since
+            && (previous_ms..=self.footing.since_ms.saturating_add(Window::SPAN_MS))
+                .contains(&record.time_ms)
         {
-            senders.pass_over(sender, sequence, cx);
+            // The relay can hold the time still, so its word alone moves no count in silence.
+            if senders.is_counted(sender) {
+                senders.pass_over(sender, sequence, cx);
+                cx.event(GroupEvent::Undecryptable { record: record.number, sender });
+            }
             return None;
         }
         if let Some(lie) = senders.replay(sender, sequence) {

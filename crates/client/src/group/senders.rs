@@ -57,6 +57,11 @@ impl Senders {
         }
     }
 
+    /// Whether one of its numbers is known, so that a missing message would show.
+    pub(super) fn is_counted(&self, device: DeviceId) -> bool {
+        self.0.get(&device).is_some_and(|known| known.last.is_some())
+    }
+
     pub(super) fn has_spoken(&self, device: DeviceId) -> bool {
         self.0.get(&device).is_some_and(|known| known.heard)
     }
