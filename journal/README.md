@@ -239,3 +239,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A25: A captured relay can revive a revoked phone](a25-a-captured-relay-can-revive-a-revoked-phone.md)
 - [H18: Members can delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
 - [A relay hid any message by dating it back](m13-a-relay-hid-messages-by-dating-them-back.md)
+- [A device whose sequence number was too high could never send again](m14-too-high-a-number-stopped-a-sender.md)

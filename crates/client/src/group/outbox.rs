@@ -278,6 +278,14 @@ impl Outbox {
         cx.touch(Part::Header);
     }
 
+    /// Whether the gate wants an earlier number than the first letter's, for longer than a deposed
+    /// leader would.
+    pub(super) fn is_misnumbered(&self, refusal: &Refusal) -> bool {
+        refusal.reason() == Reason::OutOfOrder
+            && refusal.number.checked_sub(1) == Some(self.counters.taken)
+            && self.repeat.is_persistent()
+    }
+
     pub(super) fn refused(&mut self, refusal: &Refusal, epoch: u64, cx: &mut Scope) {
         let index = refusal.number.checked_sub(self.counters.taken + 1);
         let posted = index.and_then(|i| usize::try_from(i).ok()).filter(|i| *i < self.posted);

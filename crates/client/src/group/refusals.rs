@@ -122,6 +122,7 @@ impl Group {
             self.note_refusal(refusal);
         }
         match (refusal.subject(), denial.reason.is_final()) {
+            (Subject::Post, _) if self.outbox.is_misnumbered(refusal) => self.recount(cx),
             (Subject::Post, _) => self.outbox.refused(refusal, epoch.unwrap_or_default(), cx),
             (Subject::Follow | Subject::Enter | Subject::Create, _) => {
                 self.seat_refused(refusal, denial, cx);
@@ -146,6 +147,14 @@ impl Group {
                 cx.device.put_off(refusal, &mut self.feed.repeat)
             }
             _ => cx.device.put_off(refusal, &mut self.turns.repeat),
+        }
+    }
+
+    /// Rejoins to be told its next number. That also shuts out every copy under the old ones.
+    fn recount(&mut self, cx: &mut Scope) {
+        if let Standing::Member(member) = &self.standing {
+            let roster = member.roster.clone();
+            self.stand(Standing::Watching { roster, blind: true, unreadable: false }, cx);
         }
     }
 

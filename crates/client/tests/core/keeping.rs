@@ -232,3 +232,21 @@ fn a_restored_device_reads_across_commits_and_a_reseat_and_rejoins_before_it_sen
     });
     assert_eq!(first, Some("rejoin"));
 }
+
+#[test]
+fn a_device_that_a_relay_once_told_too_high_a_number_counts_again() {
+    let (mut world, group) = absence(|_, _| (), |_, _| ());
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(notice::Kind::Turn(turn)) = &mut notice.kind {
+            turn.sequence += 1000;
+        }
+        vec![notice]
+    });
+    world.go_online(READER);
+    world.settle();
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    ["one", "two"].into_iter().for_each(|text| _ = world.send(READER, group, text));
+    world.run(600_000);
+    assert_whole(&mut world, group);
+    assert_eq!(world.phones[0].heard(group), ["one", "two", "thanks"]);
+}

@@ -272,7 +272,9 @@ impl Desk {
             }
             Task::Rejoin => {
                 turn.group_info = tree.start.group_info.clone();
-                turn.sequence = self.tip.seat(holder).map_or(0, |seat| seat.sequence);
+                // A change of leader may undo the tip. What it commits, the device finds in the log.
+                let seat = state.group(group).and_then(|committed| committed.seat(holder).ok());
+                turn.sequence = seat.map_or(0, |seat| seat.sequence);
             }
             Task::Repair => turn.repair = true,
             Task::Reseat => turn.reseat = self.last_resorts(holder, tree, state),
