@@ -240,3 +240,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H18: Members can delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
 - [A relay hid any message by dating it back](m13-a-relay-hid-messages-by-dating-them-back.md)
 - [A device whose sequence number was too high could never send again](m14-too-high-a-number-stopped-a-sender.md)
+- [A rotation was called done by a commit that the device could not read](a16-an-unreadable-commit-ended-a-rotation.md)

@@ -182,6 +182,7 @@ impl Group {
             Standing::Member(member) => match member.follow(record, verdict, &self.offers) {
                 Ok(()) => {
                     if change.updated.contains(&me) {
+                        self.wishes.note_new_key(epoch, cx);
                         for (device, denial) in self.claims.rekeyed() {
                             self.wishes.give_up(device, &denial, cx);
                         }

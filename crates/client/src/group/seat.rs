@@ -150,6 +150,7 @@ impl Group {
         if let Some(keys) = self.offers.held().commits.iter().find_map(join) {
             let pedigree = Pedigree { copied: self.offers.copied, last_resort: false };
             let member = Member::new(keys, roster, record.time_ms, pedigree, cx);
+            self.wishes.note_new_key(verdict.next.epoch(), cx);
             let via = Via::Rejoining(Arc::clone(&verdict.change));
             member.announce(record.number, record.time_ms, via, cx);
             return self.stand(Standing::Member(Box::new(member)), cx);

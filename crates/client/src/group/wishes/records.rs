@@ -147,7 +147,6 @@ impl Wishes {
                     acted = begun.is_some() || precedes;
                     wish.outlasts_seat = !acted;
                 }
-                (Aim::Rotate, Some(begun)) => acted = epoch > begun && change.updated.contains(&me),
                 (Aim::Policy(edit), begun) if before.policy() != after.policy() => {
                     acted = begun.is_some() && edit.holds_in(after);
                     // A whole policy is a copy of the one that the device knew, however old.
@@ -174,6 +173,16 @@ impl Wishes {
             }
         }
         self.end_if(|wish, earlier| wish.is_over(earlier).then(|| wish.conclusion()), cx);
+    }
+
+    /// The device has entered this epoch with a new key of its own. A commit that it cannot use
+    /// ends no rotation, as a reseat may then give it an old key.
+    pub(in crate::group) fn note_new_key(&mut self, epoch: u64, cx: &mut Scope) {
+        let judge = |wish: &mut Pending, _: &[Pending]| {
+            let is_new = wish.begun.is_some_and(|begun| epoch > begun);
+            (matches!(wish.aim, Aim::Rotate) && is_new).then_some(Outcome::Done { epoch })
+        };
+        self.end_if(judge, cx);
     }
 
     /// Commits have been missed, so each wish must be judged against the roster again.
