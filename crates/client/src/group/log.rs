@@ -298,6 +298,8 @@ impl Group {
             }
             return;
         }
+        // The commit that carries out an expiry is judged by the device's idea of the log's time.
+        cx.device.note_passed(record.time_ms);
         self.hear_of(&warrants.revocations, cx);
         let news = Vec::from_iter(going.into_iter().filter(|it| self.departing.insert(*it)));
         if self.wishes.heed_losses() {

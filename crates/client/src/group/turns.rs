@@ -120,7 +120,9 @@ impl Group {
             let own = if turn.removals_only { &empty } else { &agenda };
             let answer = match turn.reseat.is_empty() {
                 _ if !self.is_warranted(&turn.remove, &turn.warrants, cx.device.log_ms(), cx) => {
-                    Err(Pass::Unwarranted)
+                    // An expiry may only seem early, if the device slept before it read the Ready.
+                    let is_early = self.is_warranted(&turn.remove, &turn.warrants, u64::MAX, cx);
+                    Err(if is_early { Pass::Idle } else { Pass::Unwarranted })
                 }
                 true => {
                     let welcome = self.mark_request(self.name.for_welcome(&member.roster, cx));
