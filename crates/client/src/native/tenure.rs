@@ -237,8 +237,14 @@ impl Tenure {
                 || group.is_set_aside()
                 || group.status() == Status::Removed
         };
+        // A device that is to be removed may not rejoin, and a stranger can put a rejoin off.
+        let is_kept_out = |group: GroupView| {
+            group.status() == Status::Rejoining
+                && (group.is_departing(self.device.id()) || group.request().is_some())
+        };
         let busy = |group: GroupView| {
             group.trouble().is_some()
+                || is_kept_out(group)
                 || group.unsent().next().is_some()
                 || group.wishes().next().is_some()
         };
