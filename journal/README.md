@@ -243,3 +243,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A rotation was called done by a commit that the device could not read](a16-an-unreadable-commit-ended-a-rotation.md)
 - [Members raised false alarms against an honest relay](a20-false-alarms-against-an-honest-relay.md)
 - [A stranger's group made `status` and `policy` fail](h11-a-strangers-group-stopped-commands.md)
+- [Nobody was told who had made a poisoned commit](x6-nobody-was-told-who-poisoned.md)

@@ -170,6 +170,9 @@ pub enum GroupEvent {
         from: u64,
         /// Why.
         cause: GapCause,
+        /// For a commit that could not be read, the member that signed it. A rejoin is followed by
+        /// the member whose GroupInfo it used, if that is known, as either may be at fault.
+        authors: Vec<Peer>,
     },
     /// The group is now [`Unconfirmed`](crate::Status::Unconfirmed). The user should be asked.
     Unconfirmed(Doubt),

@@ -102,6 +102,8 @@ pub(crate) struct Group {
     delving: bool,
     /// Why it may reseat the others, until it sees a reseat that leaves it with keys.
     evidence: Option<Evidence>,
+    /// Who began the current epoch, and so made the GroupInfo that a rejoin would use.
+    committer: Option<DeviceId>,
     breaker: Breaker,
     /// Whether it waits for its turn in an [`Isolation`](crate::isolation::Isolation).
     suspected: bool,

@@ -33,7 +33,7 @@ impl Group {
             cx.alarm(from, Lie::EarlyGap);
         }
         if self.skipped.is_none() {
-            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
+            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
         }
         let Some(member) = self.keys_mut().filter(|it| !it.footing.creating && first_kept > from)
         else {
@@ -90,7 +90,7 @@ impl Group {
             let (from, _) = seat.remove_entry();
             self.outbox.renumber(0, cx);
             self.stand_lost(epoch, from.saturating_add(1), cx);
-            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
+            cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
         }
     }
 

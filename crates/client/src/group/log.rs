@@ -66,6 +66,7 @@ impl Group {
             && std::mem::take(&mut member.footing.creating)
         {
             member.announce(record.number, record.time_ms, Via::Founding, cx);
+            self.committer = Some(cx.device.id);
         }
     }
 
@@ -85,7 +86,7 @@ impl Group {
                 Standing::Member(member) if !sealed_here => {
                     // Another copy of this device has used keys that this one would use again.
                     let roster = member.roster.clone();
-                    self.watch(roster, record.number, GapCause::Restored, cx);
+                    self.watch(roster, record.number, GapCause::Restored, Vec::new(), cx);
                 }
                 _ => {}
             }
@@ -202,6 +203,7 @@ impl Group {
         if let Some(reader) = self.reader.as_mut().filter(|it| it.footing.window.epoch() < epoch) {
             reader.footing.window.advance(record.time_ms, verdict.closes_window);
         }
+        self.committer = Some(change.committer);
         self.offers.clear(cx);
         self.turns.next_epoch();
     }
@@ -214,10 +216,16 @@ impl Group {
         cause: GapCause,
         cx: &mut Scope,
     ) {
+        let (mut authors, committer) = (Vec::new(), verdict.change.committer);
         if cause == GapCause::Unreadable {
             self.evidence = Some(Evidence::new(verdict.next.epoch(), cx));
+            // A bad GroupInfo shows only in the rejoin that uses it.
+            let earlier =
+                self.committer.filter(|it| verdict.commit.is_external() && *it != committer);
+            let devices = [committer].into_iter().chain(earlier);
+            authors.extend(devices.filter_map(|device| verdict.next.peer(device)));
         }
-        self.watch(verdict.next.clone(), record.number, cause, cx);
+        self.watch(verdict.next.clone(), record.number, cause, authors, cx);
     }
 
     fn tell_wishes(&mut self, verdict: &Verdict, time_ms: u64, cx: &mut Scope) {

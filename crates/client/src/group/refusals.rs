@@ -191,7 +191,11 @@ impl Group {
                 self.knocked = false;
                 // The seat has ended and been forgotten since it was offered.
                 if let Some((from, epoch)) = offered.filter(|_| self.seats.is_empty()) {
-                    cx.event(GroupEvent::Gap { from, cause: GapCause::Expired });
+                    cx.event(GroupEvent::Gap {
+                        from,
+                        cause: GapCause::Expired,
+                        authors: Vec::new(),
+                    });
                     self.unseat(epoch.saturating_add(1), None, cx);
                 }
             }

@@ -121,10 +121,12 @@ impl Group {
             // The relay chose the package, and could have chosen one whose secret is long gone.
             let added = verdict.commit.added().iter();
             let mut own = added.filter(|added| added.member.id() == cx.device.id.into());
+            let mut authors = Vec::new();
             if own.any(|own| shelf.secrets().any(|(_, held)| held.reference() == own.key_package)) {
                 self.evidence = Some(Evidence::new(roster.epoch(), cx));
+                authors.extend(roster.peer(verdict.change.committer));
             }
-            return self.watch(roster, record.number, unopened(record.time_ms, cx), cx);
+            return self.watch(roster, record.number, unopened(record.time_ms, cx), authors, cx);
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
         if self.name.label().name.is_empty() {

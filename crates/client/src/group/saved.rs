@@ -34,6 +34,7 @@ struct Header {
     is_failure_untold: bool,
     departing: BTreeSet<DeviceId>,
     evidence: Option<Evidence>,
+    committer: Option<DeviceId>,
     failures: Option<Box<Failures>>,
     consent: Consent,
     past: Past,
@@ -97,6 +98,7 @@ impl Group {
             is_failure_untold,
             departing,
             evidence,
+            committer,
             failures,
             consent,
             past,
@@ -114,6 +116,7 @@ impl Group {
             doubts_departure: !departing.is_empty(),
             departing,
             evidence,
+            committer,
             ..Self::default()
         };
         (group.feed.last, group.feed.rolled_back) = (last, rolled_back);
@@ -176,6 +179,7 @@ impl Group {
             is_failure_untold: self.wishes.is_failure_untold,
             departing: self.departing.clone(),
             evidence: self.evidence,
+            committer: self.committer,
             consent: self.consent.clone(),
             past: self.past,
             seats: if self.roster().is_none() { self.seats.clone() } else { BTreeMap::new() },

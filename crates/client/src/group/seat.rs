@@ -108,6 +108,8 @@ impl Group {
         }
         self.restart_at(self.feed.cursor.max(entry.record.saturating_add(1)));
         (self.read_ms, self.feed.last.time_ms) = (entry.time_ms, entry.time_ms);
+        let signer = roster.signer_of(&entry.group_info);
+        self.committer = signer.as_ref().map(|signer| signer.device);
         if lost {
             if !matches!(self.standing, Standing::Lost { epoch } if epoch == entry.epoch) {
                 self.wishes.note_unread(entry.time_ms, cx);
@@ -117,11 +119,11 @@ impl Group {
         }
         self.outbox.renumber(0, cx);
         self.wishes.note_seat(entry.time_ms, cx);
-        let signer = roster.signer_of(&entry.group_info);
         let Some((member, extensions)) =
             open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
         else {
-            self.watch(roster, entry.record, unopened(entry.time_ms, cx), cx);
+            // A first Welcome is not signed, so it names nobody.
+            self.watch(roster, entry.record, unopened(entry.time_ms, cx), Vec::new(), cx);
             return signer;
         };
         member.announce(entry.record, entry.time_ms, Via::Welcome, cx);
@@ -137,10 +139,17 @@ impl Group {
 
     /// The device may not send from this record on, so it will rejoin. It keeps its keys for as
     /// long as there can be messages to read with them.
-    pub(super) fn watch(&mut self, roster: Roster, from: u64, cause: GapCause, cx: &mut Scope) {
+    pub(super) fn watch(
+        &mut self,
+        roster: Roster,
+        from: u64,
+        cause: GapCause,
+        authors: Vec<Peer>,
+        cx: &mut Scope,
+    ) {
         let unreadable = cause == GapCause::Unreadable && !self.must_rejoin();
         self.stand(Standing::Watching { roster, blind: self.is_blind(), unreadable }, cx);
-        cx.event(GroupEvent::Gap { from, cause });
+        cx.event(GroupEvent::Gap { from, cause, authors });
     }
 
     /// Follows a commit, with the keys if it has them, unless it is the one by which it rejoins.

@@ -121,7 +121,17 @@ impl Scribe {
             &GroupEvent::Undecryptable { record, sender } => {
                 Kind::Undecryptable { record, sender: self.peer(sender) }
             }
-            GroupEvent::Gap { from, cause } => Kind::Gap { from: *from, reason: cause.to_string() },
+            GroupEvent::Gap { from, cause, authors } => {
+                let reason = match &authors[..] {
+                    [] => cause.to_string(),
+                    [author] => format!("{cause}; it was made by {}", author.person),
+                    [author, earlier, ..] => format!(
+                        "{cause}; it was made by {}, from keys that {} gave, and either may be at fault",
+                        author.person, earlier.person
+                    ),
+                };
+                Kind::Gap { from: *from, reason }
+            }
             GroupEvent::Alarm { record, lie } => {
                 Kind::Alarm { record: *record, reason: lie.to_string() }
             }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use hawser_client::timeline::{Kind, Scribe};
 use hawser_client::{GapCause, GroupEvent, Lie, Status, Via, Wish};
 use hawser_mls::GroupInfo;
 use hawser_mls::codec::Encode;
@@ -24,6 +25,14 @@ fn commits(world: &World, group: GroupId) -> Vec<CommitBody> {
 
 fn reseats(world: &World, group: GroupId) -> usize {
     commits(world, group).iter().filter(|commit| !commit.welcome.is_empty()).count()
+}
+
+/// What a phone's timeline says of its gaps.
+fn reasons(world: &World, phone: usize) -> Vec<String> {
+    let phone = &world.phones[phone];
+    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, world.now_ms);
+    let reason = |kind| if let Kind::Gap { reason, .. } = kind { Some(reason) } else { None };
+    entries.into_iter().filter_map(|entry| reason(entry.kind)).collect()
 }
 
 fn had_gap(world: &World, phone: usize, group: GroupId) -> bool {
@@ -319,6 +328,14 @@ fn a_group_recovers_in_a_few_commits_and_the_offline_follow() {
 }
 
 #[test]
+fn a_gap_names_the_author_of_the_commit_that_could_not_be_read() {
+    let (mut world, group) = World::with_group(4);
+    poison(&mut world, 3, group);
+    world.run(5_000);
+    assert_eq!(reasons(&world, 1), ["a member's key change could not be read; it was made by p3"]);
+}
+
+#[test]
 fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
     let (mut world, group) = World::with_group(8);
     poison(&mut world, 7, group);
@@ -383,6 +400,8 @@ fn a_poisoned_rejoin_delays_the_honest_author_of_the_commit_before_it_by_seconds
     world.wish(0, group, Wish::Rotate);
     world.run(1_000);
     assert_eq!(reseats(&world, group), 1);
+    let named = "it was made by p7, from keys that p0 gave, and either may be at fault";
+    assert!(reasons(&world, 1)[0].ends_with(named), "{:?}", reasons(&world, 1));
     let wish = world.wish(0, group, Wish::Rotate);
     world.run(8_000);
     assert!(world.phones[0].outcome(group, wish).is_some());

@@ -220,7 +220,7 @@ impl Seat {
                 self.note_failure(notes, "nobody that it knew has vouched for the group".into())
             }
             GroupEvent::NotCreated(denial) => panic!("{} was not created: {denial}", self.group),
-            GroupEvent::Gap { cause: GapCause::Unreadable, from } => {
+            GroupEvent::Gap { cause: GapCause::Unreadable, from, .. } => {
                 self.poisoned.get_or_insert_with(|| (Instant::now(), from));
             }
             // A gap is noted when it ends.
