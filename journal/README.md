@@ -244,3 +244,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Members raised false alarms against an honest relay](a20-false-alarms-against-an-honest-relay.md)
 - [A stranger's group made `status` and `policy` fail](h11-a-strangers-group-stopped-commands.md)
 - [Nobody was told who had made a poisoned commit](x6-nobody-was-told-who-poisoned.md)
+- [One member's key packages made every reseat outlast its lease](x4-unfit-packages-multiplied-a-reseat.md)

@@ -12,6 +12,7 @@ use crate::error::{Error, Violation};
 use crate::group::Group;
 pub use crate::group::{Loot, Poison};
 use crate::member::{CredentialCheck, Identity, Member};
+pub use crate::public::packages_checked;
 use crate::public::{Context, Judge, PublicGroup};
 use crate::secrets::{KeySchedule, LeafTemplate, PathKeys};
 use crate::suite::{CIPHER_SUITE, HpkePrivateKey, HpkePublicKey, Secret, SigningKey};

@@ -6,8 +6,10 @@
 //! That puts every leaf under a last-resort key, whose secret is kept for months. So a device does
 //! it only with [`Evidence`] of its own, and never on the relay's word.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use hawser_mls::{CommitRequest, KeyPackage, Proposal, hash};
+use hawser_mls::{CommitRequest, KeyPackage, LeafIndex, Proposal, hash};
 use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{Certificate, CommitBody, Record, Turn};
 use serde::{Deserialize, Serialize};
@@ -59,14 +61,18 @@ impl Member {
         cx: &mut Scope,
     ) -> Result<(), Pass> {
         let until_ms = cx.device.log_ms().saturating_add(MARGIN_MS);
-        let mut pairs: Vec<[Proposal; 2]> =
+        let mut pairs: Vec<(LeafIndex, KeyPackage)> =
             turn.reseat.iter().filter_map(|package| self.replacement(package, until_ms)).collect();
         let built = loop {
+            self.drop_duplicates(&mut pairs);
             if pairs.is_empty() {
                 return Err(Pass::Idle);
             }
+            let proposals = |(leaf, package): &(LeafIndex, KeyPackage)| {
+                [Proposal::Remove(*leaf), Proposal::Add(package.clone())]
+            };
             let request = CommitRequest {
-                proposals: pairs.concat(),
+                proposals: pairs.iter().flat_map(proposals).collect(),
                 skip_invalid_proposals: true,
                 welcome_extensions: name.for_welcome(&self.roster, cx),
                 ..CommitRequest::default()
@@ -89,15 +95,38 @@ impl Member {
         Ok(())
     }
 
-    /// The proposals that give a member the leaf in this package, if it is that member's and will
-    /// last until this time.
-    fn replacement(&self, package: &Bytes, until_ms: u64) -> Option<[Proposal; 2]> {
+    /// Drops each package whose key an earlier one has, or a node that the rest would not blank.
+    ///
+    /// A member that is left out keeps its leaf, which can make another package a duplicate. The
+    /// engine would find only one link of such a chain in each build of the whole commit.
+    fn drop_duplicates(&self, pairs: &mut Vec<(LeafIndex, KeyPackage)>) {
+        let mut keys = BTreeSet::new();
+        pairs.retain(|(_, package)| keys.insert(package.leaf_node.encryption_key().to_vec()));
+        let mut going: BTreeSet<LeafIndex> = pairs.iter().map(|(leaf, _)| *leaf).collect();
+        let clash = |(leaf, package): &(LeafIndex, KeyPackage)| {
+            Some((
+                *leaf,
+                self.roster.public().leaves_under_key(package.leaf_node.encryption_key())?,
+            ))
+        };
+        let mut clashes: Vec<_> = pairs.iter().filter_map(clash).collect();
+        while let Some(at) =
+            clashes.iter().position(|it| going.range(it.1.clone()).next().is_none())
+        {
+            going.remove(&clashes.swap_remove(at).0);
+        }
+        pairs.retain(|(leaf, _)| going.contains(leaf));
+    }
+
+    /// A member's leaf and the package to replace it, if that is the member's own and will last
+    /// until this time.
+    fn replacement(&self, package: &Bytes, until_ms: u64) -> Option<(LeafIndex, KeyPackage)> {
         let package = KeyPackage::from_bytes(package).ok()?;
         let credential = package.leaf_node.credential();
         let certificate = Certificate::in_leaf(&package.leaf_node);
         let member = self.roster.member(certificate.device())?;
         (member.credential() == credential && valid_until_ms(&package.leaf_node) >= until_ms)
-            .then(|| [Proposal::Remove(member.leaf()), Proposal::Add(package.clone())])
+            .then(|| (member.leaf(), package.clone()))
     }
 }
 

@@ -1,5 +1,6 @@
 //! One epoch's public state: how it is entered, saved and asked about.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::context::{Context, interim_transcript_hash};
@@ -186,6 +187,12 @@ impl PublicGroup {
     /// The mean of all members' path costs, in O(1).
     pub fn mean_path_cost(&self) -> f64 {
         self.tree().total_path_cost() as f64 / self.member_count() as f64
+    }
+
+    /// The leaves at or below the node that has this encryption key. Removing a member from any of
+    /// them blanks that node.
+    pub fn leaves_under_key(&self, key: &[u8]) -> Option<Range<LeafIndex>> {
+        Some(self.tree().node_with_key(key)?.leaves())
     }
 
     pub(crate) fn check_address(&self, group_id: &[u8], epoch: Epoch) -> Result<(), Error> {

@@ -86,6 +86,8 @@ impl Judge<'_> {
     }
 
     pub(super) fn key_package(self, package: &KeyPackage) -> Result<MemberId, Error> {
+        #[cfg(feature = "dealer")]
+        PACKAGES_CHECKED.set(PACKAGES_CHECKED.get() + 1);
         let node = &package.leaf_node;
         if package.cipher_suite != CIPHER_SUITE {
             return Err(Violation::CipherSuite.into());
@@ -211,4 +213,15 @@ impl Requirements {
             && has.credentials.includes(self.0.credential_types.iter().copied());
         if met { Ok(()) } else { Err(Violation::MissingCapability) }
     }
+}
+
+#[cfg(feature = "dealer")]
+thread_local! {
+    static PACKAGES_CHECKED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+/// How many key packages this thread has checked, for tests that count work.
+#[cfg(feature = "dealer")]
+pub fn packages_checked() -> u64 {
+    PACKAGES_CHECKED.get()
 }

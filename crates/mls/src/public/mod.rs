@@ -23,3 +23,5 @@ pub(crate) use leaf_rules::Judge;
 
 #[cfg(test)]
 pub(crate) use context::{confirmed_transcript_hash, interim_transcript_hash};
+#[cfg(feature = "dealer")]
+pub use leaf_rules::packages_checked;

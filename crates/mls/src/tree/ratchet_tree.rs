@@ -103,6 +103,12 @@ impl Tree {
         members.filter(move |member| member.node().signature_key() == key)
     }
 
+    /// The node that has this encryption key.
+    pub(crate) fn node_with_key(&self, key: &[u8]) -> Option<NodeIndex> {
+        let mut candidates = self.index.candidates(Field::EncryptionKey, key);
+        candidates.find(|&at| self.encryption_key(at) == Some(key))
+    }
+
     /// Checks that no node has this encryption key, unless it is the one at `but`.
     pub(super) fn check_key_unused(
         &self,
