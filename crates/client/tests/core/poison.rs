@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use hawser_client::timeline::{Kind, Scribe};
 use hawser_client::{GapCause, GroupEvent, Lie, Status, Via, Wish};
 use hawser_mls::GroupInfo;
 use hawser_mls::codec::Encode;
@@ -14,6 +13,7 @@ use hawser_protocol::wire::{
     Commit, CommitBody, Need, Record, Request, Turn, notice, record::Body, request,
 };
 
+use crate::reseats::reasons;
 use crate::world::World;
 
 fn commits(world: &World, group: GroupId) -> Vec<CommitBody> {
@@ -25,14 +25,6 @@ fn commits(world: &World, group: GroupId) -> Vec<CommitBody> {
 
 fn reseats(world: &World, group: GroupId) -> usize {
     commits(world, group).iter().filter(|commit| !commit.welcome.is_empty()).count()
-}
-
-/// What a phone's timeline says of its gaps.
-fn reasons(world: &World, phone: usize) -> Vec<String> {
-    let phone = &world.phones[phone];
-    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, world.now_ms);
-    let reason = |kind| if let Kind::Gap { reason, .. } = kind { Some(reason) } else { None };
-    entries.into_iter().filter_map(|entry| reason(entry.kind)).collect()
 }
 
 fn had_gap(world: &World, phone: usize, group: GroupId) -> bool {
@@ -325,14 +317,6 @@ fn a_group_recovers_in_a_few_commits_and_the_offline_follow() {
         assert!(had_gap(&world, phone, group));
         assert_eq!(world.phones[phone].heard(group), ["before", "meanwhile", "after"]);
     }
-}
-
-#[test]
-fn a_gap_names_the_author_of_the_commit_that_could_not_be_read() {
-    let (mut world, group) = World::with_group(4);
-    poison(&mut world, 3, group);
-    world.run(5_000);
-    assert_eq!(reasons(&world, 1), ["a member's key change could not be read; it was made by p3"]);
 }
 
 #[test]
