@@ -282,7 +282,7 @@ fn expiry_ms(source: Source, text: &Text) -> Option<u64> {
 /// Where a notice keeps a message of this device that the log may not have.
 fn unsent(kind: &mut Kind) -> Option<&mut Option<Bytes>> {
     match kind {
-        Kind::Failed { payload, .. } => Some(payload),
+        Kind::Failed { payload, .. } | Kind::Unknown { payload, .. } => Some(payload),
         _ => None,
     }
 }
