@@ -44,6 +44,15 @@ struct Package {
     last_resort: bool,
     /// No honest Welcome is made with it after this.
     usable_until_ms: u64,
+    /// How far the relays' clock was ahead of the device's when it was made.
+    skew_ms: i64,
+}
+
+impl Package {
+    /// The log's time by the device's own clock, which no relay can have moved since.
+    fn own_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_add_signed(self.skew_ms)
+    }
 }
 
 /// What is saved besides the packages.
@@ -124,7 +133,7 @@ impl Shelf {
             // A batch that this device never sent means a restored backup, which lacks its secrets.
             let renew = !self.stocked.last_resort
                 || self.stocked.batch > self.ledger.batch
-                || cx.log_ms() > self.ledger.renewed_ms + RESTOCK_MS;
+                || cx.log_ms().abs_diff(self.ledger.renewed_ms) > RESTOCK_MS;
             if renew || self.stocked.one_time < wanted.div_ceil(2) {
                 self.stock = Some((Box::new(self.make_stock(wanted, renew, cx)), false));
             }
@@ -156,15 +165,18 @@ impl Shelf {
     }
 
     /// The earliest time for which [`Self::erase_spent`] would erase something.
-    pub(crate) fn first_spent_ms(&self) -> Option<u64> {
+    pub(crate) fn first_spent_ms(&self, cx: &Context) -> Option<u64> {
         let one_time = self.packages.values().filter(|package| !package.last_resort);
-        one_time.map(|package| package.usable_until_ms).min()
+        let lag_ms = |package: &Package| cx.log_ms().saturating_sub(package.own_ms(cx.now_ms));
+        one_time.map(|package| package.usable_until_ms.saturating_add(lag_ms(package))).min()
     }
 
     /// The device has entered or declined every seat that it was given before this time. A last
     /// resort stays, as a reseat's Welcome comes with no seat.
     pub(crate) fn erase_spent(&mut self, time_ms: u64, cx: &mut Context) {
-        self.erase(|package| !package.last_resort && package.usable_until_ms <= time_ms, cx);
+        let now_ms = cx.now_ms;
+        let is_spent = |it: &Package| it.usable_until_ms <= time_ms.min(it.own_ms(now_ms));
+        self.erase(|package| !package.last_resort && is_spent(package), cx);
     }
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Context) {
@@ -174,20 +186,21 @@ impl Shelf {
 
     /// All but the newest are no longer handed out, so they are kept only as a one-time package is.
     fn retire_last_resorts(&mut self, cx: &mut Context) {
-        let until_ms = cx.log_ms() + ONE_TIME_MS;
         let last_resorts =
             self.packages.iter_mut().rev().filter(|(_, package)| package.last_resort);
-        for (number, package) in
-            last_resorts.skip(1).filter(|(_, old)| old.usable_until_ms > until_ms)
-        {
-            package.usable_until_ms = until_ms;
-            cx.outlet.touch(Key::Package(*number));
+        for (number, package) in last_resorts.skip(1) {
+            let until_ms = cx.log_ms().max(package.own_ms(cx.now_ms)).saturating_add(ONE_TIME_MS);
+            if package.usable_until_ms > until_ms {
+                package.usable_until_ms = until_ms;
+                cx.outlet.touch(Key::Package(*number));
+            }
         }
     }
 
     fn make_stock(&mut self, one_time: u32, renew: bool, cx: &mut Context) -> Stock {
-        let horizon_ms = cx.retention.horizon_ms(cx.log_ms());
-        self.erase(|package| package.usable_until_ms < horizon_ms, cx);
+        let (now_ms, log_ms, retention) = (cx.now_ms, cx.log_ms(), cx.retention.clone());
+        let horizon_ms = |it: &Package| retention.horizon_ms(log_ms.min(it.own_ms(now_ms)));
+        self.erase(|package| package.usable_until_ms < horizon_ms(package), cx);
         // A node that is behind shows an old batch, and the relay ignores a number that it has had.
         self.ledger.batch = self.stocked.batch.max(self.ledger.batch).saturating_add(1);
         if renew {
@@ -215,21 +228,24 @@ impl Shelf {
         let secrets = KeyPackageSecrets::generate(&cx.identity.mls(), lifetime, cx.chance.rng());
         let public = secrets.key_package().to_bytes().into();
         self.ledger.packages_made += 1;
-        let package = Package { secrets, last_resort, usable_until_ms: until_ms };
+        let package =
+            Package { secrets, last_resort, usable_until_ms: until_ms, skew_ms: cx.skew_ms };
         self.packages.insert(self.ledger.packages_made, package);
         cx.outlet.touch(Key::Package(self.ledger.packages_made));
         public
     }
 
     pub(crate) fn save_package(&self, number: u64) -> Option<Vec<u8>> {
-        let Package { secrets, last_resort, usable_until_ms } = self.packages.get(&number)?;
-        Some(store::encode(&(last_resort, usable_until_ms, &secrets.to_bytes()[..])))
+        let Package { secrets, last_resort, usable_until_ms, skew_ms } =
+            self.packages.get(&number)?;
+        Some(store::encode(&(last_resort, usable_until_ms, skew_ms, &secrets.to_bytes()[..])))
     }
 
     pub(crate) fn load_package(&mut self, number: u64, bytes: &[u8]) -> Result<(), LoadError> {
-        let (last_resort, usable_until_ms, secrets): (_, _, &[u8]) = store::decode(bytes)?;
+        let (last_resort, usable_until_ms, skew_ms, secrets): (_, _, _, &[u8]) =
+            store::decode(bytes)?;
         let secrets = KeyPackageSecrets::from_bytes(secrets)?;
-        self.packages.insert(number, Package { secrets, last_resort, usable_until_ms });
+        self.packages.insert(number, Package { secrets, last_resort, usable_until_ms, skew_ms });
         Ok(())
     }
 }

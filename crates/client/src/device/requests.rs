@@ -155,7 +155,7 @@ impl Device {
 
     /// Asks whether any Welcome is waiting, once a key package's secret is kept only in case one is.
     pub(super) fn check_for_welcomes(&mut self) {
-        let Some(spent_ms) = self.shelf.first_spent_ms() else { return };
+        let Some(spent_ms) = self.shelf.first_spent_ms(&self.cx) else { return };
         let (now_ms, log_ms) = (self.cx.now_ms, self.cx.log_ms());
         let due_ms = now_ms.saturating_add(spent_ms.saturating_sub(log_ms));
         if now_ms >= due_ms.max(self.inbox.backlog.next_check_ms()) {

@@ -207,6 +207,7 @@ fn a_welcome_that_outlives_its_key_is_blamed_on_nobody() {
     world.go_offline(newcomer);
     world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
     // To the newcomer it is a hundred days later, but the relay has not swept.
+    world.phones[newcomer].device.handle_timeout(world.now_ms + 100 * DAY_MS);
     world.tamper = Box::new(move |phone, mut notice| {
         if let Some(Kind::Ready(ready)) = notice.kind.as_mut().filter(|_| phone == newcomer) {
             ready.time_ms += 100 * DAY_MS;
