@@ -1,19 +1,21 @@
 //! Floods against real relays, held to bounds on time and memory.
 //!
-//! These depend on the machine, so they are benchmarks: run them with `--ignored`. For each, a test
-//! of the same name, without `measure_that_`, counts the work instead.
+//! These depend on the machine, so they are benchmarks: run them with `--ignored`. For each but the
+//! last, a test of the same name, without `measure_that_`, counts the work instead.
 
 use std::fs;
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use hawser_protocol::limits::{FRAME_BYTES, PERSON_DEVICES, PERSON_GROUPS, REQUEST_FIELDS};
-use hawser_protocol::wire::{
-    Ask, Commit, Create, DeviceFrame, Lookup, Message, Ping, Reason, Removal, Request, Subject,
-    notice::Kind,
+use hawser_protocol::limits::{
+    FRAME_BYTES, PERSON_DEVICES, PERSON_GROUPS, REQUEST_FIELDS, SLICE_BYTES,
 };
-use hawser_protocol::{AccountId, GroupId, Terms};
+use hawser_protocol::wire::{
+    Ask, Claim, Commit, Create, DeviceFrame, Enter, Fetch, Follow, Grant, Lookup, Message, Need,
+    Offers, Ping, Post, Propose, Reason, Removal, Request, Stock, Subject, Upload, notice::Kind,
+};
+use hawser_protocol::{AccountId, GroupId, Identity, Terms};
 use hawser_relay::federation::load_authority;
 
 use super::households::{found_groups, greeted, household};
@@ -240,4 +242,86 @@ fn measure_that_one_persons_unfinished_frames_do_not_keep_out_a_large_commit() {
     hoard.iter_mut().for_each(|line| write(line, &bytes));
     std::thread::sleep(Duration::from_secs(1));
     assert_eq!([(); 5].map(|()| offer()), [answer; 5]);
+}
+
+/// A costly form of each kind of request, as this device of the person would send it.
+fn costly(me: &Identity, groups: &[GroupId], nth: u64) -> Vec<(&'static str, Request)> {
+    let (group, device) = (groups[nth as usize % groups.len()], me.device());
+    let cursor = |group: &GroupId| Follow { group: *group, ..Follow::default() };
+    let post = Post { group, ciphertext: vec![0; 100].into() };
+    let (digest, removals) = (vec![1; 32].into(), vec![Removal::default(); 30]);
+    let fetch = Fetch { group, digest, ..Fetch::default() };
+    let upload = Upload {
+        group,
+        digest: fetch.digest.clone(),
+        size: 1 << 20,
+        offset: 0,
+        slice: vec![0; SLICE_BYTES].into(),
+    };
+    vec![
+        ("Post", post.into()),
+        ("Ping", Ping {}.into()),
+        ("Follow", cursor(&group).into()),
+        ("Offers", Offers::default().into()),
+        ("Enter", Enter { group, epoch: 0, rejoin: true }.into()),
+        ("Create", Create { group: GroupId { high: 0, low: nth + 1 }, ..<_>::default() }.into()),
+        ("Ask for a turn", Ask { group, need: Need::Turn.into(), ..Ask::default() }.into()),
+        ("Ask with removals", Ask { group, removals, ..Ask::default() }.into()),
+        ("Propose", Propose { group, epoch: 1, proposals: vec![vec![0; 100].into()] }.into()),
+        ("Commit", Commit { group, epoch: 1, ..Commit::default() }.into()),
+        ("Stock", Stock { batch: nth, ..Stock::default() }.into()),
+        ("Claim", Claim { id: nth, device }.into()),
+        ("Lookup", Lookup { id: nth, handle: "eve".into(), prefix: false }.into()),
+        ("search", Lookup { id: nth, prefix: true, ..Lookup::default() }.into()),
+        ("Amend", me.revoke(<_>::default()).into()),
+        ("Register", Grant::default().into()),
+        ("Upload", upload.into()),
+        ("Fetch", fetch.into()),
+    ]
+}
+
+/// Each of one person's 64 devices, in 4,096 groups, sends frames of one kind for three seconds.
+#[test]
+#[ignore = "it measures time or memory"]
+fn measure_that_no_kind_of_request_from_the_largest_account_holds_up_a_bystander() {
+    let fleet = Fleet::start(3, "");
+    let [mut ana] = Phone::crew(&fleet, [0]);
+    let devices = household(&fleet, "eve", PERSON_DEVICES);
+    let (groups, mut slow) = (found_groups(&fleet, &devices, PERSON_GROUPS), Vec::new());
+    let term = || fleet.shard(0, GROUP)["term"].take();
+    let first_term = term();
+    for (kind, (name, _)) in costly(&devices[0], &groups, 0).into_iter().enumerate() {
+        let prepare = |(place, who): (usize, &Identity)| {
+            let count = if name == "Offers" { 70 } else { 1000 };
+            let nth = |it| (place * count + it) as u64;
+            let requests = (0..count).map(|it| costly(who, &groups, nth(it)).swap_remove(kind).1);
+            let frame = DeviceFrame { requests: requests.collect() }.encode_to_vec();
+            (greeted(&fleet, place % 3, who), masked(frame))
+        };
+        let mut lines = Vec::from_iter(devices.iter().enumerate().map(prepare));
+        let (mut worst, began) = (Duration::ZERO, Instant::now());
+        let is_on = || began.elapsed() < Duration::from_secs(3);
+        let grown = growth_mib(&fleet, || {
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    while is_on() {
+                        lines.iter_mut().for_each(|(line, frame)| write(line, frame));
+                        std::thread::sleep(Duration::from_millis(200));
+                    }
+                });
+                while is_on() {
+                    let sent = Instant::now();
+                    ana.say(&["still here"]);
+                    worst = worst.max(sent.elapsed());
+                    std::thread::sleep(Duration::from_millis(50));
+                }
+            });
+        });
+        println!("{name}: a message took up to {worst:?}, and the relay grew by {grown} MiB");
+        slow.extend((worst > Duration::from_secs(1)).then_some(name));
+        drop(lines);
+        // The devices' allowances come back.
+        std::thread::sleep(Duration::from_secs(5));
+    }
+    assert_eq!((slow, term()), (vec![], first_term));
 }

@@ -29,11 +29,11 @@ pub(super) fn household(fleet: &Fleet, person: &str, count: usize) -> Vec<Identi
 }
 
 /// Has the first of these devices make groups, each with all of them in it.
-pub(super) fn found_groups(fleet: &Fleet, devices: &[Identity], count: usize) {
+pub(super) fn found_groups(fleet: &Fleet, devices: &[Identity], count: usize) -> Vec<GroupId> {
     let (members, trust) =
         (Vec::from_iter(devices.iter().map(Identity::mls)), fleet.federation.trust());
     let mut line = greeted(fleet, 0, &devices[0]);
-    for _ in 0..count {
+    let found = |_| {
         let group = GroupId::random(0, &mut rand::rng());
         let order = Order {
             group_id: &group.to_bytes(),
@@ -54,5 +54,7 @@ pub(super) fn found_groups(fleet: &Fleet, devices: &[Identity], count: usize) {
             });
             outcome.filter(|is_made| *is_made)
         });
-    }
+        group
+    };
+    (0..count).map(found).collect()
 }
