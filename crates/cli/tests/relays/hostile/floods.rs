@@ -186,9 +186,10 @@ fn measure_that_one_devices_searches_keep_out_nobodys_message() {
         authority.invite(fleet.federation.for_devices(), terms, rng).unwrap().grant.into()
     };
     let mut line = greeted(&fleet, 0, &devices[0]);
-    for batch in 0..20 {
-        line.send((500 * batch..500 * (batch + 1)).map(invite).collect());
-        std::thread::sleep(Duration::from_millis(300));
+    // A person may have only so many waiting to be checked.
+    for batch in 0..400 {
+        line.send((25 * batch..25 * (batch + 1)).map(invite).collect());
+        std::thread::sleep(Duration::from_millis(100));
     }
     assert!(fleet.admin(&["people"]).lines().count() > 8000);
     let waited = wait_after_flood(&devices[2]);
