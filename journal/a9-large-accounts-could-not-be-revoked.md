@@ -16,10 +16,11 @@ Each command first fetches the account. The report listed every group of every d
 A report lists at most 16,384 groups for an account's valid devices, in equal shares, and visits a bounded number of memberships to find them.
 `more_groups` says that some may be left out. It does not say how many, as counting them is the work that is to be avoided. `admin device` and `revoke` list
 the groups of that one device alone. A page of `people` ends once it is that large. While a command waits for its effect, it asks less and less often.
+Each answer checks at most 32,768 more memberships to see whether the ended devices are shut out, and the node remembers how far it has got.
 
 ## The cost
 
-`admin person` lists only 256 groups for each of 64 devices. The JSON has a new field. A command may notice its effect up to half a second later.
+`admin person` lists only 256 groups for each of 64 devices. The JSON has a new field. A command may notice its effect up to half a second later, or four seconds for the largest account.
 
 ## Tests
 

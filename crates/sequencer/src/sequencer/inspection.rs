@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use foldhash::HashMap;
 use hawser_protocol::{
     Account, AccountId, DeviceId, Ending, GroupId, InvitationState, ListedDevice, ListedInvitation,
     handle,
@@ -14,6 +15,7 @@ use super::loading::Errand;
 use super::lookups::accounts_from;
 use crate::layout::ShardId;
 use crate::origin::Now;
+use crate::state::{Span, State};
 
 /// A group, as far as one node has applied its log.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ pub struct DeviceReport {
     /// Whether it may be in others too.
     pub more_groups: bool,
     /// Whether it has ended, none of those takes a message that it could read, and no other will add it.
+    /// For a device with many groups this is found out a slice at a time, so ask again until it is.
     pub is_shut_out: bool,
 }
 
@@ -127,6 +130,41 @@ const GROUPS: usize = 1 << 14;
 const DEVICE_ROOM: usize = 16;
 /// How many memberships are visited for each group that there is room for, as most may have ended.
 const VISITS: usize = 8;
+/// How many memberships one answer checks to see whether ended devices are shut out.
+const CHECKS: usize = 1 << 15;
+
+/// For each ended device that has been asked about, the last of its memberships that is known to
+/// take no message. Once its ending is acknowledged it gets no new one, so none needs a second look.
+#[derive(Default)]
+pub(super) struct ShutOutChecks(HashMap<DeviceId, Span>);
+
+impl ShutOutChecks {
+    /// Whether the device is known to be shut out, after at most `left` more checks.
+    fn advance(&mut self, state: &State, device: DeviceId, left: &mut usize) -> bool {
+        if !state.is_ending_acknowledged(device) {
+            return false;
+        }
+        let passed = self.0.get(&device).copied();
+        state.spans_from(device, passed).filter(|span| Some(*span) != passed).all(|span| {
+            let is_closed = || {
+                span.last_record.is_some()
+                    || state.group(span.group).is_none_or(|group| group.has_expelled(device))
+            };
+            let passes = *left > 0 && is_closed();
+            if passes {
+                *left -= 1;
+                self.0.insert(device, span);
+            }
+            passes
+        })
+    }
+
+    fn forget_if_many(&mut self) {
+        if self.0.len() > 2 * CHECKS {
+            self.0.clear();
+        }
+    }
+}
 
 impl Sequencer {
     /// Whether this node leads the group, and waits for a commit that removes somebody from it.
@@ -187,15 +225,19 @@ impl Sequencer {
             }
         };
         let accounts = ids.into_iter().map(|id| state.account(id));
-        let (mut page, mut size) = (Vec::new(), 0);
+        let (mut page, mut size, mut checks) = (Vec::new(), 0, CHECKS);
+        self.shut_out.forget_if_many();
         for account in accounts.filter(|it| !it.entries().is_empty()) {
             let share = GROUPS / account.valid_devices().count().max(1);
-            let report = self.describe(&account, |device| match query {
+            let mut report = self.describe(&account, |device| match query {
                 AccountQuery::Device(asked) if *asked == device.id => GROUPS,
                 AccountQuery::Device(_) => 0,
                 _ if device.ended.is_none() => share,
                 _ => GROUPS / account.devices().len(),
             });
+            for it in &mut report.devices {
+                it.is_shut_out = self.shut_out.advance(state, it.device, &mut checks);
+            }
             size += DEVICE_ROOM * (report.devices.len() + report.invitations.len());
             size += report.devices.iter().map(|device| device.groups.len()).sum::<usize>();
             page.push(report);
@@ -229,7 +271,7 @@ impl Sequencer {
                 ended: listed.ended.map(|(ending, _)| ending),
                 groups,
                 more_groups,
-                is_shut_out: self.state.is_shut_out(listed.id),
+                is_shut_out: false,
             }
         };
         let invitation = |(listed, state): (&ListedInvitation, _)| InvitationReport {

@@ -38,6 +38,7 @@ use self::expulsions::Revokers;
 pub use self::halts::{
     DepartureReport, FailedTurns, HaltCause, HaltCounts, HaltReport, NamedDevice,
 };
+use self::inspection::ShutOutChecks;
 pub use self::inspection::{
     AccountQuery, AccountReport, DeviceReport, GroupReport, InvitationReport, TreeReport,
 };
@@ -100,6 +101,7 @@ pub struct Sequencer {
     rations: Rations,
     quota: Quota,
     revokers: Revokers,
+    shut_out: ShutOutChecks,
     now: Now,
     out: VecDeque<Output>,
 }
@@ -122,6 +124,7 @@ impl Sequencer {
             rations: Rations::default(),
             quota: Quota::new(),
             revokers: Revokers::default(),
+            shut_out: ShutOutChecks::default(),
             now,
             out: VecDeque::new(),
         }

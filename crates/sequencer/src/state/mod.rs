@@ -141,12 +141,6 @@ impl State {
         self.shard(self.layout.device_shard(claim.device)).claims.package(claim, time_ms)
     }
 
-    /// Whether a device has ended, no group takes a message that it could read, and none will add it.
-    pub(crate) fn is_shut_out(&self, device: DeviceId) -> bool {
-        let mut groups = self.groups_of(device).filter_map(|id| self.group(id));
-        self.is_ending_acknowledged(device) && groups.all(|group| group.has_expelled(device))
-    }
-
     /// Whether a device has been revoked, or has expired.
     pub(crate) fn has_ended(&self, id: DeviceId) -> bool {
         self.shard(self.layout.device_shard(id)).directory.has_ended(id)
@@ -178,11 +172,6 @@ impl State {
     /// within retention.
     pub(crate) fn groups_made_by(&self, person: AccountId) -> usize {
         self.shards.iter().filter_map(|shard| shard.made.get(&person)).sum()
-    }
-
-    /// The groups in which a device now has a seat.
-    pub(crate) fn groups_of(&self, device: DeviceId) -> impl Iterator<Item = GroupId> {
-        self.spans(device).filter(|span| span.last_record.is_none()).map(|span| span.group)
     }
 
     /// A device's seats, past and present. Those of one group are together, the earliest first.

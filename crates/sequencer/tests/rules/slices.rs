@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use hawser_protocol::limits::{FOUND_ACCOUNTS, PERSON_DEVICES, PERSON_GROUPS};
 use hawser_protocol::wire::{
-    Certificate, CommitBody, Grant, Lookup, Offers, Record, notice, record::Body,
+    Certificate, Close, CommitBody, Grant, Lookup, Offers, Record, amendment::Action, notice,
+    record::Body,
 };
 use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
 use hawser_sequencer::sim::{Entries, Entry, steps};
@@ -123,6 +124,20 @@ fn an_operators_report_of_the_largest_account_is_bounded_and_says_what_it_leaves
     assert_eq!(everyone.last(), Some(&all), "it fills its page");
     everyone.extend(ask(AccountQuery::After(Some(all.handle))));
     assert_eq!(everyone.len(), 3);
+
+    // Off-boarding is confirmed a slice at a time, and not before the last group has halted.
+    let close = dock.authority.amend(one.account, Action::Close(Close {}));
+    dock.node.host.sequencer.lead(dock.node.host.now, 0);
+    dock.node.request(DeviceId::default(), close);
+    let is_confirmed = |dock: &mut Dock| {
+        let (host, before) = (&mut dock.node.host, steps());
+        let page = host.sequencer.inspect_accounts(host.now, &AccountQuery::Id(one.account));
+        assert!(page[0].is_closed && steps() - before < 60_000, "{} steps", steps() - before);
+        page[0].devices.iter().all(|device| device.is_shut_out)
+    };
+    assert!((0..20).all(|_| !is_confirmed(&mut dock)));
+    dock.node.wait(Duration::from_secs(1));
+    assert!((0..9).any(|_| is_confirmed(&mut dock)) && is_confirmed(&mut dock));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use hawser_mls::Epoch;
 use hawser_mls::dealer::{Deal, Order, Shape};
+use hawser_protocol::limits::PERSON_DEVICES;
 use hawser_protocol::wire::{Create, Policy, notice::Kind};
 use hawser_protocol::{GroupId, Identity};
 
@@ -57,4 +58,27 @@ pub(super) fn found_groups(fleet: &Fleet, devices: &[Identity], count: usize) ->
         group
     };
     (0..count).map(found).collect()
+}
+
+#[test]
+fn a_person_in_many_groups_can_be_revoked_and_off_boarded() {
+    let fleet = Fleet::start(1, "");
+    let devices = household(&fleet, "eve", PERSON_DEVICES);
+    let thief = devices[0].device().to_string();
+    fleet.admin(&["device", &thief]);
+
+    found_groups(&fleet, &devices, 2600);
+    let commands: [&[&str]; 4] =
+        [&["person", "eve"], &["people"], &["revoke", &thief], &["offboard", "eve"]];
+    // A command stops waiting after a while, which on a busy machine may be before every group has
+    // logged its departures. It is then repeated as it says, and may have no other complaint.
+    let run = |args: &[&str]| {
+        String::from_utf8(fleet.hawser(&[&["admin"], args].concat()).stderr).unwrap()
+    };
+    let complaints = commands.map(|args| {
+        (0..10).map(|_| run(args)).find(|said| !said.contains("has not confirmed this; repeat it"))
+    });
+    let is_let_in = |who| Line::dial(&fleet, 0).unwrap().greet(who, Vec::new()).is_ok();
+    let silent = [(); 4].map(|()| Some(String::new()));
+    assert_eq!((complaints, devices.iter().any(is_let_in)), (silent, false));
 }
