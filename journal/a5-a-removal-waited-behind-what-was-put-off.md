@@ -9,7 +9,8 @@ policy before. A suspended person's `leave` waited behind a `rotate`.
 
 **Fix.** A removal begins at once, whatever is queued. It calls off the device's earlier additions of the same people and devices. If one of those may
 still land, the removal stays open until it has been taken back, and takes out whoever it brought in. A wish whose commit was refused, and which is
-therefore tried alone, does not go ahead of a removal. A leave does not wait for a rotation.
+therefore tried alone, does not go ahead of a removal. A device that has lost its keys signs its removals at once, and does not wait to rejoin.
+A leave does not wait for a rotation.
 
 A leave still waits for the device's earlier messages, additions and changes of policy, as those would be lost with the seat: "promote her, then leave" must
 not become "leave". `hawser decline` leaves at once and gives them up.
@@ -17,7 +18,7 @@ not become "leave". `hawser decline` leaves at once and gives them up.
 **Cost.** "Add her, write to her, remove her", queued together, no longer adds her at all. The addition is reported as refused.
 
 **Tests.** `a_removal_on_full_disks_does_not_wait_for_the_addition_of_somebody_else`, `a_removal_waits_for_nothing_that_the_relay_puts_off`,
-`a_leave_does_not_wait_for_a_rotation` and `a_removal_calls_off_an_earlier_addition_however_far_that_has_come`.
+`a_removal_does_not_wait_for_its_asker_to_rejoin`, `a_leave_does_not_wait_for_a_rotation` and `a_removal_calls_off_an_earlier_addition_however_far_that_has_come`.
 
 **Changed tests.** `wishes_about_one_device_take_effect_in_order` expected "remove, add, remove" to take three epochs, with the last removal waiting for the
 addition. It now expects that order of "remove, add", and that a further removal calls the addition off.

@@ -304,16 +304,24 @@ impl Group {
             self.ask_user(cx);
             return self.stand_aside(cx);
         }
+        if self.skipped.is_none()
+            && self.roster().is_some_and(|it| self.wishes.need_fresh_roster(it))
+        {
+            self.wishes.note_follow();
+            self.feed.restart();
+            return self.feed.advance(cx);
+        }
         if let Standing::Watching { roster, .. } = &self.standing {
             let keyed_epoch = roster.epoch() + u64::from(!self.offers.is_empty());
             self.wishes.begin_rotations(roster, keyed_epoch, cx);
+            if self.skipped.is_none() {
+                let (departing, first_letter) = (&self.departing, self.outbox.first());
+                let grounds = Grounds { roster, departing, first_letter, keyed_epoch };
+                self.wishes.review_removals(&grounds, cx);
+                self.fail_held(cx);
+            }
         }
         if let Standing::Member(member) = &mut self.standing {
-            if self.wishes.need_fresh_roster(&member.roster) {
-                self.wishes.note_follow();
-                self.feed.restart();
-                return self.feed.advance(cx);
-            }
             member.revoked.refresh(&member.roster, cx);
             self.review_wishes(cx);
         }

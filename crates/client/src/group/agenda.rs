@@ -49,6 +49,18 @@ impl<'a> Agenda<'a> {
         agenda
     }
 
+    /// Takes on the removals of others, which need no keys.
+    pub(super) fn take_on_removals(
+        &mut self,
+        me: DeviceId,
+        wishes: &'a Wishes,
+        claims: &'a Claims,
+    ) {
+        for wish in wishes.begun().filter(|wish| matches!(wish.aim, Aim::Remove(_))) {
+            self.take_on(me, wish, claims);
+        }
+    }
+
     /// Returns whether the wish is ready.
     fn take_on(&mut self, me: DeviceId, wish: &'a Pending, claims: &'a Claims) -> bool {
         match &wish.aim {

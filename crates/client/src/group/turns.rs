@@ -225,8 +225,11 @@ impl Group {
                 Err(_) => pass(cx),
             }
         }
-        let agenda =
+        let mut agenda =
             Agenda { unreadable: self.evidence.and_then(|it| it.epoch(cx)), ..Agenda::default() };
+        if self.skipped.is_none() {
+            agenda.take_on_removals(cx.device.id, &self.wishes, &self.claims);
+        }
         self.turns.ask(Need::Rejoin, &agenda, Vec::new(), roster.epoch(), cx);
     }
 }

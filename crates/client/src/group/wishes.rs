@@ -229,6 +229,24 @@ impl Wishes {
         }
     }
 
+    /// The same for the removals alone, in a device that has yet to rejoin. A relay may put that
+    /// off, and another member can commit them meanwhile.
+    pub(super) fn review_removals(&mut self, grounds: &Grounds, cx: &mut Scope) {
+        let mut index = 0;
+        while index < self.pending.len() {
+            let (earlier, rest) = self.pending.split_at_mut(index);
+            let wish = &mut rest[0];
+            let is_removal = matches!(wish.aim, Aim::Remove(_));
+            if is_removal && wish.begun.is_none() {
+                wish.begin(grounds.roster, grounds.keyed_epoch, cx);
+            }
+            match is_removal.then(|| wish.outcome(earlier, grounds, cx)).flatten() {
+                Some(outcome) => self.end(index, outcome, cx),
+                None => index += 1,
+            }
+        }
+    }
+
     /// Begins the rotations of a device that is about to rejoin, as that replaces its key too.
     /// Otherwise each would need a second commit, which repeated poison could put off again and again.
     pub(super) fn begin_rotations(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {

@@ -300,6 +300,20 @@ fn a_removal_waits_for_nothing_that_the_relay_puts_off() {
 }
 
 #[test]
+fn a_removal_does_not_wait_for_its_asker_to_rejoin() {
+    let (mut world, group) = scene();
+    let backup = world.phones[1].disk.clone();
+    world.grant(1, group, Wish::Rotate);
+    fill_disks(&mut world);
+    world.restore(1, backup);
+    world.run(5000);
+    assert_eq!(world.view(1, group).status(), Status::Rejoining);
+    world.wish(1, group, remove("p3"));
+    world.run(5000);
+    assert!(!is_in(&world, group, 3));
+}
+
+#[test]
 fn a_leave_does_not_wait_for_a_rotation() {
     let (mut world, group) = scene();
     fill_disks(&mut world);
