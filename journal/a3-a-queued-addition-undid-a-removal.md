@@ -33,3 +33,6 @@ removal within that error is taken to be the earlier of the two. Nothing that th
 undoing the later removal could satisfy. It now demands that she ends with no device in the group, and that the addition is called done just when the
 tablet was seated. The simulator's checker accepts a refusal of this kind only if the log or the device's own commands hold such a change, and the load
 generator leaves it to its checker, which knows the plan.
+
+**Random histories.** `every_outcome_agrees_with_the_log` plays histories of 40 honest requests, absences, crashes and failovers, and holds each outcome against the log,
+with no exception for a lost seat. A refusal must have a cause there too.
