@@ -13,4 +13,4 @@ did not count a person as staying if one commit removed her only device and adde
 **Cost.** None.
 
 **Tests.** `someone_who_leaves_on_one_of_two_devices_is_not_shown_as_gone`, `someone_whose_only_device_is_swapped_in_one_commit_stays`, and the browser's
-`web/tests/notices.spec.ts`, which now forces the swap into one commit.
+`web/tests/notices.spec.ts`, which now forces the swap into one commit by holding an adder's Ask while the old phone is revoked.
