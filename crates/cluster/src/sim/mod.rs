@@ -109,7 +109,7 @@ struct Machine {
     frozen_until: Option<Instant>,
     timer: Option<Instant>,
     next_dial: Option<Instant>,
-    /// The nodes that it kept links with when it last dialled.
+    /// The nodes that it keeps links with.
     links: Vec<NodeId>,
     /// When the disk will be free for another snapshot job.
     files_free: Option<Instant>,
@@ -291,6 +291,7 @@ impl Hardware {
     /// Takes a cluster's frames and jobs, and sets its timer. Call it after any use of the cluster.
     pub fn collect(&mut self, cluster: &mut Cluster) {
         let (node, now, clock) = (cluster.id(), self.now, self.clock(cluster.id()));
+        self.note_links(cluster);
         if self.machine(node).next_dial <= Some(now) {
             self.machine(node).next_dial = Some(now + DIAL_INTERVAL);
             self.dial(cluster);
@@ -343,6 +344,21 @@ impl Hardware {
         }
     }
 
+    /// Frames on their way by a link that a node gives up are lost with the connection. It forgets
+    /// how both ends number them, so they could pass for new ones if it took the link up again.
+    fn note_links(&mut self, cluster: &Cluster) {
+        let (node, links) = (cluster.id(), cluster.links().iter().map(|peer| peer.id));
+        if !links.clone().eq(self.machine(node).links.iter().copied()) {
+            let links = Vec::from_iter(links);
+            let gone = self.machine(node).links.iter().filter(|peer| !links.contains(peer));
+            let routes = Vec::from_iter(gone.flat_map(|peer| [(node, *peer), (*peer, node)]));
+            self.agenda.retain(|_, (to, _, kind)| {
+                !matches!(kind, Kind::Frame(from, ..) if routes.contains(&(*from, *to)))
+            });
+            self.machine(node).links = links;
+        }
+    }
+
     fn dial(&mut self, cluster: &mut Cluster) {
         let (node, now, clock) = (cluster.id(), self.now, self.clock(cluster.id()));
         for peer in cluster.nodes_to_introduce_to().map(|peer| peer.id) {
@@ -353,9 +369,7 @@ impl Hardware {
                 self.schedule(at, peer, Kind::Introduction(node, cluster.roster().clone()));
             }
         }
-        let links = Vec::from_iter(cluster.links().iter().map(|peer| peer.id));
-        self.machine(node).links.clone_from(&links);
-        for peer in links {
+        for peer in self.machine(node).links.clone() {
             let state = match (self.machine(peer).connected, self.chance(self.weather.hiccups)) {
                 (true, false) => LinkState::Ready,
                 (true, true) if self.rng.bool() => LinkState::Busy,
