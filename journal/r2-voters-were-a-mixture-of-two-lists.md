@@ -29,3 +29,4 @@ meanwhile. An emptied node gets its vote about two heartbeats later. Status coun
 **Tests.** `one_node_may_be_lost_if_the_new_ones_lag_when_a_replacement_completes`,
 `the_old_nodes_keep_their_votes_until_a_majority_of_the_new_list_keeps_up`, `a_change_is_not_completed_while_a_majority_of_the_new_list_has_no_log`,
 `a_new_node_that_never_had_a_log_does_not_count_as_emptied`, `devices_are_told_of_a_joining_relay_as_a_last_resort`, and `audit/reproductions/consensus.py` with `replace 1000`.
+`a_minority_of_both_lists_may_be_lost_at_any_moment_of_a_change` changes several nodes at once from 100 seeds, and `soak_changes_of_several_nodes` from fresh ones.
