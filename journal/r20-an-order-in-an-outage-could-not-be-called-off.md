@@ -10,6 +10,9 @@ was removed ten seconds after the majority came back.
 **Fix.** `call-off` first has every node that answers withdraw its waiting additions and removals, and names those that do not answer. A leader may
 have appended such an order already. So if the next list that the node hears of shows it as begun, the node asks for it to be undone, as `call-off` would.
 
+That `declare-dead` was once slow to return on full disks is a separate matter: the command asked nodes that did not answer again in every round. See
+`a_command_asks_a_silent_node_only_once`.
+
 **Cost.** There is one new order. If the same change is given to another node as the very next change, it is undone once, and its command repeats it.
 As with any `call-off`, it is too late if the cluster completes the change first.
 
