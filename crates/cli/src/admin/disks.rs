@@ -48,10 +48,11 @@ pub(super) fn describe(view: &Status) -> String {
 /// What to do if the disks are short of room while nodes are down.
 pub(super) fn remedy_for_absence(view: &Status) -> Option<String> {
     let votes = |it: &&NodeStatus| it.standing.is_member() && it.standing != Standing::Joining;
-    let down = view.nodes.iter().filter(votes).filter(|node| !node.live);
-    let names = Vec::from_iter(down.map(|node| node.name.as_str())).join(" ");
+    let (up, down): (Vec<_>, Vec<_>) = view.nodes.iter().filter(votes).partition(|it| it.live);
     let is_short = view.space > SpaceLevel::Ample || view.archive.short_of_space;
-    (is_short && !names.is_empty()).then(|| {
+    // A node that hears from no majority may be the one that is cut off.
+    (is_short && (1..up.len()).contains(&down.len())).then(|| {
+        let names = Vec::from_iter(down.iter().map(|node| node.name.as_str())).join(" ");
         format!("Start them or, only if they are gone for good: hawser admin declare-dead {names}")
     })
 }
