@@ -18,7 +18,7 @@ The second case now also needs enough nodes to read every segment, and no two no
 While running nodes are leaving, recoding counts no absent node as a holder, so the change still finishes where there is room. Where there is not, `hawser admin remove` refuses, and says to start
 the absent nodes or declare them dead first.
 
-The same mistake was made after `declare-dead`. A node that has been down since before a segment was stored no longer counts as its holder, so the segment is recoded for the shorter list.
+The same mistake was made after `declare-dead`. Once a segment has lost rows with the nodes that held them, no node that is down counts as its holder, so it is recoded for the shorter list if there is room.
 
 ## What it cost
 
