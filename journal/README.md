@@ -246,3 +246,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Nobody was told who had made a poisoned commit](x6-nobody-was-told-who-poisoned.md)
 - [One member's key packages made every reseat outlast its lease](x4-unfit-packages-multiplied-a-reseat.md)
 - [The messages of a poisoned epoch are lost to its victims](x3-a-poisoned-epoch-cannot-be-read.md)
+- [A member kept others out of a reseat by copying their public keys](x5-a-copied-key-kept-a-member-out.md)

@@ -152,6 +152,10 @@ impl Shelf {
     /// A group has been joined with this package, by a Welcome of this time.
     pub(crate) fn spend(&mut self, number: u64, time_ms: u64, cx: &mut Context) -> Pedigree {
         let copied = number <= self.ledger.copied_through;
+        // The relay hands packages out in order, so these are the ones that it may still have.
+        let one_time = self.packages.iter().rev().filter(|(_, package)| !package.last_resort);
+        let mut shelved = one_time.take((self.stocked.one_time as usize).saturating_sub(1));
+        let is_shelved = shelved.any(|(shelved, _)| *shelved == number);
         let Some(package) = self.packages.get_mut(&number).filter(|it| !it.last_resort) else {
             self.stocked.one_time = 0;
             return Pedigree { last_resort: true, copied };
@@ -159,9 +163,20 @@ impl Shelf {
         let ends = package.secrets.key_package().lifetime().map(|lifetime| lifetime.not_after);
         let is_reused = ends != Some(unix_time(package.usable_until_ms));
         self.stocked.one_time = self.stocked.one_time.saturating_sub(u32::from(!is_reused));
+        if is_shelved {
+            // A reseat may have shown it unclaimed. It can be claimed until the next Stock is in.
+            self.stocked.one_time = 0;
+        }
+        let time_ms = if is_shelved { time_ms.max(cx.log_ms()) } else { time_ms };
         package.usable_until_ms = package.usable_until_ms.min(time_ms.saturating_add(SPENT_MS));
         cx.outlet.touch(Key::Package(number));
         Pedigree { last_resort: is_reused, copied }
+    }
+
+    /// A reseat has used this package. It was not claimed for that, so it is kept like a last resort.
+    pub(crate) fn lend(&mut self, number: u64) -> Pedigree {
+        self.stocked.one_time = 0;
+        Pedigree { last_resort: true, copied: number <= self.ledger.copied_through }
     }
 
     /// The earliest time for which [`Self::erase_spent`] would erase something.

@@ -71,4 +71,5 @@ pub(crate) enum Purpose {
     Welcome { to: Origin, about: About, tree: Arc<Tree> },
     KeyPackage { to: Origin, about: About, device: DeviceId, number: u64 },
     Addition { group: GroupId, addition: Addition, number: u64 },
+    Reseat { group: GroupId, epoch: u64, device: DeviceId },
 }

@@ -167,7 +167,8 @@ impl Device {
     }
 
     pub(super) fn handle_offered(&mut self, Offered { id }: Offered) {
-        if self.inbox.backlog.is_complete(id) && !self.has_seats() {
+        let is_behind = self.groups.values().any(|group| group.is_behind());
+        if self.inbox.backlog.is_complete(id) && !self.has_seats() && !is_behind {
             self.shelf.erase_spent(id, &mut self.cx);
         }
     }

@@ -83,6 +83,12 @@ impl Group {
         !self.seats.is_empty()
     }
 
+    /// Whether it is reading a backlog, which may hold a reseat's Welcome.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.roster().is_some()
+            && !(self.is_paused() || self.feed.is_refused() || self.feed.is_caught_up())
+    }
+
     /// Whether a request has so many memberships to work through that the next can be left for later.
     pub(crate) fn has_seats_enough(&self) -> bool {
         matches!(self.consent, Consent::Pending(_)) && self.seats.len() >= QUEUED_SEATS

@@ -142,7 +142,7 @@ impl Group {
     ) {
         let roster = verdict.next.clone();
         let Some((member, extensions)) =
-            open_welcome(&body.welcome, &roster, record.time_ms, shelf, cx)
+            open_welcome(&body.welcome, &roster, record.time_ms, true, shelf, cx)
         else {
             if self.must_rejoin() && !self.has_current_keys() {
                 return self.watch_commit(record, verdict, cx);

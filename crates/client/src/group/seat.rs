@@ -120,7 +120,7 @@ impl Group {
         self.outbox.renumber(0, cx);
         self.wishes.note_seat(entry.time_ms, cx);
         let Some((member, extensions)) =
-            open_welcome(&entry.welcome, &roster, entry.time_ms, shelf, cx)
+            open_welcome(&entry.welcome, &roster, entry.time_ms, false, shelf, cx)
         else {
             // A first Welcome is not signed, so it names nobody.
             self.watch(roster, entry.record, unopened(entry.time_ms, cx), Vec::new(), cx);
@@ -243,6 +243,7 @@ pub(super) fn open_welcome(
     welcome: &[u8],
     roster: &Roster,
     time_ms: u64,
+    reseats: bool,
     shelf: &mut Shelf,
     cx: &mut Scope,
 ) -> Option<(Member, Extensions)> {
@@ -253,7 +254,8 @@ pub(super) fn open_welcome(
             hawser_mls::Group::join(&welcome, package, key.clone(), tree, &[], &cx.device.trust);
         Some((number, joined.ok()?))
     })?;
-    let pedigree = shelf.spend(number, time_ms, cx.device);
+    let pedigree =
+        if reseats { shelf.lend(number) } else { shelf.spend(number, time_ms, cx.device) };
     let member = Member::new(keys, roster.clone(), time_ms, pedigree, cx);
     Some((member, info.extensions))
 }

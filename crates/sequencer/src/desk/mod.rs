@@ -12,6 +12,7 @@ mod queue;
 mod recovery;
 mod removals;
 mod repair;
+mod reseat_packages;
 mod search;
 mod tree_search;
 mod turned_away;
@@ -37,6 +38,7 @@ use self::recovery::Recovery;
 use self::removals::Removals;
 pub(crate) use self::removals::{check_removal, check_targets, find_siblings, split};
 use self::repair::Repair;
+pub(crate) use self::reseat_packages::ReseatPackages;
 pub(crate) use self::tree_search::TreeSearch;
 use self::turned_away::TurnedAway;
 use self::turns::{Demand, Turns};
@@ -143,6 +145,9 @@ impl Desk {
             return Move::Wait(None);
         }
         let is_staying = |it: &Origin| !self.removals.is_going(it.device, &self.tip);
+        if let Some(until) = self.recovery.packages.as_ref().and_then(|it| it.waits_until(now)) {
+            return Move::Wait(Some(until));
+        }
         if let Some(rejoiner) = self.recovery.take_due().filter(is_staying) {
             return Move::Invite(rejoiner, Task::Reseat);
         }
@@ -277,7 +282,7 @@ impl Desk {
                 turn.sequence = seat.map_or(0, |seat| seat.sequence);
             }
             Task::Repair => turn.repair = true,
-            Task::Reseat => turn.reseat = self.last_resorts(holder, tree, state),
+            Task::Reseat => turn.reseat = self.reseat_packages(holder, tree, state),
         }
         let blanked = (turn.proposals.len() + turn.remove.len()) * tree.public.depth() as usize;
         let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count())
@@ -292,16 +297,18 @@ impl Desk {
     }
 
     /// A key package for each of the other members.
-    fn last_resorts(&self, holder: DeviceId, tree: &Tree, state: &State) -> Vec<Bytes> {
+    fn reseat_packages(&mut self, holder: DeviceId, tree: &Tree, state: &State) -> Vec<Bytes> {
+        let Some(chosen) = self.recovery.packages.take() else { return Vec::new() };
         let members = tree.public.members().map(|member| DeviceId::from(member.id()));
         let staying = members.filter(|device| *device != holder && !self.tip.is_departing(*device));
-        let packages = staying.filter_map(|device| Some(&state.active(device).ok()?.last_resort));
+        let packages =
+            staying.filter_map(|device| state.active(device).ok().and(chosen.of(device)));
         let mut bytes = 0;
         let fits = |package: &&Bytes| {
             bytes += package.len();
             bytes <= RESEAT_BYTES
         };
-        packages.filter(|package| !package.is_empty()).take_while(fits).cloned().collect()
+        packages.take_while(fits).cloned().collect()
     }
 
     /// Takes one node's sample of online members.

@@ -16,6 +16,7 @@ use foldhash::HashSet;
 use hawser_protocol::rules::Change;
 use hawser_protocol::{AccountId, DeviceId};
 
+use super::ReseatPackages;
 use crate::origin::Origin;
 use crate::owner::{Candidate, Owner};
 use crate::reseats::Reseats;
@@ -64,6 +65,8 @@ pub(crate) struct Recovery {
     counted_in: Option<u64>,
     /// The device that has just rejoined, and is to reseat the others.
     due: Option<Origin>,
+    /// The key packages for that reseat, once they are being chosen.
+    pub(crate) packages: Option<ReseatPackages>,
     /// As the log has them, but with any invitations since.
     reseats: Reseats,
     /// The latest first.
@@ -74,8 +77,8 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     pub(crate) fn new(reseats: Reseats) -> Self {
-        let (reports, due, authors, excused) = Default::default();
-        Self { reports, quorum: QUORUM, counted_in: None, due, reseats, authors, excused }
+        let (reports, due, packages, authors, excused) = Default::default();
+        Self { reports, quorum: QUORUM, counted_in: None, due, packages, reseats, authors, excused }
     }
 
     /// Works out the quorum, before a report is taken. It counts people, as reports do. Otherwise one
@@ -110,6 +113,12 @@ impl Recovery {
     /// report gains only rejoins that the group's own rate limit still spaces out.
     pub(super) fn take_excuse(&mut self, device: DeviceId) -> Option<Excuse> {
         self.excused.remove(&device)
+    }
+
+    /// Whether a reseat is due, and its key packages are not being chosen for this epoch yet.
+    pub(crate) fn needs_packages(&mut self, epoch: u64) -> bool {
+        self.packages.take_if(|it| it.epoch() != epoch || self.due.is_none());
+        self.due.is_some() && self.packages.is_none()
     }
 
     /// The device to invite to reseat the others, if it is time.

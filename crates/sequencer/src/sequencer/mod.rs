@@ -17,6 +17,7 @@ mod proposals;
 mod quota;
 mod rations;
 mod reign;
+mod reseats;
 mod retention;
 mod review;
 mod rollbacks;
@@ -293,6 +294,10 @@ impl Sequencer {
             }
             Purpose::Addition { group, addition, number } => {
                 self.supply_addition(group, &addition, item(number));
+                self.schedule(group);
+            }
+            Purpose::Reseat { group, epoch, device } => {
+                self.supply_reseat(group, epoch, device, items);
                 self.schedule(group);
             }
             Purpose::Tree { group, epoch } => self.load_read(group, epoch, items),

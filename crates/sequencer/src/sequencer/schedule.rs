@@ -187,6 +187,7 @@ impl Sequencer {
         }
         self.log_overdue_removals(group);
         self.adopt_additions(group, tree)?;
+        self.prepare_reseat(group, tree)?;
         let (desk, state) = self.desk_and_state(group)?;
         match desk.next(tree, state, time) {
             Move::Wait(until) => self.set_alarm(group, until),

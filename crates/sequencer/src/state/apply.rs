@@ -91,7 +91,7 @@ impl State {
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
                 let until_ms = expires_ms.min(state.retention.stocked_until_ms(time_ms));
                 let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };
-                let numbers = device.stock(batch, one_time.len(), last_resort, until_ms);
+                let numbers = device.stock(batch, one_time.len(), last_resort, time_ms, until_ms);
                 for (number, package) in numbers.zip(one_time) {
                     effects.append(Stream::KeyPackages(id), number, package);
                 }

@@ -17,6 +17,8 @@ pub(crate) struct Device {
     /// Where the entry that ended it is in that list.
     pub(super) ended_at: u32,
     pub(crate) last_resort: Bytes,
+    /// When that was stocked. A copy of its key can only have been stocked later.
+    pub(crate) last_resort_ms: u64,
     batch: u64,
     /// The unclaimed part of the device's stream of key packages.
     one_time: Range<u64>,
@@ -47,6 +49,11 @@ impl Device {
         Shelf { batch: self.batch, one_time, last_resort: !self.last_resort.is_empty() }
     }
 
+    /// The numbers of the one-time packages that can still be claimed.
+    pub(crate) fn unclaimed(&self, time_ms: u64) -> Range<u64> {
+        self.one_time.end - u64::from(self.shelf(time_ms).one_time)..self.one_time.end
+    }
+
     /// Replaces the shelf, and returns the new packages' numbers. A repeat returns none, as
     /// stocking a package twice would let it be claimed twice.
     pub(crate) fn stock(
@@ -54,6 +61,7 @@ impl Device {
         batch: u64,
         one_time: usize,
         last_resort: Bytes,
+        time_ms: u64,
         until_ms: u64,
     ) -> Range<u64> {
         if batch <= self.batch {
@@ -63,7 +71,7 @@ impl Device {
         self.takers = Box::default();
         self.one_time = self.one_time.end..self.one_time.end + one_time as u64;
         if !last_resort.is_empty() {
-            self.last_resort = last_resort;
+            (self.last_resort, self.last_resort_ms) = (last_resort, time_ms);
         }
         self.one_time.clone()
     }

@@ -1,0 +1,30 @@
+# A member kept others out of a reseat by copying their public keys
+
+Bug: X5
+
+**How it showed.** Mallory stocked a last resort with the leaf key of an offline victim's, and poisoned a commit. The honest reseater's engine refused the
+victim's package as a duplicate, so the victim lost every message until it returned.
+
+**The cause.** Leaf keys must be unique, a last resort is handed to anyone, and nothing ties an encryption key to its owner. Preferring the older package is not
+enough, because she can also put the key in her own leaf, and make her own package unfit so that the leaf stays.
+
+**The fix.** Before it invites a reseat, the leader finds each member whose last resort's key is in another's package or elsewhere in the tree. It reads that member's
+unclaimed one-time packages from history, and offers the last whose key is nowhere else
+([`reseat_packages.rs`](../crates/sequencer/src/desk/reseat_packages.rs)). Nobody has been handed that one, so nobody has copied it.
+Failing that, of two last resorts with one key it offers the one that was stocked first.
+
+No claim is logged, as that belongs to another shard. So the device treats such a package as a last resort: it keeps the secret, restocks, and soon rotates.
+Members have now seen the package, and one could make a first Welcome for it to have its secret erased early. So a device that is added by a package which the
+relay may still hand out restocks too, and it erases no spent secret while it is reading a backlog.
+
+**What is left.** A member with no one-time package left keeps its last resort, and can still be left out by a copy in the tree. Five people together can claim all 16, and they lapse
+after 30 days. The same goes if history does not answer within two seconds.
+
+**The cost.** The leader parses every member's last resort once for each reseat, on the thread that applies the logs. If any key is contested, the group's next commit waits for
+those reads. A Turn for a reseat may hold one-time packages, which another client must expect. The relay's state has one more time for each device.
+
+**The tests.** `a_member_cannot_keep_another_out_of_a_reseat_by_copying_its_public_key`, `nor_can_it_do_so_by_putting_that_key_in_the_tree` and
+`a_one_time_package_that_a_reseat_borrowed_is_replaced_and_its_secret_kept`.
+`a_member_with_no_one_time_package_left_is_reseated_although_its_key_was_copied` is an expected failure.
+
+Open: If a member's one-time key packages have all been used, a hostile member can keep it out of the recovery from a poisoned key change, and it then misses messages until it is next online.
