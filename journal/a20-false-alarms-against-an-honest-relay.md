@@ -13,8 +13,8 @@ in a Turn for an unwarranted removal. It now moves that time up to each departur
 the Turn back with no alarm. That costs a little: a relay that asks for an early expiry in a Turn is refused but not exposed, unless it logs the departure.
 `a_device_that_slept_on_its_ready_raises_no_alarm_at_an_expiry_and_commits_it` shows it.
 
-**A member posts what another device signed.** Readers raise `WrongSender`, as they cannot tell that from a relay that names the wrong sender.
-No message is lost. This is not fixed. The fix is to put the sender's id in a message's signed, unencrypted data, and have the gate hold it against the connection.
-That adds 16 bytes to every message. `a_member_that_posts_anothers_ciphertext_raises_no_alarm_against_the_relay` is an expected failure.
-
-Open: A member that posts a message which another device signed makes the others show a false warning that a relay misbehaved.
+**A member posted what another device had signed.** Readers raised `WrongSender`, as they could not tell that from a relay that names the wrong sender.
+A message's signed, unencrypted data now ends with four bytes made from its sender's id, and the gate refuses a Post that names another device. So such a record is
+still the relay's lie. If the data names the poster or nobody, and another signed it, readers show it as undecryptable. That costs four bytes a message and a change to
+the protocol, and a relay that misnames the sender of a client which leaves those bytes out is flagged without an alarm.
+`a_member_that_posts_anothers_ciphertext_raises_no_alarm_against_the_relay` shows it, and the simulator no longer excuses any alarm.

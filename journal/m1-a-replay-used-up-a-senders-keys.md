@@ -19,4 +19,5 @@ still log such a copy in Alice's name. Her next messages are then shown as undec
 
 **The cost.** None: the message is decrypted once, as before.
 
-**The test.** `a_member_cannot_make_the_others_discard_a_senders_next_keys`.
+**The tests.** `a_member_cannot_make_the_others_discard_a_senders_next_keys`. The gate has since come to
+[refuse that replay](a20-false-alarms-against-an-honest-relay.md), so `a_replay_under_a_later_key_uses_up_nothing_even_if_the_gate_lets_it_through` tries the reader alone.

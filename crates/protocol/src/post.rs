@@ -2,6 +2,7 @@
 
 use hawser_mls::{ContentType, PrivateMessage};
 
+use crate::DeviceId;
 use crate::wire::Post;
 
 /// The part of a message that is authenticated but not hidden.
@@ -18,9 +19,23 @@ pub fn sequence_data(sequence: u64) -> [u8; 8] {
     sequence.to_be_bytes()
 }
 
-/// The same, followed by a tag by which the sender will know the message in the log.
-pub fn tagged_data(sequence: u64, tag: u64) -> [u8; 16] {
-    (u128::from(sequence) << 64 | u128::from(tag)).to_be_bytes()
+/// The same, followed by a tag by which the sender will know the message in the log, and by a
+/// mark of the sender's id.
+pub fn tagged_data(sequence: u64, tag: u64, sender: DeviceId) -> Vec<u8> {
+    [&sequence.to_be_bytes()[..], &tag.to_be_bytes(), &mark(sender)].concat()
+}
+
+/// Whether a ciphertext says that it is not this device's. The gate refuses such a Post, so a
+/// member cannot make it seem that the relay has named the wrong sender.
+pub fn names_another(ciphertext: &[u8], poster: DeviceId) -> bool {
+    let message = PrivateMessage::parse(ciphertext).ok();
+    message.and_then(|it| it.authenticated_data.get(16..20)).is_some_and(|it| it != mark(poster))
+}
+
+/// The exclusive or of the four words of an id. A false match only turns an alarm into a flag.
+fn mark(device: DeviceId) -> [u8; 4] {
+    let id = device.to_bytes();
+    std::array::from_fn(|at| id[at..].iter().step_by(4).fold(0, |sum, byte| sum ^ byte))
 }
 
 /// The tag on a ciphertext, if it has one.
@@ -31,7 +46,7 @@ pub fn tag_in(ciphertext: &[u8]) -> Option<u64> {
 
 /// The sequence number in a message's authenticated data.
 pub fn sequence_in(authenticated_data: &[u8]) -> Option<u64> {
-    let exact = matches!(authenticated_data.len(), 8 | 16) || crate::planted("leak");
+    let exact = matches!(authenticated_data.len(), 8 | 16 | 20) || crate::planted("leak");
     let sequence = u64::from_be_bytes(*authenticated_data.first_chunk()?);
     (exact && sequence > 0).then_some(sequence)
 }

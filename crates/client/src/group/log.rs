@@ -9,7 +9,7 @@ use hawser_protocol::wire::{
     Certificate, CommitBody, MessageBody, Policy, Record, Revocation, Stamp, Warrants, Who,
     record::Body,
 };
-use hawser_protocol::{DeviceId, Window, planted, sequence_in};
+use hawser_protocol::{DeviceId, Window, names_another, planted, sequence_in};
 
 use super::content::Content;
 use super::offers::Offers;
@@ -402,7 +402,8 @@ impl Member {
         }
         let cache = cx.device.config.shared.as_deref().map(|shared| shared as &dyn SignatureCache);
         let gap = self.generation_gap(sender, epoch);
-        let Ok(opened) = self.keys.open(&message.ciphertext, gap, cache) else {
+        let opened = self.keys.open(&message.ciphertext, gap, cache).ok();
+        let Some(opened) = opened.filter(|opened| !is_borrowed(message, opened.message())) else {
             senders.pass_over(sender, sequence, cx);
             cx.event(GroupEvent::Undecryptable { record: record.number, sender });
             return None;
@@ -417,6 +418,14 @@ impl Member {
         let opened = opened.accept();
         Some((peer(&opened.sender), Content::from_plaintext(opened.plaintext.into())))
     }
+}
+
+/// Whether a member has posted what another signed, in a form that an honest gate lets through.
+fn is_borrowed(message: &MessageBody, opened: &Decrypted) -> bool {
+    DeviceId::from(opened.sender.id()) != message.sender
+        && (sequence_in(&opened.authenticated_data), opened.epoch.0)
+            == (Some(message.sequence), message.epoch)
+        && !names_another(&message.ciphertext, message.sender)
 }
 
 fn find_fault(message: &MessageBody, opened: &Decrypted, policy: &Policy) -> Option<Lie> {

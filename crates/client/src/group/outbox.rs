@@ -403,7 +403,8 @@ impl Letter {
                 Some(_) => (&Content::Blank, !self.tag),
                 None => (&self.content, self.tag),
             };
-            let ciphertext = seal(&tagged_data(sequence, tag), &content.to_plaintext(), cx)?;
+            let ciphertext =
+                seal(&tagged_data(sequence, tag, cx.device.id), &content.to_plaintext(), cx)?;
             if self.fingerprints.len() == FINGERPRINTS {
                 self.fingerprints.remove(0);
             }

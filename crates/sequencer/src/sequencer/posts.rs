@@ -6,7 +6,7 @@ use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
 use hawser_protocol::wire::{
     DatedPost, Message, MessageBody, Post, Reason, Record, Subject, Who, record::Body,
 };
-use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, names_another};
 
 use super::Sequencer;
 use crate::desk::FanOut;
@@ -55,6 +55,9 @@ impl Sequencer {
             || Reason::Malformed.because("not a numbered private message for this group");
         let header = post.header().ok_or_else(malformed)?;
         let (group, sender, now) = (post.group, origin.device, self.now);
+        if names_another(&post.ciphertext, sender) {
+            return Err(Reason::Malformed.because("it is another device's message"));
+        }
         let (desk, state) = self.desk_and_state(group)?;
         if header.sequence < desk.tip.seat(sender)?.sequence {
             // A repeat. Its answer is the record that the first one made.
