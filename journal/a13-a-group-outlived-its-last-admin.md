@@ -14,6 +14,9 @@ admins could post, the group was dead.
   can improve their own rank either.
 - If anyone may remove, any member could bring it about, so nobody is appointed. Removals go on as before, and anyone may post.
 
+If nobody was online to commit the last admin's departure, a device that stands to gain a right by it does not refuse its user. It has
+the departure committed first.
+
 An admin can no longer set a policy that leaves no admin among the members while only admins may remove or post.
 
 | Other remedy | Why not |
@@ -28,6 +31,7 @@ An admin who cares should promote somebody before she goes. A group in which any
 
 **Tests.** `a_group_whose_last_admin_is_off_boarded_can_still_remove_a_member`,
 `the_last_admin_is_succeeded_by_the_lowest_account_wherever_its_leaf_is`,
+`the_successor_can_act_at_once_although_nobody_was_online_to_commit_the_last_admins_leave`,
 `where_anyone_may_remove_nobody_becomes_an_admin_by_removing_the_last`,
 `a_committer_can_neither_keep_a_departing_admin_listed_nor_choose_the_successor` and
 `an_admin_can_neither_promote_an_outsider_nor_leave_nobody_who_may_remove`.

@@ -338,7 +338,13 @@ impl Group {
                 self.outbox.withdraw_if(|it| it.content.is_new_name(), &denial, cx);
             }
             let waiting = self.outbox.first();
-            if !member.footing.copied {
+            // If the last admin is departing, the commit of that may give this device the right.
+            let will_post =
+                |it: hawser_protocol::wire::Policy| it.may_post(cx.device.identity.account());
+            let awaits_right = !may_post
+                && waiting.is_some()
+                && member.roster.policy_after(&self.departing).is_some_and(will_post);
+            if !member.footing.copied && !awaits_right {
                 member.post(&mut self.outbox, held_by, cx);
             }
             if self.outbox.first() != waiting {

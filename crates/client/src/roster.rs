@@ -3,12 +3,13 @@
 //! A roster comes only from checking a whole tree, or from judging a commit by the same rules as
 //! the relay. So the relay's word is never enough to seat a reader.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hawser_mls::{GroupInfo, Member, PublicGroup, ValidatedCommit};
 use hawser_protocol::rules::{self, Judged};
 use hawser_protocol::wire::{Certificate, CommitBody, Entry, Grant, Policy, Reason};
-use hawser_protocol::{Denial, DeviceId, Trust};
+use hawser_protocol::{AccountId, Denial, DeviceId, Trust};
 
 use crate::event::{Change, Peer};
 
@@ -128,6 +129,17 @@ impl Roster {
 
     pub(crate) fn policy(&self) -> &Policy {
         &self.policy
+    }
+
+    /// The policy once these departures have been committed, if they will change it.
+    pub(crate) fn policy_after(&self, departing: &BTreeSet<DeviceId>) -> Option<Policy> {
+        self.policy.after_removing(&self.public, &Vec::from_iter(departing.iter().copied()), &[])
+    }
+
+    /// Whether those departures will make this person an admin.
+    pub(crate) fn is_successor(&self, person: AccountId, departing: &BTreeSet<DeviceId>) -> bool {
+        !self.policy.is_admin(person)
+            && self.policy_after(departing).is_some_and(|it| it.is_admin(person))
     }
 
     pub(crate) fn epoch(&self) -> u64 {

@@ -97,7 +97,7 @@ impl Group {
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.footing.copied && self.outbox.first().is_some());
         let awaits_departure = (self.outbox.first().is_some() && !self.departing.is_empty())
-            || self.wishes.await_departure(&member.roster, &self.departing);
+            || self.wishes.await_departure(&member.roster, &self.departing, cx);
         // A commit of its own shows whether the relay counts those departures.
         let due = due || (awaits_departure && self.doubts_departure);
         let due = due && !self.departing.contains(&cx.device.id);

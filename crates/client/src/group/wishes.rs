@@ -167,8 +167,26 @@ impl Wishes {
     }
 
     /// Whether an addition is waiting for a departure to be committed.
-    pub(super) fn await_departure(&self, roster: &Roster, departing: &BTreeSet<DeviceId>) -> bool {
-        self.pending.iter().any(|it| it.begun.is_none() && it.awaits_departure(roster, departing))
+    pub(super) fn await_departure(
+        &self,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+        cx: &Scope,
+    ) -> bool {
+        let succeeds = self.await_succession(roster, departing, cx);
+        self.pending
+            .iter()
+            .any(|it| it.begun.is_none() && it.awaits_departure(roster, departing, succeeds))
+    }
+
+    /// Whether there are wishes, and the last admin's departure will give this device the rights.
+    fn await_succession(
+        &self,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+        cx: &Scope,
+    ) -> bool {
+        !self.pending.is_empty() && roster.is_successor(cx.device.identity.account(), departing)
     }
 
     /// Whether a wish would be found to be so already, by a roster that may be older than the wish.
@@ -209,12 +227,13 @@ impl Wishes {
     /// Begins the wishes that can begin, and ends those that cannot go on.
     pub(super) fn review(&mut self, grounds: &Grounds, cx: &mut Scope) {
         let (mut index, count) = (0, self.pending.len());
+        let succeeds = self.await_succession(grounds.roster, grounds.departing, cx);
         while index < self.pending.len() {
             let (earlier, rest) = self.pending.split_at_mut(index);
             let Some((wish, later)) = rest.split_first_mut() else { break };
             if wish.begun.is_none()
                 && !wish.must_wait(earlier, later, grounds.first_letter)
-                && !wish.awaits_departure(grounds.roster, grounds.departing)
+                && !wish.awaits_departure(grounds.roster, grounds.departing, succeeds)
             {
                 wish.begin(grounds.roster, grounds.keyed_epoch, cx);
             }
@@ -424,7 +443,16 @@ impl Pending {
     }
 
     /// A device that has left is still in the roster, and can be added only once it is out.
-    fn awaits_departure(&self, roster: &Roster, departing: &BTreeSet<DeviceId>) -> bool {
+    /// Likewise, a person who `succeeds` the last admin has the rights only then.
+    fn awaits_departure(
+        &self,
+        roster: &Roster,
+        departing: &BTreeSet<DeviceId>,
+        succeeds: bool,
+    ) -> bool {
+        if succeeds && !matches!(self.aim, Aim::Leave | Aim::Rotate) {
+            return true;
+        }
         let mut going = departing.iter().filter_map(|device| roster.peer(*device));
         self.entrants().is_some_and(|entrants| going.any(|peer| entrants.names(&peer)))
     }
