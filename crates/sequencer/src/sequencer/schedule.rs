@@ -72,6 +72,8 @@ impl Sequencer {
         desk.turns.ask(member, need, now);
         match (ask.removals.is_empty(), need) {
             (true, _) if volunteers && desk.tip.is_halted() => {
+                // A device that has read the departure holds its message back, and says so thus.
+                desk.turned_away.note(now);
                 desk.volunteer(member, state, time.wall_ms)
             }
             (true, _) if volunteers => {}
