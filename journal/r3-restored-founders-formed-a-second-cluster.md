@@ -26,7 +26,8 @@ would have been refused as strangers.
 grows, the three are put back, and they are cut off from the rest. The three have the same disks, files and messages in both. They must resume in the first, or
 no cluster would survive a power cut without an operator, and so they resume in the second. The same holds if the others are down or paused. A longer wait only moves the boundary.
 
-**Cost.** A cold start and a founding begin no sooner than 1.8 s after the last node starts. Each peer without a link is dialled about three more times a second, and one
+**Cost.** A cold start and a founding begin no sooner than 1.8 s after the last node starts. The `blackout` workload had stalled for 8.4 s
+against a goal of 10 s, so it may now just miss that goal; it has not been measured again. Each peer without a link is dialled about three more times a second, and one
 node goes on dialling former members' addresses for good. A hello may carry a list. The key of a node that is certified but was never added can now
 give a false list to a node that starts and finds no leader. An installation whose folder is read-only has one more step, to move the permit.
 
