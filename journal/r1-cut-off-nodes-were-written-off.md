@@ -48,6 +48,12 @@ A disk of 8 TB would carry 14 for good. A long partition on tight disks now stop
 - `without_room_history_outlasts_a_minority_besides_nodes_that_were_long_cut_off` on 5, 9 and 40 nodes, and `messages_that_wait_for_room_are_taken_again_once_the_dead_are_declared`.
 - `with_relays_down_messages_wait_for_room_until_those_are_declared_dead` on real relays.
 
+Afterwards `audit/promises/tight_disks.py` read 800 of 800 in all three cases, `scripts/fill-disks` kept every promise, and seed 207551 passed. So did all 5,624 cases of the table of
+remedies, in which no disk passed 3.68 TB. That table was run before the last change for R6.
+
+`LOSSES=1 scripts/operate` was run twice on an overloaded machine. The second run kept every promise. In the first, the load generator was 18 s late at p99 and never made 6,090 of its sends, and the checker failed it.
+It also found that one group's roster did not follow from the recorded commits, although all members had the same secrets. Probably the committer had fallen too far behind to record its commit. That was not confirmed.
+
 ## Tests that were replaced
 
 They asserted the old trade, or went on appending to full disks, which a relay does not do.
