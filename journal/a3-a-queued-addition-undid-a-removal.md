@@ -35,4 +35,5 @@ tablet was seated. The simulator's checker accepts a refusal of this kind only i
 generator leaves it to its checker, which knows the plan.
 
 **Random histories.** `every_outcome_agrees_with_the_log` plays histories of 40 honest requests, absences, crashes and failovers, and holds each outcome against the log,
-with no exception for a lost seat. A refusal must have a cause there too.
+with no exception for a lost seat. A refusal must have a cause there too. Seeds 12281 and 24743 showed a second addition being refused along with an earlier
+one that had been overtaken. It now waits for that one to end (`an_addition_is_not_refused_along_with_an_earlier_one_that_was_overtaken`).

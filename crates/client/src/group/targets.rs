@@ -87,8 +87,12 @@ impl Entrants {
             || self.owners.get(device).is_some_and(|it| self.barred_people.contains(it))
     }
 
+    pub(super) fn has_bars(&self) -> bool {
+        !(self.barred_devices.is_empty() && self.barred_people.is_empty())
+    }
+
     pub(super) fn barred(&self) -> impl Iterator<Item = DeviceId> {
-        let any = !(self.barred_devices.is_empty() && self.barred_people.is_empty());
+        let any = self.has_bars();
         self.devices.iter().take_while(move |_| any).filter(|it| self.is_barred(it)).copied()
     }
 

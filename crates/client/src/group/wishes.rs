@@ -425,10 +425,7 @@ impl Pending {
             (Aim::Leave | Aim::Policy(_), _) | (_, Aim::Leave | Aim::Policy(_)) => true,
             (Aim::Remove(leavers), Aim::Add(entrants)) => leavers.may_meet(entrants),
             // Giving up a device does so for every addition that has begun.
-            (Aim::Add(entrants), Aim::Add(_)) => entrants
-                .devices
-                .iter()
-                .any(|it| entrants.is_barred(it) || entrants.may_be_barred(it)),
+            (Aim::Add(entrants), Aim::Add(_)) => entrants.has_bars(),
             _ => false,
         };
         let unsent = first_letter.is_some_and(|letter| letter <= self.after);

@@ -168,6 +168,19 @@ fn an_addition_follows_a_removal_that_came_first_though_the_asker_had_not_read_i
 }
 
 #[test]
+fn an_addition_is_not_refused_along_with_an_earlier_one_that_was_overtaken() {
+    let (mut world, group) = scene();
+    let tablet = world.enrol_sibling(3);
+    world.grant(0, group, add("p3"));
+    let first = queue(&mut world, group, add("p3"));
+    world.grant(0, group, Wish::Remove(vec![world.id(tablet)]));
+    world.run(10_000);
+    let second = queue(&mut world, group, add("p3"));
+    assert!(reason(&come_back(&mut world, group, first)).is_some());
+    assert!(is_done(&come_back(&mut world, group, second)) && is_in(&world, group, tablet));
+}
+
+#[test]
 fn a_queued_addition_of_a_device_does_not_bring_back_its_owner() {
     for has_begun in [false, true] {
         let (mut world, group) = scene();
