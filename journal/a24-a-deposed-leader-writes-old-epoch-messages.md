@@ -6,7 +6,7 @@ Open: A relay that is cut off or paused can write a message to its own disk just
 
 **How it showed.** It had only been read. In the simulator, a leader is cut off from its peers, and perhaps paused, while an admin
 removes two phones and three others keep sending. In 26 of 32 runs the old leader's log grew by a message after the admin had seen the
-removal committed. Three of those had no pause. Such messages are never committed, acknowledged or served, and are overwritten when the node returns.
+removal committed. Five of those had no pause. Such messages are never committed, acknowledged or served, and are overwritten when the node returns.
 
 **Cause.** The leader [runs the gate at its own tip](gate-before-append.md), and appends before any follower has answered. Until it finds that
 it has lost its majority, it does not know of its successor's removal.
