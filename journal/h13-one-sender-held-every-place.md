@@ -30,3 +30,4 @@ sockets with the clock stopped, where they slept beside a relay. The others are 
 `a_few_addresses_that_fill_the_room_do_not_keep_out_a_new_one` and `a_connection_that_has_lost_its_place_is_closed`.
 
 The first two in their timed forms, now ignored benchmarks in `hostile/floods.rs`, passed after the fix.
+So did `ports.py`: the operator was answered ten times of ten, and a new address got a place.

@@ -20,6 +20,9 @@ creator's first membership has been forgotten. A Create adds up one number from 
 Forwarded requests now join the same backlog as a gateway's, in which [people take turns](h6-searches-kept-out-messages.md), and a
 person who has too many waiting there is refused. Requests that are held while a shard has no leader count for their size in memory, and not on the wire.
 
+The link between the two nodes had a like fault: one person who sent faster than it could carry filled its queue, and everybody's requests were then refused.
+A person now has 8 MiB of its 32 ([`links.rs`](../crates/relay/src/node/links.rs)). Others still wait behind that much, which is about a second at 100 Mbit/s.
+
 ## The cost
 
 The format of entries and snapshots changed, and each group keeps its maker's account. A group may count against its maker for one sweep, which is an hour,
@@ -30,5 +33,6 @@ longer than before. A leader that is late now refuses forwarded requests as its 
 `a_frame_of_empty_creates_does_not_hang_a_leader` now counts the memberships and list entries that 19,000 Creates visit, and demands none, where it asked
 `/healthz` after a second. `forwarded_requests_and_waiting_lookups_are_answered_only_when_they_are_given_their_turn` covers the second cause, and
 `a_group_stops_counting_against_its_maker_once_retention_has_passed_since_they_left` the count.
+`one_person_cannot_fill_the_link_to_a_leader` covers the link.
 
 The timed form, now an ignored benchmark in `hostile/floods.rs`, found the leader healthy after the fix.

@@ -35,3 +35,8 @@ it timed one. `a_search_is_charged_as_a_large_request`, `a_search_visits_one_han
 `a_revocation_waits_neither_for_a_thiefs_flood_nor_for_a_crowd` cover the rest.
 
 The timed form, now an ignored benchmark in `hostile/floods.rs`, gave 48 ms after the fix on a heavily loaded machine, against 27 s.
+
+To look for siblings, `measure_that_no_kind_of_request_from_the_largest_account_holds_up_a_bystander` has 64 devices in 4,096 groups flood three real relays with 18 forms
+of request, for three seconds each. It was run twice, in the test profile, on a machine with four times more work than cores. No leader changed, and the watched relay grew by at most 86 MiB.
+The first run, before futile amendments were metered, failed: a bystander's message took 3.8 s under those, and once 1.2 s under Asks with removals, for which no cause was found.
+In the second the slowest message took 207 ms.

@@ -75,6 +75,8 @@ pub(crate) struct Outbox {
     express: Writer,
     batches: VecDeque<Writer>,
     queued_bytes: usize,
+    /// All that has ever been queued.
+    offered_bytes: u64,
     /// Whether part of the first batch has gone.
     cut: bool,
     /// Whether there is a reason to send, apart from the batches.
@@ -102,13 +104,18 @@ impl Outbox {
 
     pub(crate) fn set_state(&mut self, state: LinkState) {
         if state == LinkState::Down {
-            *self = Self { number: self.number, ..Self::new(self.session) };
+            let Self { number, offered_bytes, .. } = *self;
+            *self = Self { number, offered_bytes, ..Self::new(self.session) };
         }
         self.state = state;
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
         self.queued_bytes
+    }
+
+    pub(crate) fn offered_bytes(&self) -> u64 {
+        self.offered_bytes
     }
 
     /// Queues an item, unless the link is down or the queue is full.
@@ -128,6 +135,7 @@ impl Outbox {
         let before = batch.len();
         item.encode(batch);
         self.queued_bytes += batch.len() - before;
+        self.offered_bytes += (batch.len() - before) as u64;
         Ok(())
     }
 

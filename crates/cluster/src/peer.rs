@@ -65,6 +65,10 @@ impl Peer {
         self.outboxes[lane as usize].queued_bytes()
     }
 
+    pub(crate) fn offered_bytes(&self, lane: Lane) -> u64 {
+        self.outboxes[lane as usize].offered_bytes()
+    }
+
     pub(crate) fn due(&self, lane: Lane, now: Instant, timing: &Timing) -> Option<Instant> {
         self.outboxes[lane as usize].due(now, timing.tick)
     }

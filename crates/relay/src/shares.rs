@@ -74,10 +74,15 @@ pub(crate) struct Shares {
 impl Shares {
     /// Whether a command with contents of this size may be queued.
     pub(crate) fn admits(&self, payer: Payer, bytes: usize) -> bool {
+        self.admits_with(payer, bytes <= MODEST)
+    }
+
+    /// The same, with the caller's own idea of what is modest.
+    pub(crate) fn admits_with(&self, payer: Payer, is_modest: bool) -> bool {
         let waiting = |total: Option<&Arc<AtomicUsize>>| total.map_or(0, |it| it.load(Relaxed));
         let share = if self.is_short { LITTLE } else { SHARE };
         waiting(self.people.get(&(payer.person, payer.pool))) < share
-            || (bytes <= MODEST && waiting(self.devices.get(&payer)) < LITTLE)
+            || (is_modest && waiting(self.devices.get(&payer)) < LITTLE)
     }
 
     pub(crate) fn charge(&mut self, payer: Payer, bytes: usize) -> Charge {

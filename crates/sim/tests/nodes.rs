@@ -5,7 +5,8 @@ use std::time::Duration;
 use hawser_cluster::sim::Hardware;
 use hawser_cluster::{Config, Done, Job, NodeId, Timing};
 use hawser_mls::SigningKey;
-use hawser_protocol::wire::{Ask, Lookup};
+use hawser_protocol::limits::MESSAGE_BYTES;
+use hawser_protocol::wire::{Ask, Lookup, Post};
 use hawser_protocol::{Authority, DeviceId};
 use hawser_relay::link::{Caller, Command, SessionId, Update};
 use hawser_relay::node::{Node, Settings};
@@ -222,4 +223,36 @@ fn forwarded_requests_and_waiting_lookups_are_answered_only_when_they_are_given_
     (0..5000)
         .for_each(|_| nodes[0].handle_command(Command::Request(caller, Lookup::default().into())));
     assert_eq!((run(&mut nodes, &mut deferred), deferred.len()), (5000 - 2048, 2048));
+}
+
+/// The link takes nothing meanwhile. Devices that no node knows count as one person.
+#[test]
+fn one_person_cannot_fill_the_link_to_a_leader() {
+    let mut hardware = Hardware::new(1, |_, _| Duration::from_millis(5));
+    let start = Now { instant: hardware.now(), wall_ms: 1 << 40 };
+    let mut nodes = [0, 1, 2].map(|id| boot(&mut hardware, id, 3, start));
+    let caller = |low| Caller { session: SessionId(low), device: DeviceId { high: 0, low } };
+    for round in 1..=2 {
+        while let Some((id, input)) = hardware.next(start.instant + round * Duration::from_secs(10))
+        {
+            let (node, instant) = (&mut nodes[usize::from(id.0)], hardware.now());
+            input.give_to(node.cluster_mut(), instant);
+            let wall_ms = start.wall_ms + (instant - start.instant).as_millis() as u64;
+            node.handle_time(Now { instant, wall_ms });
+            node.advance().unwrap();
+            hardware.collect(node.cluster_mut());
+        }
+        let post = Post { ciphertext: vec![0; MESSAGE_BYTES].into(), ..Post::default() };
+        let refusals = nodes.each_mut().map(|node| {
+            let before = node.stats().overloads;
+            (0..640).for_each(|it| {
+                node.handle_command(Command::Request(caller(it % 64), post.clone().into()))
+            });
+            let flooded = node.stats().overloads;
+            node.handle_command(Command::Request(caller(64), Ask::default().into()));
+            (flooded - before, node.stats().overloads - flooded)
+        });
+        // Two nodes forward. Each takes a free mebibyte and a share of eight, and gives them back.
+        assert_eq!(refusals.iter().filter(|it| **it == (640 - 70, 0)).count(), 2, "{refusals:?}");
+    }
 }

@@ -182,6 +182,11 @@ impl Cluster {
         self.context.peers.get(&to).map_or(0, |peer| peer.queued_bytes(lane))
     }
 
+    /// How much has ever been queued there. The [last of it](Self::queued_bytes) is still waiting.
+    pub fn offered_bytes(&self, to: NodeId, lane: Lane) -> u64 {
+        self.context.peers.get(&to).map_or(0, |peer| peer.offered_bytes(lane))
+    }
+
     /// How long what this node sends waits on its way out, as its peers measure it. From
     /// [`CROWDED`](crate::CROWDED) up the bulk lanes are paced, and the application should send less.
     pub fn egress_delay(&self) -> Duration {

@@ -1,5 +1,6 @@
 //! Requests that reach the node by no gateway's command, and that must take turns like those that do.
 
+use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Certificate, Message, Request, request::Kind};
 use hawser_sequencer::Origin;
 
@@ -10,7 +11,7 @@ use crate::shares::{Payer, Pool};
 /// A request that another node has forwarded, or a Lookup whose wait for the logs is over.
 #[derive(Debug)]
 pub struct Deferred {
-    pub(super) origin: Origin,
+    pub(crate) origin: Origin,
     pub(super) request: Request,
     /// It needs only its answer.
     pub(super) is_admitted: bool,
@@ -46,9 +47,8 @@ impl Node {
     }
 
     /// The operator, and devices whose enrolment this node has yet to apply, count as one person.
-    pub(crate) fn payer(&self, deferred: &Deferred) -> Payer {
-        let device = deferred.origin.device;
-        let (person, pool) = match &deferred.request.kind {
+    pub(crate) fn payer(&self, device: DeviceId, request: &Request) -> Payer {
+        let (person, pool) = match &request.kind {
             // Its gateway has checked the certificate.
             Some(Kind::Hello(hello)) => {
                 let certificate = Certificate::decode(hello.certificate.clone());

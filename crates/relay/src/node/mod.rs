@@ -8,6 +8,7 @@ mod deferred;
 mod error;
 mod files;
 mod job;
+mod links;
 mod log;
 mod lookups;
 mod members;
@@ -44,6 +45,7 @@ pub use self::files::FileLimits;
 use self::files::Files;
 use self::job::{ArchiveJobs, Outcome, Work};
 pub use self::job::{Class, Done, Job};
+use self::links::Links;
 use self::lookups::Lookups;
 use self::offers::OfferQueue;
 use self::pulse::{Batch, Pulse};
@@ -102,6 +104,7 @@ pub struct Node {
     retention_serial: u64,
     readers: BTreeMap<hawser_archive::Ticket, Reader>,
     files: Files,
+    links: Links,
     lookups: Lookups,
     offers: OfferQueue,
     service: Service,
@@ -143,6 +146,7 @@ impl Node {
             retention_serial: 0,
             readers: BTreeMap::new(),
             files: Files::default(),
+            links: Links::default(),
             lookups: Lookups::new(seed),
             offers: OfferQueue::new(now.instant),
             service: Service::Closed,
@@ -474,6 +478,7 @@ impl Node {
         }
         self.cluster.set_storage_slow(self.archive_jobs.any_is_overdue(self.now.instant));
         self.forget_idle_transfers();
+        self.links.forget_idle(&self.cluster);
         self.complete_changes();
         self.review_balance();
     }

@@ -94,10 +94,11 @@ impl Node {
 
     fn forward(&mut self, leader: NodeId, origin: Origin, request: Request) {
         self.stats.forwarded += 1;
-        let about = request.about();
-        match self
-            .send(leader, Datagram::Request(caller(origin), self.clock.latency_stamp(), request))
-        {
+        let (about, payer) = (request.about(), self.payer(origin.device, &request));
+        let datagram = Datagram::Request(caller(origin), self.clock.latency_stamp(), request);
+        let outcome = self.links.forward(&mut self.cluster, leader, datagram.encode(), payer);
+        self.stats.unsent_datagrams += u64::from(outcome.is_err());
+        match outcome {
             Ok(()) | Err(SendError::Unreachable) => {}
             Err(SendError::Full) => self.turn_away(origin, about, Overload::PeerLink),
             Err(error @ SendError::TooLarge) => {

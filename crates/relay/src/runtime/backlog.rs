@@ -48,7 +48,8 @@ impl Backlog {
 
     /// Queues a deferred request, or refuses it by the rules that gateways go by.
     pub(super) fn defer(&mut self, now: Instant, deferred: Deferred, node: &mut Node) {
-        let (payer, bytes) = (node.payer(&deferred), footprint(deferred.request()));
+        let (payer, bytes) =
+            (node.payer(deferred.origin.device, deferred.request()), footprint(deferred.request()));
         let is_urgent = is_removal(deferred.request(), payer.device);
         self.shares.is_short = self.deferred_bytes > NODE_BYTES;
         if self.is_late && !is_urgent {
