@@ -61,9 +61,11 @@ class Seat:
         self.removed_at, self.removed_in = [], []
         # The lowest epoch that it decrypted while in each epoch.
         self.oldest_read = {}
-        # Each long absence or restore excuses one lapse.
+        # Each long absence or restore excuses one rejoin, and the lapses before it.
         self.excuses, self.lapses, self.lapse = 0, [], None
         self.restored = False
+        # From a gap until it rejoins. It may read on through commits meanwhile.
+        self.rejoining = False
         self.revoked_at, self.doubts, self.files = None, [], {}
 
     def last_epoch(self):
@@ -81,7 +83,8 @@ class Seat:
     def excused(self, message):
         if self.revoked_at is not None and message.epoch >= self.last_epoch():
             return True
-        return any(lapse.from_record <= message.record < lapse.to_record for lapse in self.lapses)
+        covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
+        return any(message.epoch < lapse.before_epoch for lapse in covers)
 
 
 class Group:
@@ -175,8 +178,10 @@ class Checker:
             self.fail("P5", f"another derived {secret}, but {event}")
         if self.secrets.setdefault(event["secret"], (self.where, epoch)) != (self.where, epoch):
             self.fail("P5", f"the secret of {self.secrets[event['secret']]} again in {event}")
-        self.end_lapse(seat, epoch)
         last = seat.last_epoch()
+        reads_on = seat.rejoining and seat.inside and epoch == last + 1
+        self.end_lapse(seat, epoch)
+        seat.inside |= reads_on
         if epoch <= last or seat.inside and epoch != last + 1:
             self.fail("P4", f"after epoch {last} came {event}")
         if seat.inside:
@@ -191,7 +196,7 @@ class Checker:
             self.end_lapse(seat, event["epoch"])
         elif not seat.inside or event["epoch"] != seat.last_epoch() + 1:
             self.fail("P4", f"a member for {seat.tenures}, and then {event}")
-        seat.inside = False
+        seat.inside = seat.rejoining = False
         seat.removed_at.append(event["t"])
         seat.removed_in.append(event["epoch"])
         group.removals.add(event["epoch"])
@@ -216,13 +221,16 @@ class Checker:
         if not seat.lapse:
             seat.lapse = Lapse(event["record"], seat.last_epoch())
             seat.lapses.append(seat.lapse)
+        if not seat.rejoining:
+            seat.rejoining = True
             self.use_excuse(seat, event)
 
     def on_rejoined(self, group, seat, event):
-        if seat.lapse:
-            seat.lapse.to_record = event["record"]
-        else:
+        for lapse in seat.lapses:
+            lapse.to_record = min(lapse.to_record, event["record"])
+        if not seat.rejoining:
             self.use_excuse(seat, event)
+        seat.rejoining = False
 
     def use_excuse(self, seat, event):
         seat.excuses -= 1

@@ -27,6 +27,7 @@ it has queued messages that a copy may have sent, it can fetch the tree once mor
 
 **Checks that changed.** The simulator used to excuse every message in a gap. It now excuses only one that may have expired, and fails a device
 that skips an epoch unless the next commit may have expired or was poisoned. It lets a device enter epochs by commits between a gap and its rejoin.
+So does the audit's checker, where one absence or restore now excuses one rejoin with the gaps before it, and no message of an epoch entered after a gap.
 The statement of `absences.py` for `old-commit` demanded messages whose keys are gone. It now demands one gap, a rejoin, and messages both ways.
 The lying relay in `a_forged_welcome_does_not_take_the_place_of_a_seat_that_is_said_to_have_ended` now also withholds the real record that lies where it
 claims a Welcome. The device would otherwise read that, and never be offered the forgery. What the test asserts is unchanged.
