@@ -10,7 +10,10 @@ each its last-resort key, which a thief who had copied the phone before the requ
 **The fix.** A rotation ends only when the device enters an epoch with a key that it made after the request, by a commit or by rejoining. After a reseat it
 is still pending, so the device rotates again.
 
-**The cost.** One more commit or Update for each such rotation. A poisoner's own rotation now waits until its suspension is over.
+If the faulty commit was the device's own, the rotation is refused. Left pending, it waited for the device's suspension to end, and could then cut the others off again.
 
-**The test.** `a_rotation_is_not_done_by_a_commit_that_the_device_could_not_read`. Two tests of suspended devices in `poison.rs` waited for every phone
-to settle before they began. The suspended phone no longer does, so they wait for the new phone alone. What they assert is unchanged.
+**The cost.** One more commit or Update for each such rotation.
+
+**The tests.** `a_rotation_is_not_done_by_a_commit_that_the_device_could_not_read` and `a_device_that_cannot_use_its_own_commit_is_told_that_its_rotation_failed`.
+
+**A check that changed.** In a run with `--poison`, the hostile phone's rotation used to be called done. The checker now lets that one phone's rotation be refused.

@@ -136,7 +136,10 @@ impl Story<'_> {
         match request.change {
             Change::Leave => lost_seat || reseated(plan, request, asker, t),
             _ if lost_seat || !plan.seated(asker, group, at, t) => true,
-            Change::Rotate => false,
+            // A phone that spoils its own commit gets no new key by it.
+            Change::Rotate => {
+                self.seat.events.iter().any(|it| matches!(it.event, Event::Poisoned { .. }))
+            }
             _ => targets_settled(plan, request, rosters, t, self.epochs_to(u64::MAX - 1)),
         }
     }

@@ -219,6 +219,9 @@ impl Group {
         let (mut authors, committer) = (Vec::new(), verdict.change.committer);
         if cause == GapCause::Unreadable {
             self.evidence = Some(Evidence::new(verdict.next.epoch(), cx));
+            if committer == cx.device.id {
+                self.wishes.refuse_rotations(cx);
+            }
             // A bad GroupInfo shows only in the rejoin that uses it.
             let earlier =
                 self.committer.filter(|it| verdict.commit.is_external() && *it != committer);

@@ -434,9 +434,7 @@ fn with_suspect() -> (World, GroupId, usize) {
 fn a_suspended_person_commits_nothing_from_any_device_even_with_a_removal_waiting() {
     let (mut world, group, sibling) = with_suspect();
     let outsider = world.enrol("outsider");
-    // Phone 7 cannot settle, as its rotation waits for the suspension to end.
-    world.run(1_000);
-    assert!(world.phones[outsider].device.is_settled());
+    world.settle();
     let recovered = commits(&world, group).len();
     world.wish(sibling, group, Wish::Rotate);
     world.wish(7, group, Wish::Add(vec![world.id(outsider)]));
@@ -452,9 +450,7 @@ fn a_suspended_person_commits_nothing_from_any_device_even_with_a_removal_waitin
 fn a_suspended_device_that_is_alone_commits_a_departure_and_nothing_more() {
     let (mut world, group, sibling) = with_suspect();
     let outsider = world.enrol("outsider");
-    // Phone 7 cannot settle, as its rotation waits for the suspension to end.
-    world.run(1_000);
-    assert!(world.phones[outsider].device.is_settled());
+    world.settle();
     (0..7).chain([sibling]).for_each(|phone| world.go_offline(phone));
     world.wish(7, group, Wish::Add(vec![world.id(outsider)]));
     world.run(1_000);

@@ -180,6 +180,9 @@ impl Seat {
                     // The checker knows whether a seat was lost, or a later request came first.
                     Outcome::Refused(why)
                         if matches!(why.reason, Reason::NotAMember | Reason::WrongEpoch) => {}
+                    // It knows too whether this phone spoilt its own commit.
+                    Outcome::Refused(why)
+                        if why.reason == Reason::Invalid && around.poison.is_some() => {}
                     Outcome::Refused(why) => {
                         self.note_failure(notes, format!("its request was refused: {why}"))
                     }

@@ -185,6 +185,16 @@ impl Wishes {
         self.end_if(judge, cx);
     }
 
+    /// The device cannot use its own commit. Trying again might only cut the others off again.
+    pub(in crate::group) fn refuse_rotations(&mut self, cx: &mut Scope) {
+        let denial = Reason::Invalid.because("this device's own key change was faulty");
+        let judge = |wish: &mut Pending, _: &[Pending]| {
+            let is_begun = matches!(wish.aim, Aim::Rotate) && wish.begun.is_some();
+            is_begun.then(|| Outcome::Refused(denial.clone()))
+        };
+        self.end_if(judge, cx);
+    }
+
     /// Commits have been missed, so each wish must be judged against the roster again.
     pub(in crate::group) fn suspend(&mut self, cx: &mut Scope) {
         for wish in &mut self.pending {
