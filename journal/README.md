@@ -247,3 +247,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [One member's key packages made every reseat outlast its lease](x4-unfit-packages-multiplied-a-reseat.md)
 - [The messages of a poisoned epoch are lost to its victims](x3-a-poisoned-epoch-cannot-be-read.md)
 - [A member kept others out of a reseat by copying their public keys](x5-a-copied-key-kept-a-member-out.md)
+- [N11: A test invited its users before its relay was listening](n11-a-test-raced-its-relays-start.md)

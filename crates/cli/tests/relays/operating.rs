@@ -96,6 +96,7 @@ fn sigterm_hands_over_leadership_and_devices() {
 fn a_flood_of_silent_connections_takes_no_descriptor_that_the_relay_needs() {
     let mut fleet = Fleet::init(1, "[archive]\nseal_kib = 1");
     fleet.launch_after(0, "ulimit -n 256");
+    fleet.await_ready(0);
     let [mut ana, mut ben] = Phone::crew(&fleet, [0; 2]);
     let address = &fleet.federation.nodes[0].address;
     let flood: Vec<_> = (0..400).map(|_| TcpStream::connect(address).unwrap()).collect();

@@ -1,0 +1,23 @@
+# A test invited its users before its relay was listening
+
+Bug: N11
+
+## How it showed
+
+On a busy machine, `a_flood_of_silent_connections_takes_no_descriptor_that_the_relay_needs` failed in its set-up with "Connection refused". The relay's log shows that it had not finished starting.
+
+## The cause
+
+The test started the relay and at once ran `hawser invite`, which does not wait for a port that is closed.
+
+## The fix
+
+The test waits until the relay is ready, as the others do. Its flood and its assertions are unchanged.
+
+## What it costs
+
+Nothing.
+
+## The test
+
+The same test. The fault was in the test alone, so it has no other.
