@@ -13,3 +13,7 @@ entries that the engine still finds are never read as part of the log, and the n
 **Cost.** About 20 bytes for each shard in each write, and one more key on disk.
 
 **Test.** `entries_that_were_overwritten_do_not_come_back_after_a_restart`.
+
+**The same cause by another path.** The engine forgets a trim in the same way. If a quiet shard's log had grown past the copied entries, and was then trimmed to its
+end, a restart found entries that ended before the snapshot. The next append would have left a gap, which the engine refuses with a panic, so the relay exited
+on a sound disk. An append beyond a gap now drops what lies before it. The test is `a_log_whose_trimmed_entries_came_back_can_be_appended_to`.
