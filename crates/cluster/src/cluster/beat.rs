@@ -128,6 +128,9 @@ impl Cluster {
     }
 
     pub(super) fn judge_self(&mut self) {
+        if !self.others_serve() {
+            self.others_stalled_at = self.context.now;
+        }
         let context = &mut self.context;
         let timing = &context.config.timing;
         let grace = match self.current {

@@ -47,6 +47,8 @@ pub struct Cluster {
     current: bool,
     /// When it last ceased to be so, unless it is again.
     stalled_since: Option<Instant>,
+    /// The last heartbeat at which most live peers were no better off than a stalled node.
+    others_stalled_at: Instant,
     strain: Strain,
     egress: Egress,
     next_beat: Instant,
@@ -105,6 +107,7 @@ impl Cluster {
             context,
             current: false,
             stalled_since: None,
+            others_stalled_at: now,
             next_beat: now,
             next_write: now,
             writing_since: None,

@@ -39,16 +39,20 @@ impl Cluster {
         // Nodes that were lost well before the stall are no more use to the others than to this one.
         let onset = since.checked_sub(2 * timing.touch_timeout());
         let parted = |node| peer(node).is_some_and(|it| !it.live && it.was_live_after(onset));
-        let live = context.peers.values().filter(|peer| peer.live);
-        let others_serve = 2 * live.clone().filter(|it| it.is_current()).count() > live.count();
+        let (others_serve, alone_since) = (self.others_serve(), since.max(self.others_stalled_at));
         let left_out = others_serve && self.shards.iter().any(|shard| shard.is_left_out(context));
         Some(if left_out || first.has_quorum_on(parted) {
             Stall::CutOff
-        } else if others_serve && context.now >= since + timing.election_timeout / 2 {
-            // They have had time to say so, if the same thing has stalled them.
+        } else if others_serve && context.now >= alone_since + timing.election_timeout / 2 {
+            // If the same thing stalled them, they have had time to say so, and this node to recover.
             Stall::Behind
         } else {
             Stall::General
         })
+    }
+
+    pub(super) fn others_serve(&self) -> bool {
+        let live = self.context.peers.values().filter(|peer| peer.live);
+        2 * live.clone().filter(|it| it.is_current()).count() > live.count()
     }
 }
