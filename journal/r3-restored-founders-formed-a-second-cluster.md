@@ -40,7 +40,7 @@ The open case is the expected failure `restored_founders_that_no_other_node_can_
 **Tests that changed.** The runs with planted bugs set `may_found`, which they had by default. Without it, the relays whose skipped syncs lose every log stay down, and
 `a_skipped_sync_is_caught` sees a broken P12 in place of P1. `a_config_is_checked_beside_the_running_relay` expected a warning that `may_found` is on by default. It now expects none by default, and that warning when it is set.
 
-**The simulators skip the wait before their first founding,** when no disk has been written, and at no other time. Without that, every seeded scenario began at another
-phase of the heartbeats, and two failed for it, with no cold start involved: `one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed` allows 250 ms
-for an agreement that can take 280, and `one_late_node_of_a_bare_majority_unseats_no_other_and_sends_no_device_elsewhere` saw a stall judged as other than general. Both therefore
-hold only at some phases.
+**The simulators skip the wait before their first founding,** when no disk has been written, and at no other time. So every seeded scenario keeps the timing that it had.
+Without the skip, two of them began at another phase of the heartbeats and failed. One had found [a real fault](n12-the-last-to-recover-blamed-itself.md), and the other had
+[a limit that was never true at every phase](r7-small-leaps-added-up.md). Both are now tried at many phases. The wait before a founding is tested on real nodes, and by
+`emptied_founders_that_may_found_do_not_while_the_cluster_can_reach_them`.

@@ -14,7 +14,7 @@ majority has reached by its own clocks. Basing the vote on the log's time less 5
 each single leap in the log.
 
 **Cost.** The agreed time advances in steps, and lags by up to a heartbeat plus the delay from the peer that completes the
-majority: 144 ms for three nodes in three regions. A node reviews the clocks on every beacon that is later than its agreed time. More
+majority: 144 ms for three nodes in three regions, or 179 ms where that is the farthest peer. A node reviews the clocks on every beacon that is later than its agreed time. More
 entries share a date, so a rollback that loses only entries of the same date as the last survivor cannot be
 [proved](../crates/sequencer/src/continuity.rs) by their dates. The latency of forwarding is now measured by the machines' wall clocks.
 
@@ -25,3 +25,8 @@ entries share a date, so a rollback that loses only entries of the same date as 
 100 ms either way, which nothing without a bridge can meet with a heartbeat of 100 ms. It now allows 144 ms behind and nothing ahead.
 `assert_never_ahead` allowed a second ahead, and now allows nothing. `a_leap_of_a_nodes_monotonic_clock_adds_nothing_to_its_agreed_time`
 passed a later instant as an argument, and now makes the clock leap.
+
+These three changes were checked independently. The last two are stricter. The first is 44 ms looser behind and 100 ms stricter ahead, and only a time that is ahead
+loses history. The 44 ms are the fix's cost. But its wait of 250 ms, which is older than this fix, and its 144 ms hold only at some phases of the heartbeats: two heartbeats and three
+delays, or 328 ms, can pass before a jump is agreed. It is kept, and `wrong_clocks_are_outvoted_and_a_jump_is_followed_at_any_phase_of_the_heartbeats` checks the
+true bounds every millisecond, with forty seeds.

@@ -4,6 +4,8 @@ use super::*;
 
 /// The agreed time lags by at most a heartbeat, a tick, and the delay from the nearest peer.
 const LAG_MAX: Duration = Duration::from_millis(100 + 4 + 40);
+/// The same, where it takes the farthest peer to make a majority.
+const FAR_LAG_MAX: Duration = Duration::from_millis(100 + 4 + 75);
 
 #[test]
 fn one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed() {
@@ -23,6 +25,39 @@ fn one_wrong_clock_changes_nothing_and_a_jump_by_all_is_followed() {
     assert_ahead_by(&mut world, month);
     world.clock_offsets.remove(&NodeId(1));
     assert_ahead_by(&mut world, month);
+}
+
+/// Each seed has the nodes' heartbeats at other phases, and the time is checked every millisecond.
+#[test]
+fn wrong_clocks_are_outvoted_and_a_jump_is_followed_at_any_phase_of_the_heartbeats() {
+    // A peer's new time counts once it has echoed a stamp that was sent a delay after the jump.
+    const AGREEMENT_MS: u64 = 2 * (100 + 4) + 3 * 40;
+    let (none, month) = (Duration::ZERO, secs(30 * 86_400));
+    for seed in 0..40 {
+        let mut world = World::serving(seed, 3, 1);
+        let mut check = |ahead: &[u16], [before, after]: [Duration; 2], lag_max| {
+            world.clock_offsets = ahead.iter().map(|id| (NodeId(*id), month)).collect();
+            for passed_ms in 1..=1000 {
+                world.run(ms(1));
+                let truth = secs(1_800_000_000) + world.elapsed();
+                for id in ids(0..3) {
+                    let time = world.cluster(id).wall_time();
+                    let is_near =
+                        |offset, lag| (truth + offset - lag..=truth + offset).contains(&time);
+                    let is_agreeing =
+                        passed_ms < AGREEMENT_MS && is_near(before, FAR_LAG_MAX + ms(passed_ms));
+                    assert!(
+                        is_near(after, lag_max) || is_agreeing,
+                        "seed {seed}, node {id}, {passed_ms} ms after {ahead:?}: {time:?} at {truth:?}"
+                    );
+                }
+            }
+        };
+        check(&[0], [none, none], LAG_MAX);
+        check(&[0, 1, 2], [none, month], LAG_MAX);
+        // Node 1's own clock is now behind, so it goes by its farther peer.
+        check(&[0, 2], [month, month], FAR_LAG_MAX);
+    }
 }
 
 /// Runs for a while, and checks all along that no node's time is ahead.
