@@ -17,7 +17,7 @@ use crate::roster::{Change, Roster};
 use crate::storage::SnapshotMeta;
 
 /// Nodes refuse to link with any other version.
-pub(crate) const VERSION: u8 = 8;
+pub(crate) const VERSION: u8 = 9;
 
 pub(crate) enum Item {
     Beacon(Beacon),
@@ -26,6 +26,8 @@ pub(crate) enum Item {
     Roster(Roster),
     /// Asks shard 0's leader to make a change, if the list is still at this version.
     Request(u64, Change),
+    /// The removed nodes that still vote, and so may lead, for a peer whose log may not show that.
+    Leavers(Vec<NodeId>),
     Shard(ShardId, ShardItem),
 }
 
@@ -125,7 +127,7 @@ const RAFT_TYPES: [MessageType; 9] = [
     MessageType::MsgTimeoutNow,
 ];
 /// Tags from here on are Raft messages, in the order above.
-const FIRST_RAFT_TAG: u8 = 8;
+const FIRST_RAFT_TAG: u8 = 9;
 
 impl Item {
     pub(crate) fn encode(&self, out: &mut Writer) {
@@ -152,6 +154,11 @@ impl Item {
             Self::Roster(roster) => {
                 out.byte(2);
                 roster.encode(out);
+            }
+            Self::Leavers(nodes) => {
+                out.byte(8);
+                out.varint(nodes.len() as u64);
+                nodes.iter().for_each(|node| out.node(*node));
             }
             Self::Request(version, change) => {
                 out.byte(3);
@@ -185,6 +192,7 @@ impl Item {
             1 => Self::Datagram(input.bytes()?),
             2 => Self::Roster(Roster::decode(input)?),
             3 => Self::Request(input.varint()?, Change::decode(input)?),
+            8 => Self::Leavers(input.list(Reader::node)?),
             tag => Self::Shard(ShardId(input.short()?), ShardItem::decode(tag, input, route)?),
         })
     }

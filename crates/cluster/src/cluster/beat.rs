@@ -170,7 +170,10 @@ impl Cluster {
             roster_version: context.roster.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),
         };
+        let votes = |node: &NodeId| self.shards.iter().any(|shard| shard.has_voter_on(*node));
+        let leavers = Vec::from_iter(context.roster.removed().filter(votes));
         for peer in context.peers.values_mut() {
+            let lacks_leavers = !leavers.is_empty() && peer.live && !peer.is_current();
             let theirs = peer.beacon();
             beacon.echo = theirs.map_or(0, |it| it.stamp);
             beacon.held_ms = peer.held(context.now).as_millis() as u64;
@@ -180,6 +183,9 @@ impl Cluster {
             outbox.push_express(&Item::Beacon(beacon));
             if behind {
                 outbox.push_express(&Item::Roster(context.roster.clone()));
+            }
+            if lacks_leavers {
+                outbox.push_express(&Item::Leavers(leavers.clone()));
             }
             outbox.want();
         }

@@ -63,6 +63,7 @@ impl Cluster {
                 }
                 Item::Datagram(bytes) => context.events.push_back(Event::Received { from, bytes }),
                 Item::Roster(roster) => context.learn(&roster),
+                Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(version, change) => {
                     self.shards[0].change_roster(version, &change, context);
                 }
