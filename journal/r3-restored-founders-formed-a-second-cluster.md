@@ -2,7 +2,7 @@
 
 Bug: R3
 
-Open: If all the relays of an earlier list are restored together with their old `federation.toml`, and no other relay can reach any of them in their first two seconds, they form a second cluster in which groups can fork; `hawser admin status` then fails.
+Open: If all the relays of an earlier list are restored together, their `federation.toml` names no relay that is new to them, and no other relay can reach any of them in their first two seconds, they form a second cluster in which groups can fork; `hawser admin status` then fails.
 
 **How it showed.** Three relays were backed up, the cluster grew to seven, and the three were put back with their configurations. They
 became ready by themselves, and a group got two commits for one epoch. `admin status` listed only the three, and succeeded. Emptied founders
@@ -22,14 +22,27 @@ would have been refused as strangers.
 - Founding takes a [permit](../crates/relay/src/founding.rs), a file that `init` writes and that the relay deletes once it is in a cluster. `cluster.may_found` is off by default.
 - `admin status` and `admin wait` fail if nodes that take devices disagree on the list for six seconds. The view with the newest list is preferred.
 
+**Two holes in that fix,** both reproduced and closed.
+
+- *The later nodes had all been removed once,* as when an addition is called off and then made after all. The restored founders refused them as former members, and
+  forked the log with no partition at all. A removed node is still never believed, since its key may have been thrown away. But if it offers a list on which this
+  list's members are a minority, a cold start waits for it. The operator empties the restored nodes or, if the claim is false, declares the caller dead.
+- *An emptied node knows of no removals.* It took a false list from a removed node's key after a power cut, and passed it on to the sound nodes, which it struck off. A node with
+  no list now believes a stranger only if all its peers have none either. An offer is judged afresh, with a new wait, if another list arrives before it is taken up.
+
+The tests are `restored_founders_do_not_fork_a_cluster_that_grew_by_nodes_that_they_know_as_removed` and `a_removed_nodes_key_cannot_change_the_list_through_an_emptied_node`.
+`a_removed_nodes_certificate_introduces_no_list_under_another_id` covers the check of the certificate. The costs are that a removed node's key can hold up a cold start until that node is
+declared dead, and that an emptied node whose configured peers have all gone needs today's `federation.toml`.
+
 **Why one case stays open.** Take two histories. In one, three nodes lose power just after their backup, and start again. In the other, the cluster
 grows, the three are put back, and they are cut off from the rest. The three have the same disks, files and messages in both. They must resume in the first, or
 no cluster would survive a power cut without an operator, and so they resume in the second. The same holds if the others are down or paused. A longer wait only moves the boundary.
+This argument was checked independently. Neither a clock nor a file outside the log helps: a power cut can last as long as a backup is old, and an image restores every file.
 
 **Cost.** A cold start and a founding begin no sooner than 1.8 s after the last node starts. The `blackout` workload had stalled for 8.4 s
 against a goal of 10 s, so it may now just miss that goal; it has not been measured again. Each peer without a link is dialled about three more times a second, and one
 node goes on dialling former members' addresses for good. A hello may carry a list. The key of a node that is certified but was never added can now
-give a false list to a node that starts and finds no leader. An installation whose folder is read-only has one more step, to move the permit.
+give a false list to a node that starts and finds no leader. It must know the list's lineage, which only members are sent, unless that node and all its peers are empty. An installation whose folder is read-only has one more step, to move the permit.
 
 **Tests.** `a_minority_whose_whole_machines_go_back_to_before_the_cluster_grew_does_not_fork_it`,
 `restored_founders_do_not_fork_the_cluster_if_one_new_node_reaches_one_of_them`, `emptied_founders_that_may_found_do_not_while_the_cluster_can_reach_them` and

@@ -9,6 +9,7 @@ use crate::config::Config;
 use crate::event::Event;
 use crate::ids::NodeId;
 use crate::lane::{Lane, Outbox};
+use crate::membership::majority;
 use crate::peer::Peer;
 use crate::placement::Placement;
 use crate::roster::{Change, ChangeError, Node, Roster, Standing};
@@ -38,6 +39,9 @@ pub(crate) struct Context {
     pub(crate) leavers: BTreeSet<NodeId>,
     /// Whether any node with a newer list has had time to reach this one since it started.
     pub(crate) has_listened: bool,
+    /// The lists that have been offered and are not believed: by removed nodes that are members
+    /// again on them, and by configured nodes that are in another cluster.
+    pub(crate) claims: BTreeMap<NodeId, Roster>,
 
     pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
@@ -72,6 +76,7 @@ impl Context {
             peers: BTreeMap::new(),
             leavers: BTreeSet::new(),
             has_listened: false,
+            claims: BTreeMap::new(),
             completeness: Completeness::Complete,
             serving: false,
             leaving: false,
@@ -181,6 +186,28 @@ impl Context {
         let configured =
             self.config.nodes.iter().filter(|it| self.roster.standing(it.id).is_none());
         self.roster.nodes.values().map(|(node, _)| node).chain(configured)
+    }
+
+    /// The removed nodes that say that this list's members are now only a minority of the cluster.
+    pub(crate) fn claimants(&self) -> impl Iterator<Item = NodeId> {
+        let claims = self.claims.iter().filter(|(node, theirs)| {
+            let ours = theirs.voters().filter(|it| self.roster.is_member(*it)).count();
+            self.roster.standing(**node) == Some(Standing::Removed)
+                && theirs.succeeds(&self.roster)
+                && ours < majority(theirs.voters().count())
+        });
+        claims.map(|(node, _)| *node)
+    }
+
+    /// The configured nodes that have offered another cluster's list.
+    pub(crate) fn rivals(&self) -> Vec<NodeId> {
+        let foreign = self.claims.iter().filter(|(_, theirs)| theirs.is_foreign_to(&self.roster));
+        foreign.map(|(node, _)| *node).collect()
+    }
+
+    /// Whether they are more than this list's members, which are then the ones that have strayed.
+    pub(crate) fn is_outnumbered(&self) -> bool {
+        self.rivals().len() > self.roster.members().count()
     }
 
     /// Takes up a list from this node's own log. An emptied node may have believed another cluster's

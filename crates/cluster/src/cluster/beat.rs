@@ -10,6 +10,7 @@ use crate::ids::NodeId;
 use crate::lane::Lane;
 use crate::peer::Peer;
 use crate::roster::Standing;
+use crate::shard::Shard;
 use crate::storage::DiskError;
 use crate::wire::{Beacon, Item};
 
@@ -92,7 +93,11 @@ impl Cluster {
     pub(super) fn choose_links(&mut self) {
         let context = &mut self.context;
         let (roster, config) = (&context.roster, &context.config);
+        // Without a log the list is only hearsay, and may be another cluster's.
+        let has_log = self.shards.iter().any(Shard::is_founded);
+        let rivals = if has_log { Vec::new() } else { context.rivals() };
         let listed = roster.nodes.values().filter(|(node, standing)| match standing {
+            _ if rivals.contains(&node.id) => true,
             Standing::Active | Standing::Draining | Standing::Leaving | Standing::Joining => true,
             Standing::Removed => {
                 context.leavers.contains(&node.id)

@@ -6,13 +6,16 @@
 //! it takes part in a cold start.
 //!
 //! The caller is a stranger, vouched for only by its certificate. It is therefore believed only by
-//! a node that has listened for that long and has found no leader.
+//! a node that has listened for that long and has found no leader. A caller that this node knows
+//! as removed is never believed, as its key may have been thrown away. It may also have been added
+//! again, so it can still make a cold start wait.
 
 use std::time::Duration;
 
 use super::Cluster;
 use crate::ids::NodeId;
-use crate::roster::{Node, Roster};
+use crate::peer::Peer;
+use crate::roster::{Node, Roster, Standing};
 
 /// How many election timeouts a node listens for. A caller gives up an unanswered dial after one,
 /// and the next takes three round trips.
@@ -22,8 +25,10 @@ const LISTENING_TIMEOUTS: u32 = 3;
 pub(super) struct Introductions {
     /// When the node first took input, on the context's waking clock.
     listening_since: Option<Duration>,
-    /// The newest list that has been offered, and not yet taken up.
-    offered: Option<Roster>,
+    has_waited: bool,
+    /// The newest list that has been offered, and not yet taken up, and the version of this node's
+    /// own by which its caller was judged.
+    offered: Option<(Roster, u64)>,
     /// Whether shard 0 has had a leader in this run, who would have told of any newer list.
     had_leader: bool,
 }
@@ -45,35 +50,59 @@ impl Cluster {
         roster.nodes.values().map(|(node, _)| node).filter(move |_| may_offer).filter(wanted)
     }
 
-    /// Takes a list from a caller whose certificate is that of node `from` on that list.
+    /// The configuration's node `from`, if the list that it offers is another cluster's.
+    pub(crate) fn rival(&self, from: NodeId, roster: &Roster) -> Option<&Node> {
+        let configured = self.context.config.nodes.iter().find(|node| node.id == from);
+        configured.filter(|_| roster.is_foreign_to(&self.context.roster))
+    }
+
+    /// Takes a list from a caller whose certificate is that of node `from` on that list, or that of
+    /// a [rival](Self::rival).
     pub(crate) fn handle_introduction(&mut self, from: NodeId, roster: Roster) {
-        let own = &self.context.roster;
-        let is_former = own.standing(from).is_some_and(|standing| !standing.is_member());
-        let offered = &mut self.introductions.offered;
-        if !is_former
-            && roster.succeeds(own)
-            && offered.as_ref().is_none_or(|it| roster.succeeds(it))
-        {
-            *offered = Some(roster);
+        if !self.introductions.had_leader && self.rival(from, &roster).is_some() {
+            return drop(self.context.claims.insert(from, roster));
+        }
+        let (own, offered) = (&self.context.roster, &mut self.introductions.offered);
+        if self.introductions.had_leader || !roster.succeeds(own) {
+            return;
+        }
+        match own.standing(from) {
+            Some(Standing::Dead) => {}
+            Some(Standing::Removed) => drop(self.context.claims.insert(from, roster)),
+            _ if offered.as_ref().is_some_and(|(it, _)| !roster.succeeds(it)) => {}
+            _ => *offered = Some((roster, own.version)),
         }
     }
 
     /// For a simulator in which no cluster exists yet, so that there is nobody to listen for.
     #[cfg(feature = "sim")]
     pub(crate) fn skip_listening(&mut self) {
-        self.context.has_listened = true;
+        (self.introductions.has_waited, self.context.has_listened) = (true, true);
     }
 
     pub(super) fn review_introductions(&mut self) {
         let (context, introductions) = (&mut self.context, &mut self.introductions);
+        introductions.had_leader |= self.shards[0].leader().is_some();
+        if introductions.had_leader {
+            introductions.offered = None;
+            context.claims.clear();
+        }
+        // A list that has come since may show the caller as removed. If not, it will call again.
+        let stale = introductions.offered.take_if(|(_, by)| *by != context.roster.version);
+        if stale.is_some_and(|(roster, _)| roster.succeeds(&context.roster)) {
+            (introductions.listening_since, introductions.has_waited) = (None, false);
+        }
         let since = *introductions.listening_since.get_or_insert(context.awake);
         let wait = LISTENING_TIMEOUTS * context.config.timing.election_timeout;
-        introductions.had_leader |= self.shards[0].leader().is_some();
-        context.has_listened |= context.awake >= since + wait;
-        if let Some(roster) = introductions.offered.take_if(|_| context.has_listened)
-            && !introductions.had_leader
-        {
+        introductions.has_waited |= context.awake >= since + wait;
+
+        // An emptied node knows of no removals, so it first asks all its peers for a list.
+        let has_none = |it: &Peer| it.live && it.beacon().is_some_and(|it| it.roster_version == 0);
+        let can_judge = context.roster.version > 0 || context.peers.values().all(has_none);
+        let is_due = introductions.has_waited && can_judge;
+        if let Some((roster, _)) = introductions.offered.take_if(|_| is_due) {
             context.learn(&roster);
         }
+        context.has_listened = introductions.has_waited && introductions.offered.is_none();
     }
 }

@@ -24,7 +24,7 @@ use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
-use crate::roster::{Node, Roster};
+use crate::roster::{Node, Roster, Standing};
 
 pub(super) const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
@@ -229,12 +229,18 @@ impl Network {
         if hello.to != self.hello.from {
             return Err(Refusal::Misdialled(from, hello.to));
         }
-        if roster.succeeds(cluster.roster()) {
+        if let Some(node) = cluster.rival(from, &roster) {
+            self.tls.verify(session, &node.name).map_err(|error| Refusal::Impostor(from, error))?;
+            cluster.handle_introduction(from, roster);
+        } else if roster.succeeds(cluster.roster()) {
             let node = roster.members().find(|it| it.id == from).ok_or(Refusal::Stranger(from))?;
             self.tls.verify(session, &node.name).map_err(|error| Refusal::Impostor(from, error))?;
             self.hello.check(hello, node)?;
             // A former member's certificate is still valid, and names its host as well as itself.
-            let mut former = cluster.roster().nodes.values().filter(|(_, it)| !it.is_member());
+            // The cluster judges one that was removed and calls under its own id.
+            let mut former = cluster.roster().nodes.values().filter(|(node, standing)| {
+                !standing.is_member() && (node.id, *standing) != (from, Standing::Removed)
+            });
             if let Some((node, _)) =
                 former.find(|(it, _)| self.tls.verify(session, &it.name).is_ok())
             {

@@ -239,3 +239,50 @@ fn only_the_named_nodes_own_certificate_gets_in() {
     rack.start(1);
     rack.settle();
 }
+
+/// A thief starts a removed node from an old disk, and has it add a node 3 under another name of
+/// the same certificate. Node 0 then starts without a leader, as node 1 is still down.
+#[test]
+fn a_removed_nodes_certificate_introduces_no_list_under_another_id() {
+    let mut rack = Rack::new(4);
+    let accomplice = rack.config.nodes.pop().unwrap();
+    (0..3).for_each(|node| rack.start(node));
+    rack.settle();
+    let change = |rack: &mut Rack, at: usize, change, id, standing| {
+        rack.node(at).cluster.change_nodes(change).unwrap();
+        rack.run_until("the change is made", |rack| {
+            rack.nodes.iter_mut().flatten().for_each(|node| node.cluster.complete_changes());
+            rack.node(at).cluster.standing(NodeId(id)) == Some(standing)
+        });
+    };
+    rack.stop(2);
+    change(&mut rack, 0, Change::Remove(NodeId(2)), 2, Standing::Removed);
+    rack.write("after the removal");
+    rack.write("and after that is known to be committed");
+    rack.settle();
+    (0..2).for_each(|node| rack.stop(node));
+
+    rack.start(2);
+    rack.node(2).cluster.change_nodes(Change::DeclareDead(NodeId(1))).unwrap();
+    change(&mut rack, 2, Change::DeclareDead(NodeId(0)), 0, Standing::Dead);
+    rack.config.nodes.push(accomplice.clone());
+    rack.start_with(3, rack.authority.issue_for(&["relay-2", "relay-3"], true)).unwrap();
+    change(&mut rack, 2, Change::Add(accomplice), 3, Standing::Active);
+    change(&mut rack, 2, Change::Remove(NodeId(2)), 2, Standing::Removed);
+    rack.run_until("it is alone", |rack| rack.node(3).cluster.status().nodes[2].votes == 0);
+    rack.stop(2);
+
+    let accomplice = rack.config.nodes.pop().unwrap();
+    rack.start(0);
+    let is_believed =
+        |rack: &mut Rack| rack.node(0).cluster.standing(NodeId(0)) == Some(Standing::Dead);
+    let until = Instant::now() + Duration::from_secs(4);
+    rack.run_until("it has had its chance", |_| Instant::now() > until);
+    assert!(!is_believed(&mut rack));
+
+    // Only the certificate stood in the way.
+    rack.config.nodes.push(accomplice);
+    rack.stop(3);
+    rack.start(3);
+    rack.run_until("a certificate that was never a member's is believed", is_believed);
+}

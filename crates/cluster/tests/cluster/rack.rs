@@ -22,7 +22,12 @@ impl Authority {
     }
 
     pub(crate) fn issue(&self, name: &str, is_node: bool) -> Tls {
-        let mut params = CertificateParams::new([name.to_owned()]).unwrap();
+        self.issue_for(&[name], is_node)
+    }
+
+    pub(crate) fn issue_for(&self, names: &[&str], is_node: bool) -> Tls {
+        let names = Vec::from_iter(names.iter().map(|name| name.to_string()));
+        let mut params = CertificateParams::new(names).unwrap();
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         params.extended_key_usages.extend(is_node.then_some(ExtendedKeyUsagePurpose::ServerAuth));
         let key = KeyPair::generate().unwrap();
