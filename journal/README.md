@@ -250,3 +250,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N11: A test invited its users before its relay was listening](n11-a-test-raced-its-relays-start.md)
 - [The last node to recover from a general stall told its devices to go elsewhere](n12-the-last-to-recover-blamed-itself.md)
 - [An emptied node would not link with a removed node that still led](n13-an-emptied-node-shunned-a-removed-leader.md)
+- [One person's connections held up a gateway's thread](n16-many-connections-held-up-a-gateway.md)

@@ -245,6 +245,30 @@ fn measure_that_one_persons_unfinished_frames_do_not_keep_out_a_large_commit() {
     assert_eq!([(); 5].map(|()| offer()), [answer; 5]);
 }
 
+#[test]
+#[ignore = "it measures time or memory"]
+fn measure_that_one_persons_connections_take_one_turn_at_a_gateways_thread() {
+    let fleet = Fleet::start(1, "");
+    let [mut ana] = Phone::crew(&fleet, [0]);
+    let devices = household(&fleet, "eve", PERSON_DEVICES);
+    // Eight connections of each device to each of the two gateways.
+    let lines = devices.iter().flat_map(|who| [who; 16]).map(|who| greeted(&fleet, 0, who));
+    let mut hoard = Vec::from_iter(lines);
+    let mut bytes = masked(DeviceFrame { requests: vec![Ping {}.into(); BURST] }.encode_to_vec());
+    let last = bytes.split_off(bytes.len() - 1);
+    hoard.iter_mut().for_each(|line| write(line, &bytes));
+    std::thread::sleep(Duration::from_secs(3));
+    hoard.iter_mut().for_each(|line| write(line, &last));
+    let wait = |_| {
+        let began = Instant::now();
+        ana.say(&["still here"]);
+        began.elapsed()
+    };
+    let worst = (0..20).map(wait).max().unwrap();
+    println!("a message waited {worst:?}");
+    assert!(worst < Duration::from_secs(1));
+}
+
 /// A costly form of each kind of request, as this device of the person would send it.
 fn costly(me: &Identity, groups: &[GroupId], nth: u64) -> Vec<(&'static str, Request)> {
     let (group, device) = (groups[nth as usize % groups.len()], me.device());

@@ -4,6 +4,7 @@ mod channel;
 mod connection;
 mod server;
 mod site;
+mod unread;
 pub(crate) mod upgrade;
 pub(crate) mod websocket;
 

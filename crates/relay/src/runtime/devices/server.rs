@@ -18,6 +18,7 @@ use rustls::{ServerConfig, ServerConnection};
 
 use super::connection::Connection;
 use super::site::Site;
+use super::unread::{Intake, Unread};
 use crate::flow::{Budget, Class, Lag};
 use crate::gateway::{Gateway, Lane};
 use crate::latency::Stage;
@@ -50,17 +51,6 @@ pub(in crate::runtime) fn poll() -> io::Result<(Poll, Mailbox<GatewayMail>)> {
     Ok((poll, Mailbox::new(move || drop(waker.wake()))))
 }
 
-/// A class of input, as a [`Lane`] is of output.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Intake {
-    /// The first bytes that a greeted device has waiting.
-    Live,
-    /// The rest of them.
-    Bulk,
-    /// Handshakes, whose every byte is costly.
-    Strangers,
-}
-
 struct Slot {
     connection: Connection,
     /// Whether it counts as greeted in [`Server::partial_bytes`], and for how much.
@@ -83,8 +73,7 @@ pub(in crate::runtime) struct Server {
     lag: Lag,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
-    /// For each [`Intake`], the slots with something to read.
-    unread: [VecDeque<usize>; 3],
+    unread: Unread,
     /// Connections whose first bytes have come, and which wait to be admitted.
     arrivals: VecDeque<SessionId>,
     /// How many of the last of those have not been told that they must wait.
@@ -216,7 +205,7 @@ impl Server {
         events: &mut Events,
         began: Instant,
     ) -> io::Result<()> {
-        let unread = self.unread.iter().any(|queue| !queue.is_empty());
+        let unread = !self.unread.is_empty();
         let lanes = Lane::ALL.into_iter().filter(|lane| self.gateway.waiting(*lane) > 0);
         let arrivals = (!self.arrivals.is_empty()).then(|| self.budget.allows(Class::Handshake));
         let mut allowed = lanes.map(|lane| self.allows(lane)).chain(arrivals).peekable();
@@ -340,15 +329,17 @@ impl Server {
         if let Some(Slot { connection, .. }) = self.slots[slot].as_deref_mut()
             && !std::mem::replace(&mut connection.unread, true)
         {
-            let intake =
-                if self.gateway.is_open(connection.id) { intake } else { Intake::Strangers };
-            self.unread[intake as usize].push_back(slot);
+            // However little is read, it may end a large frame.
+            let is_large = connection.held_bytes() > LIVE_READ_BYTES;
+            let (id, intake) = (connection.id, if is_large { Intake::Bulk } else { intake });
+            let person = self.gateway.person(id).filter(|_| self.gateway.is_open(id));
+            self.unread.push(intake, slot, person);
         }
     }
 
     fn read_queued(&mut self, now: Now, intake: Intake, share: Duration) {
         let began = Instant::now();
-        while let Some(slot) = self.unread[intake as usize].pop_front() {
+        while let Some(slot) = self.unread.pop(intake) {
             self.read(now, slot, if intake == Intake::Bulk { READ_BYTES } else { LIVE_READ_BYTES });
             if began.elapsed() > share {
                 break;

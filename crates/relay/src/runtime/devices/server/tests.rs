@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{
-    Commit, DeviceFrame, Federation, Follow, Hello, Message, Ready, RelayFrame, Request,
+    Commit, DeviceFrame, Federation, Follow, Hello, Message, Ping, Ready, RelayFrame, Request,
     notice::Kind, request,
 };
 use hawser_protocol::{AccountId, Authority, GroupId, Identity, PATH, Terms, VERSION};
@@ -247,4 +247,45 @@ fn a_connection_that_has_lost_its_place_is_closed() {
     bench.shared.gateways[0].mailbox.post([GatewayMail::Evict(place.unwrap().occupant.clone())]);
     bench.turn();
     assert_eq!(Vec::from_iter(bench.server.slots.iter().map(Option::is_some)), [false, true]);
+}
+
+/// Each frame takes milliseconds to go through, and its last byte can be sent at any moment.
+#[test]
+fn one_persons_connections_take_one_turn_at_a_gateways_thread() {
+    const PINGS: usize = 4000;
+    let mut bench = Bench::new();
+    let frame = |request: Request, count| {
+        let frame = DeviceFrame { requests: vec![request; count] }.encode_to_vec();
+        [header(frame.len()), frame].concat()
+    };
+    let mut eve = Vec::from_iter((0..128).map(|place| bench.greet("eve", place / 8, 1)));
+    let mut ana = bench.greet("ana", u8::MAX, 1);
+    let (long, short) = (frame(Ping {}.into(), PINGS), frame(Ping {}.into(), PINGS / 4));
+    let (start, end) = long.split_at(long.len() - 1);
+    eve[..64].iter_mut().for_each(|socket| bench.write(socket, start));
+    while bench.server.partial_bytes[1] < 64 * (4 * PINGS - 1) {
+        bench.turn();
+    }
+
+    // Half of them finish a long frame, and half send one that fits in a read. Ana comes last.
+    let commit = frame(Commit { commit: vec![0; 10_000].into(), ..<_>::default() }.into(), 1);
+    let mut events = Events::with_capacity(64);
+    let bytes = [end; 64].into_iter().chain([&short[..]; 64]).chain([&commit[..]]);
+    for (slot, (socket, bytes)) in eve.iter_mut().chain([&mut ana]).zip(bytes).enumerate() {
+        socket.get_mut().write_all(bytes).unwrap();
+        while !bench.server.slots[slot].as_ref().unwrap().connection.unread {
+            bench.server.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| bench.server.handle_event(bench.now, event));
+        }
+    }
+    bench.server.read_queued(bench.now, Intake::Live, Duration::MAX);
+    while bench.server.gateway.poll_command(bench.now).is_none() {
+        assert!(Instant::now() < bench.patience, "the commit is still waiting");
+        bench.server.read_queued(bench.now, Intake::Bulk, Duration::ZERO);
+    }
+    let pings = bench.server.gateway.stats().pings as usize;
+    assert!(pings <= 2 * PINGS, "the commit waited for {pings} Pings");
+    while bench.server.gateway.stats().pings < 80 * PINGS as u64 {
+        bench.turn();
+    }
 }
