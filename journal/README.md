@@ -251,3 +251,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The last node to recover from a general stall told its devices to go elsewhere](n12-the-last-to-recover-blamed-itself.md)
 - [An emptied node would not link with a removed node that still led](n13-an-emptied-node-shunned-a-removed-leader.md)
 - [One person's connections held up a gateway's thread](n16-many-connections-held-up-a-gateway.md)
+- [A revoked phone could have its owner's connections ended](n17-a-thief-had-the-owners-connection-ended.md)

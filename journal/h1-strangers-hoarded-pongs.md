@@ -17,11 +17,12 @@ could leave a different tree unread on each.
 
 A connection that has not been greeted gets no Pong while it has anything unread. For the rest,
 [`holdings.rs`](../crates/relay/src/gateway/holdings.rs) keeps the memory that each person's sessions hold: notices, trees and Welcomes,
-subscriptions, and Hellos that wait. At 48 MiB that person's large answers are refused, and at 64 MiB their largest session is ended.
+subscriptions, and Hellos that wait. At 48 MiB that person's large answers are refused, and at 64 MiB they lose a session.
 If everybody's unread notices and Hellos come to 256 MiB, the person who holds most loses a session. Hellos that have not been accepted are counted
 apart, since a revoked phone can still send them in its account's name.
 
-Records are not counted. A device does not choose them, their readers share them, and each session takes at most 1 MiB and one record more.
+Records are not counted. Their readers share them, and each session takes at most 1 MiB and one record more. A person who posts different ones for each
+of 512 sessions can therefore make a gateway thread hold about 512 MiB, at the price of as much of their daily quota.
 
 ## The cost
 

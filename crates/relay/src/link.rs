@@ -28,6 +28,11 @@ impl SessionId {
         (self.0 >> 56) as u8
     }
 
+    /// Its place in the order in which that gateway opened its sessions, which may wrap round.
+    pub(crate) fn serial(self) -> u32 {
+        self.0 as u32
+    }
+
     /// A small index that no other open session of that gateway has.
     pub fn slot(self) -> usize {
         (self.0 >> 32) as usize % Self::SLOTS

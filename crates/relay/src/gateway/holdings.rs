@@ -1,12 +1,13 @@
 //! The memory that sessions hold, by person: unread answers, subscriptions, and Hellos that wait.
 //!
 //! Each session is bounded, but one person may have hundreds. So a person has a budget, and the
-//! gateway has one for everybody. Over either, the largest holder loses their largest session.
-//! Records do not count, as the device does not choose them and their readers share them.
+//! gateway has one for everybody. Over either, the largest holder loses a session.
+//! Records do not count, as their readers share them, and each session takes only so many.
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::AccountId;
+use foldhash::HashMap;
+use hawser_protocol::{AccountId, DeviceId};
 
 use crate::link::SessionId;
 
@@ -75,18 +76,31 @@ impl Holdings {
         self.holders.get(&holder).is_none_or(|it| it.sum.total < ANSWERED_BYTES)
     }
 
-    /// The session that must go, if any must now that this holder has more.
-    pub(super) fn excess(&self, holder: Holder) -> Option<SessionId> {
-        let largest = match self.holders.get(&holder) {
-            Some(it) if it.sum.total > PERSON_BYTES => {
-                it.sessions.iter().max_by_key(|it| it.1.total)
-            }
+    /// The session that must go, if any must now that this holder has more. `describe` gives a
+    /// session's device, and whether the node has put off its Hello.
+    ///
+    /// Were it simply the largest, a thief could have the owner's ended by opening many smaller ones.
+    /// So it is one whose Hello has been put off, which an enrolled device's is not, or else one of the
+    /// device that holds most. Of those it is the oldest, which is the likeliest to be dead.
+    pub(super) fn excess(
+        &self,
+        holder: Holder,
+        mut describe: impl FnMut(SessionId) -> (Option<DeviceId>, bool),
+    ) -> Option<SessionId> {
+        let (holding, measure): (_, fn(&Held) -> usize) = match self.holders.get(&holder) {
+            Some(it) if it.sum.total > PERSON_BYTES => (it, |held| held.total),
             _ if self.unread > GATEWAY_BYTES => {
-                let holding = self.holders.values().max_by_key(|it| it.sum.unread)?;
-                holding.sessions.iter().max_by_key(|it| it.1.unread)
+                (self.holders.values().max_by_key(|it| it.sum.unread)?, |held| held.unread)
             }
-            _ => None,
+            _ => return None,
         };
-        largest.map(|(id, _)| *id)
+        let mut devices = HashMap::<_, (usize, SessionId)>::default();
+        for (&id, held) in holding.sessions.iter().filter(|(_, held)| measure(held) > 0) {
+            let (sum, oldest) = devices.entry(describe(id)).or_insert((0, id));
+            *sum += measure(held);
+            *oldest = std::cmp::min_by_key(*oldest, id, |id| id.serial());
+        }
+        let rank = |((_, is_put_off), (sum, oldest))| (is_put_off, sum, oldest);
+        devices.into_iter().map(rank).max().map(|(.., oldest)| oldest)
     }
 }

@@ -386,15 +386,22 @@ impl Gateway {
     fn enforce_budgets(&mut self, now: Now, id: SessionId) {
         let Some(session) = self.sessions.get(id) else { return };
         let (holder, is_news) = (session.holder, session.recount(&mut self.holdings));
-        while is_news && let Some(largest) = self.holdings.excess(holder) {
-            match self.sessions.get(largest).map(|it| &it.phase) {
-                Some(Phase::Closing(_)) => self.abandon(largest),
+        while is_news && let Some(excess) = self.excess(holder) {
+            match self.sessions.get(excess).map(|it| &it.phase) {
+                Some(Phase::Closing(_)) => self.abandon(excess),
                 _ => {
                     let why = "this person's connections hold too much of the relay's memory";
-                    self.refuse(now, largest, Reason::Overloaded.because(why));
+                    self.refuse(now, excess, Reason::Overloaded.because(why));
                 }
             }
         }
+    }
+
+    fn excess(&mut self, holder: Holder) -> Option<SessionId> {
+        self.holdings.excess(holder, |id| {
+            let session = self.sessions.get(id);
+            session.map_or((None, false), |it| (it.device.or(it.lingers_for), it.is_put_off))
+        })
     }
 
     /// Gives a closing session no more time to read.

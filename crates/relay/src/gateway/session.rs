@@ -80,6 +80,8 @@ pub(super) struct Session {
     pub(super) outbox: Outbox,
     /// Its handshake has not been admitted yet.
     pub(super) is_queued: bool,
+    /// The node has answered its Hello with "not now".
+    pub(super) is_put_off: bool,
     /// The transport is writing to it, or waiting until it can.
     pub(super) held: bool,
     /// In order of group.
@@ -111,6 +113,7 @@ impl Session {
             seats: SeatLimit::default(),
             outbox: Outbox::default(),
             is_queued: false,
+            is_put_off: false,
             held: false,
             subscriptions: Vec::new(),
             behind: VecDeque::new(),

@@ -154,6 +154,7 @@ impl Gateway {
             (Some(Kind::Retry(_)), Phase::Greeting(_)) => return self.greet(id),
             (Some(Kind::Refusal(refusal)), _) if refusal.subject() == Subject::Hello => {
                 // If it is only "not now", as between leaders, the Hello will be repeated.
+                session.is_put_off = !session.is_open();
                 if refusal.reason().is_final() {
                     self.dismiss(now, id, refusal.clone());
                 }
@@ -191,7 +192,7 @@ impl Gateway {
         let Phase::Greeting(hello) = std::mem::replace(&mut session.phase, Phase::Open) else {
             return;
         };
-        session.holder = Holder::Person(payer.person);
+        (session.holder, session.is_put_off) = (Holder::Person(payer.person), false);
         session.touch(now.instant);
         self.stats.greetings += 1;
         // It is added here, or a change could fall between the node's answer and the session's opening.

@@ -3,7 +3,7 @@
 //! The clock stands still and nothing is served until a test says so, which is the worst case.
 
 use hawser_protocol::limits::{FRAME_BYTES, PERSON_DEVICES, REQUEST_FIELDS};
-use hawser_protocol::wire::Reason::{Overloaded, TooLarge};
+use hawser_protocol::wire::Reason::{Overloaded, TooLarge, Unavailable};
 use hawser_protocol::wire::{
     Ask, Commit, DeviceFrame, Entry, Follow, Found, Hello, Lookup, Message, Offers, Ping, Pong,
     Post, Propose, Ready, Removal, Request, Stock, Subject, notice::Kind, request,
@@ -251,4 +251,37 @@ fn a_search_is_charged_as_a_large_request() {
     rig.settle();
     assert_eq!((rig.passed_on.len(), rig.refusals(ana)), (160 + 1, vec![]));
     assert!(rig.take(eve).iter().all(|it| matches!(it.kind, Some(Kind::Refusal(_)))));
+}
+
+/// Each of the thief's Hellos is smaller than the owner's, and the node never accepts one.
+#[test]
+fn a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_one() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    for _ in 0..64 * MIB / (2000 * size_of::<Follow>()) + 1 {
+        let who = rig.identity();
+        rig.dial(&who, cursors(2000, 2000), PLENTY);
+    }
+    for (command, _) in commands(&mut rig) {
+        let Command::Request(caller, hello) = command else { panic!("{command:?}") };
+        let not_now = hello.about().refuse(Unavailable.because("too many for this list"));
+        rig.gateway.handle_update(rig.now, Update::Notify(caller, Box::new(not_now)));
+    }
+    let owner = rig.identity();
+    let owner = rig.dial(&owner, cursors(3000, 3000), PLENTY);
+    accept_hellos(&mut rig);
+    assert!(rig.gateway.is_open(owner), "the owner was turned away");
+}
+
+/// The thief has every other device, and each of their connections holds less than the owner's.
+#[test]
+fn a_thiefs_many_connections_do_not_end_the_one_that_would_revoke_them() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let devices = household(&mut rig, "ana");
+    let thief = devices[1..].iter().flat_map(|it| [it; 8]);
+    let thief = Vec::from_iter(thief.map(|it| greeted(&mut rig, it)));
+    let pings = frame(Ping {}, 2000);
+    thief.iter().for_each(|it| rig.gateway.handle_frame(rig.now, it.session, &pings));
+    assert!(rig.gateway.stats().dismissals > 0, "the budget is spent");
+    let owner = rig.dial(&devices[0], cursors(3000, 3000), PLENTY);
+    assert_eq!(rig.refusals(owner), []);
 }

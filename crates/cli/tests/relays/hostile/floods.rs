@@ -269,6 +269,34 @@ fn measure_that_one_persons_connections_take_one_turn_at_a_gateways_thread() {
     assert!(worst < Duration::from_secs(1));
 }
 
+#[test]
+#[ignore = "it measures time or memory"]
+fn measure_that_a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_one() {
+    let fleet = Fleet::start(1, "");
+    let [owner, stolen] = household(&fleet, "ana", 2).try_into().ok().unwrap();
+    fleet.admin(&["revoke", &stolen.device().to_string()]);
+    let cursor = |low| Follow { group: GroupId { high: 0, low }, ..Follow::default() };
+    // The phone still has the grant's key, and so can certify a sponsor that no list names.
+    let link = |by: &Identity| {
+        let federation = fleet.federation.for_devices();
+        identity(&by.sponsor(federation, u64::MAX, <_>::default(), &mut rand::rng()))
+    };
+    let sponsor = link(&stolen);
+    let dial = |_| {
+        let mut line = Line::dial(&fleet, 0).unwrap();
+        let Some(Kind::Challenge(challenge)) = line.wait() else { panic!("no Challenge") };
+        let mut hello = hello(&link(&sponsor), &challenge);
+        hello.cursors = (1..=2000).map(cursor).collect();
+        (line, masked(DeviceFrame { requests: vec![hello.into()] }.encode_to_vec()))
+    };
+    let mut hoard = Vec::from_iter((0..2000).map(dial));
+    hoard.iter_mut().for_each(|(line, bytes)| write(line, bytes));
+    std::thread::sleep(Duration::from_secs(2));
+    println!("the relay holds {} connections", fleet.metric(0, "connections"));
+    let greet = |()| Line::dial(&fleet, 0).unwrap().greet(&owner, (1..=4096).map(cursor).collect());
+    assert_eq!([(); 6].map(greet), [Ok(()); 6]);
+}
+
 /// A costly form of each kind of request, as this device of the person would send it.
 fn costly(me: &Identity, groups: &[GroupId], nth: u64) -> Vec<(&'static str, Request)> {
     let (group, device) = (groups[nth as usize % groups.len()], me.device());

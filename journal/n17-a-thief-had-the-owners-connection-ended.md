@@ -1,0 +1,17 @@
+# A revoked phone could have its owner's connections ended
+
+Bug: N17
+
+**How it showed.** A revoked phone certified 2,000 keys, and sent a Hello with 2,000 cursors for each. The owner's other device, which was in 4,096 groups, was then refused as `OVERLOADED`
+three times in six on a real relay. A thief who had not been revoked yet could do the same with unread Pongs, and so end the connection that would have carried the revocation.
+
+**Cause.** The [budget for an account's sessions](h1-strangers-hoarded-pongs.md) was enforced by ending the largest. Whoever else could act in the account's name had only to fill it with smaller ones.
+The leader answers most such Hellos with "not now", so each stays for 20 s.
+
+**Fix.** A session whose Hello the node has put off goes first. An enrolled device's Hello is answered at once, and so is never among those. Otherwise the session that goes is the oldest of the device
+that holds most, so that a device which has dialled again also loses its dead connection, and not the new one.
+
+**Cost.** None. A thief with all 63 other devices can still make the owner's the one that holds most, if it holds more than 1 MiB.
+
+**Tests.** `a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_one` and `a_thiefs_many_connections_do_not_end_the_one_that_would_revoke_them`.
+The first has a form for a real relay, an ignored benchmark in `hostile/floods.rs`.
