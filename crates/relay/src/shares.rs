@@ -12,7 +12,8 @@ use foldhash::HashMap;
 use hawser_protocol::wire::{Message, Removal, Request, request::Kind};
 use hawser_protocol::{AccountId, DeviceId};
 
-/// With this much waiting for a node in all, every share shrinks to [`LITTLE`].
+/// With this much waiting for a node in all, every share shrinks to [`MODEST`]. One person can bring
+/// that about, so it must leave the others room for a flight of messages or of a file's slices.
 pub(crate) const NODE_BYTES: usize = 48 << 20;
 /// A person may queue one more command while those that wait weigh less than this.
 const SHARE: usize = 8 << 20;
@@ -80,7 +81,7 @@ impl Shares {
     /// The same, with the caller's own idea of what is modest.
     pub(crate) fn admits_with(&self, payer: Payer, is_modest: bool) -> bool {
         let waiting = |total: Option<&Arc<AtomicUsize>>| total.map_or(0, |it| it.load(Relaxed));
-        let share = if self.is_short { LITTLE } else { SHARE };
+        let share = if self.is_short { MODEST } else { SHARE };
         waiting(self.people.get(&(payer.person, payer.pool))) < share
             || (is_modest && waiting(self.devices.get(&payer)) < LITTLE)
     }

@@ -6,12 +6,13 @@
 //! backlog then waits on the phones, and whatever is let in, or never kept out, meets short queues.
 //!
 //! A full window refuses only devices that have a backlog. Others are refused when twice as many
-//! devices are waiting for records as the window has room for.
+//! devices are waiting for records as the window has room for. The messages of the person who has
+//! most in flight fill it for that person alone, as repeats are never answered and cost nothing to send.
 
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::limits::Limits;
 
@@ -49,9 +50,11 @@ struct Refused {
 pub(super) struct Admission {
     least_window: usize,
     flight_time: Duration,
-    /// What each device has in flight, and since when. None is empty.
-    flights: HashMap<DeviceId, Vec<(Letter, Instant)>>,
+    /// Each device's owner, and what it has in flight since when. None is empty.
+    flights: HashMap<DeviceId, (AccountId, Vec<(Letter, Instant)>)>,
     in_flight: usize,
+    /// The person who had most of that at the last review, and how many they have now.
+    heaviest: (AccountId, usize),
     refused: HashMap<DeviceId, Refused>,
     /// Messages that have come back since `reviewed`, and a second on average before that.
     returned: usize,
@@ -67,6 +70,7 @@ impl Admission {
             flight_time: Duration::from_millis(limits.flight_ms.into()),
             flights: HashMap::default(),
             in_flight: 0,
+            heaviest: Default::default(),
             refused: HashMap::default(),
             returned: 0,
             rate: 0.0,
@@ -88,7 +92,7 @@ impl Admission {
     pub(super) fn admit(
         &mut self,
         now: Instant,
-        device: DeviceId,
+        (person, device): (AccountId, DeviceId),
         letter: Letter,
     ) -> Result<(), Duration> {
         let refused = self.refused.get(&device).copied();
@@ -96,14 +100,14 @@ impl Admission {
         if let Some(Refused { until, .. }) = refused.filter(|it| now < it.until) {
             return Err(until - now);
         }
-        let flight = self.flights.get(&device).map_or(&[][..], Vec::as_slice);
+        let flight = self.flights.get(&device).map_or(&[][..], |(_, flight)| flight);
         if flight.iter().any(|(other, _)| *other == letter) {
             return Ok(());
         }
         let light = flight.len() < LIGHT && refused.is_none_or(|it| it.since + STARVED <= now);
-        let window = self.window();
+        let (window, is_heaviest) = (self.window(), person == self.heaviest.0);
         if self.is_enforced(now)
-            && self.in_flight >= window
+            && self.in_flight >= window + if is_heaviest { 0 } else { self.heaviest.1 }
             && !(light && self.flights.len() < 2 * window)
         {
             let wait = (WAIT_EACH * self.refused.len() as u32).clamp(WAIT[0], WAIT[1]);
@@ -112,7 +116,8 @@ impl Admission {
             return Err(wait);
         }
         if flight.len() < MOST_COUNTED {
-            self.flights.entry(device).or_default().push((letter, now));
+            self.flights.entry(device).or_insert((person, Vec::new())).1.push((letter, now));
+            self.heaviest.1 += usize::from(is_heaviest);
             self.in_flight += 1;
         }
         if refused.is_some() {
@@ -139,11 +144,14 @@ impl Admission {
         let returned = std::mem::take(&mut self.returned) as f64;
         self.rate = self.rate * kept + returned / passed.max(MEMORY).as_secs_f64();
 
-        self.flights.retain(|_, flight| {
+        let mut people = HashMap::<AccountId, usize>::default();
+        self.flights.retain(|_, (person, flight)| {
             flight.retain(|(_, since)| now < *since + LOST);
+            *people.entry(*person).or_default() += flight.len();
             !flight.is_empty()
         });
-        self.in_flight = self.flights.values().map(Vec::len).sum();
+        self.in_flight = people.values().sum();
+        self.heaviest = people.into_iter().max_by_key(|it| (it.1, it.0)).unwrap_or_default();
         // A device comes back up to half as late again as it was told to.
         self.refused.retain(|_, refused| now < refused.until + WAIT[1]);
         let waiting = self.refused.values().any(|refused| now < refused.until);
@@ -156,8 +164,11 @@ impl Admission {
     }
 
     fn forget(&mut self, sender: DeviceId, over: impl Fn(Letter) -> bool) -> usize {
-        let Some(flight) = self.flights.get_mut(&sender) else { return 0 };
+        let Some((person, flight)) = self.flights.get_mut(&sender) else { return 0 };
         let count = flight.extract_if(.., |(letter, _)| over(*letter)).count();
+        if *person == self.heaviest.0 {
+            self.heaviest.1 -= count;
+        }
         if flight.is_empty() {
             self.flights.remove(&sender);
         }
@@ -192,9 +203,10 @@ mod tests {
 
         fn post(&mut self, device: u128) -> bool {
             self.sequence += 1;
+            let person = AccountId::from_bytes(device.to_be_bytes());
             let device = DeviceId::from_bytes(device.to_be_bytes());
             let letter = Letter { group: GroupId::default(), sequence: self.sequence };
-            let admitted = self.admission.admit(self.now, device, letter).is_ok();
+            let admitted = self.admission.admit(self.now, (person, device), letter).is_ok();
             self.queue.extend(admitted.then_some((self.now, device, letter)));
             admitted
         }

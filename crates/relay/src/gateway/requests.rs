@@ -122,8 +122,9 @@ impl Gateway {
                 let admitted = admitted.and_then(|()| match kind {
                     Kind::Post(_) | Kind::DatedPost(_) => {
                         let About { group, number: sequence, .. } = request.about();
+                        let sender = (payer.person, caller.device);
                         self.admission
-                            .admit(now.instant, caller.device, Letter { group, sequence })
+                            .admit(now.instant, sender, Letter { group, sequence })
                             .map_err(|wait| (Overload::MessagesInFlight, wait))
                     }
                     _ => Ok(()),

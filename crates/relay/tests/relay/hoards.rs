@@ -285,3 +285,40 @@ fn a_thiefs_many_connections_do_not_end_the_one_that_would_revoke_them() {
     let owner = rig.dial(&devices[0], cursors(3000, 3000), PLENTY);
     assert_eq!(rig.refusals(owner), []);
 }
+
+#[test]
+fn one_person_who_leaves_the_node_short_of_memory_has_nobody_elses_flight_refused() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    let (ana, devices) = (greeted(&mut rig, &ana), household(&mut rig, "eve"));
+    let eve = Vec::from_iter(devices.iter().map(|it| greeted(&mut rig, it)));
+    let large = Commit { commit: vec![0; MIB - 100].into(), ..Commit::default() };
+    eve.iter().for_each(|it| rig.send(it.session, large.clone()));
+    let waiting = commands(&mut rig);
+    let weight: usize = waiting.iter().flat_map(|it| &it.1).map(Charge::weight).sum();
+    rig.gateway.set_short_of_memory(weight > 48 * MIB);
+
+    // A device sends this many messages to a group before it waits for a record.
+    let post = Post { group: GROUP, ciphertext: vec![0; 1000].into() };
+    rig.gateway.handle_frame(rig.now, ana.session, &frame(post, 128));
+    assert_eq!(rig.refusals(ana.session).len(), 0, "so many messages were refused");
+}
+
+/// A leader does not answer a repeat, so these cost the cluster nothing and never come back.
+#[test]
+fn one_persons_unanswered_messages_have_nobody_elses_refused() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    let (ana, devices) = (greeted(&mut rig, &ana), household(&mut rig, "eve"));
+    let eve = Vec::from_iter(devices.iter().map(|it| greeted(&mut rig, it)));
+    let post = |rig: &mut Rig, from: Caller, count| {
+        for Follow { group, .. } in cursors(count, count) {
+            rig.send(from.session, Post { group, ..Post::default() });
+        }
+        rig.refusals(from.session).len()
+    };
+    eve.iter().for_each(|it| _ = post(&mut rig, *it, 8));
+    rig.wait(std::time::Duration::from_secs(1));
+    assert_eq!(post(&mut rig, eve[0], 20), 12, "the window is full for the one who fills it");
+    assert_eq!(post(&mut rig, ana, 128), 0, "so many messages were refused");
+}
