@@ -107,6 +107,10 @@ impl<T> FairQueue<T> {
                 self.unserved.remove(&serial);
                 spent += self.take_turn(key, &mut run);
             }
+            // There was time for everybody's slice, so those who have overrun theirs have paid one off.
+            if spent < SHARE {
+                self.lanes[lane].clock = first + SLICE;
+            }
         }
     }
 
@@ -199,5 +203,18 @@ mod tests {
         }
         done.sort_by_key(|(device, _)| *device);
         assert!(done.len() == 600 && done.is_sorted(), "{} were done", done.len());
+    }
+
+    /// A piece's time includes any for which the thread was not running.
+    #[test]
+    fn a_slow_piece_is_paid_off_by_a_slice_a_round_however_little_the_others_ask() {
+        let (mut queue, now) = (FairQueue::default(), Instant::now());
+        queue.push(now, payer(1, 0), false, ("slow", 100 * SLICE));
+        queue.push(now, payer(1, 0), false, ("next", POST));
+        let rounds = (1..).find(|newcomer| {
+            queue.push(now, payer(1 + newcomer, 0), false, ("other", POST));
+            round(&mut queue).0.contains(&"next")
+        });
+        assert!(rounds <= Some(101), "it waited {rounds:?} rounds on an idle thread");
     }
 }
