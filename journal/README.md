@@ -254,3 +254,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A revoked phone could have its owner's connections ended](n17-a-thief-had-the-owners-connection-ended.md)
 - [One person could have everybody else's flights of messages refused](n18-one-person-had-others-flights-refused.md)
 - [One slow request kept its sender waiting on an idle thread](n19-a-slow-request-was-paid-off-too-slowly.md)
+- [Whole requests from another address could lock the operator out](n20-whole-requests-locked-the-operator-out.md)

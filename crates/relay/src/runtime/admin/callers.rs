@@ -2,7 +2,8 @@
 //!
 //! When none is free, a caller that has not finished its request makes way: one from the address that
 //! has most, one that has said nothing if there is one, and the oldest. So silent connections lock
-//! out nobody, and one address does not lock out another.
+//! out nobody. No caller makes way for an address that has more, counting those that have finished and
+//! wait for the node, so one address does not lock out another.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,13 +16,16 @@ use crate::runtime::lobby::subscriber;
 const CALLERS: usize = 64;
 /// How many more there may be while those that made way are still going.
 const GOING: usize = 16;
+/// An address with fewer callers than this may have one of those places, even if nobody makes way.
+const FEW: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Callers(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    count: usize,
+    /// Every caller's address, by serial number.
+    addresses: BTreeMap<u64, IpAddr>,
     serial: u64,
     /// Those that may have to make way, by serial number.
     unfinished: BTreeMap<u64, Unfinished>,
@@ -43,23 +47,29 @@ impl Callers {
     pub(super) fn enter(&self, socket: &Arc<TcpStream>, address: IpAddr) -> Option<Caller<'_>> {
         let (mut state, is_local) = (self.lock(), address.to_canonical().is_loopback());
         let room = if is_local { CALLERS } else { CALLERS / 2 };
-        if state.count >= room + GOING {
+        let address = if is_local { address.to_canonical() } else { subscriber(address) };
+        if state.addresses.len() >= room + GOING {
             return None;
         }
-        if state.count >= room {
-            let all = &state.unfinished;
-            let held = |address| all.values().filter(|it| it.address == address).count();
+        if state.addresses.len() >= room {
+            let held = |address| state.addresses.values().filter(|it| **it == address).count();
+            let (all, own) = (&state.unfinished, held(address));
             let rivals = all.iter().filter(|(_, it)| is_local || !it.address.is_loopback());
             let rank = |(serial, it): (&u64, &Unfinished)| {
                 (held(it.address), !it.has_spoken, Reverse(*serial))
             };
-            let (.., Reverse(serial)) = rivals.map(rank).max()?;
-            // It fails only if the caller has gone already.
-            drop(state.unfinished.remove(&serial)?.socket.shutdown(Shutdown::Both));
+            match rivals.map(rank).max().filter(|(held, ..)| *held >= own) {
+                Some((.., Reverse(serial))) => {
+                    // It fails only if the caller has gone already.
+                    drop(state.unfinished.remove(&serial)?.socket.shutdown(Shutdown::Both));
+                }
+                None if own < FEW => {}
+                None => return None,
+            }
         }
-        (state.count, state.serial) = (state.count + 1, state.serial + 1);
-        let address = if is_local { address.to_canonical() } else { subscriber(address) };
+        state.serial += 1;
         let (serial, socket) = (state.serial, socket.clone());
+        state.addresses.insert(serial, address);
         state.unfinished.insert(serial, Unfinished { socket, address, has_spoken: false });
         Some(Caller { callers: self, serial })
     }
@@ -83,7 +93,7 @@ impl Drop for Caller<'_> {
     fn drop(&mut self) {
         let mut state = self.callers.lock();
         state.unfinished.remove(&self.serial);
-        state.count -= 1;
+        state.addresses.remove(&self.serial);
     }
 }
 
@@ -118,6 +128,28 @@ mod tests {
                 assert!(silent.len() <= CALLERS / 2);
             }
             assert!(is_open(&operator.unwrap().1));
+        }
+    }
+
+    /// Anyone may ask for `/healthz`, and keeps a place until the node has answered.
+    #[test]
+    fn whole_requests_from_another_address_do_not_lock_the_operator_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        for operator_is_first in [true, false] {
+            let callers = Callers::default();
+            let call = |address: [u8; 4]| {
+                let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+                let far = Arc::new(listener.accept().unwrap().0);
+                Some((callers.enter(&far, address.into())?, far, near))
+            };
+            let flood = || {
+                let calls = (0..CALLERS).filter_map(|_| call([10, 0, 0, 1]));
+                Vec::from_iter(calls.inspect(|(caller, ..)| caller.note_whole_request()))
+            };
+            let _before = (!operator_is_first).then(flood);
+            let (_operator, far, _near) = call([10, 0, 0, 2]).expect("the operator has no place");
+            let _after = flood();
+            assert!((&*far).write(&[0]).is_ok(), "the operator had to make way");
         }
     }
 }
