@@ -1,14 +1,14 @@
-//! The operator's commands, on a person who has all the devices that one may, in many groups.
+//! A person who has all the devices that one may, in many groups, and what keeps relays up with them.
 
 use hawser_mls::Epoch;
 use hawser_mls::dealer::{Deal, Order, Shape};
 use hawser_protocol::limits::PERSON_DEVICES;
-use hawser_protocol::wire::{Create, Policy, notice::Kind};
+use hawser_protocol::wire::{Create, Policy, Reason, notice::Kind};
 use hawser_protocol::{GroupId, Identity};
 
 use crate::fleet::{Fleet, eventually};
 use crate::line::Line;
-use crate::phone::identity;
+use crate::phone::{GROUP, Phone, identity};
 
 pub(super) fn greeted(fleet: &Fleet, node: usize, who: &Identity) -> Line {
     let mut line = Line::dial(fleet, node).unwrap();
@@ -81,4 +81,23 @@ fn a_person_in_many_groups_can_be_revoked_and_off_boarded() {
     let is_let_in = |who| Line::dial(&fleet, 0).unwrap().greet(who, Vec::new()).is_ok();
     let silent = [(); 4].map(|()| Some(String::new()));
     assert_eq!((complaints, devices.iter().any(is_let_in)), (silent, false));
+}
+
+/// Only the backlog samples this stage, and no device is connected to the leader.
+#[test]
+fn a_forwarded_request_takes_its_turn_in_a_real_leaders_backlog() {
+    let fleet = Fleet::start(3, "");
+    let mut eve = Phone::enrol(&fleet, 0, "eve");
+    let turns = |node| fleet.metric(node, "stage_seconds_count{stage=\"request\"}");
+    let standing = |node| ["term", "leader"].map(|key| fleet.shard(node, GROUP)[key].take());
+    let taken = eventually("a leader that stays", || {
+        let leader = fleet.leader(0, GROUP);
+        let (term, other) = (standing(leader), (leader + 1) % 3);
+        eve.reconnect(&fleet, other);
+        let before = turns(leader);
+        assert_eq!(eve.refusal(Create { group: GROUP, ..Create::default() }), Reason::Malformed);
+        let taken = turns(leader) - before;
+        (fleet.leader(other, GROUP) == leader && standing(leader) == term).then_some(taken)
+    });
+    assert!(taken > 0, "it was handled as soon as it came");
 }
