@@ -5,4 +5,9 @@ Bug: R19
 With `directory.key` missing, unreadable or another federation's, `hawser relay --check` exited 0, and the next start failed.
 The check repeats what a start loads, and left that file out. It now loads the key as a start does. The fix costs nothing.
 
-Test: `a_check_fails_if_the_directory_key_would_stop_the_relay`.
+It also passed an archive whose folder could not be used, or was of another version, and a port that another program held. It now reads the archive's
+marker and tries each port. A port that is in use counts against the check unless the running relay lists it in its status, which has one more field for that.
+If a relay holds the log's lock and does not answer, as when `listen.admin` has changed too, the check cannot tell whose a port is, and lets it pass.
+
+Tests: `a_check_fails_if_the_directory_key_would_stop_the_relay`, `a_check_fails_if_the_archive_would_stop_the_relay` and
+`a_check_tells_a_port_that_another_program_holds_from_one_that_the_relay_does`.

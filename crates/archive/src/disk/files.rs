@@ -39,28 +39,23 @@ impl FileDisk {
         root.parent().map_or(Ok(()), sync_directory)?;
         let (next_incoming, durable) = Default::default();
         let disk = Self { root, reserve_bytes: None, next_incoming, durable };
-        let found = unless_missing(fs::read(disk.root.join("FORMAT")))?;
-        let found = String::from_utf8_lossy(&found);
-        let version =
-            found.strip_prefix("hawser archive ").and_then(|v| v.trim().parse::<u8>().ok());
-        if let Some(version) = version.filter(|&version| version != VERSION) {
-            let root = disk.root.display();
-            let reason = format!(
-                "{root} has archive format version {version}, but this release reads only {VERSION}"
-            );
-            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
-        }
+        let is_marked = is_marked(&disk.root)?;
         // The directories themselves stay, as a full disk might have no room to make them again.
         for scratch in ["incoming", "kept"].map(|name| disk.root.join(name)) {
             fs::create_dir_all(&scratch)?;
             fs::read_dir(scratch)?.try_for_each(|file| fs::remove_file(file?.path()))?;
         }
         // A damaged marker is simply replaced: every block's checksum covers the version too.
-        if version.is_none() {
+        if !is_marked {
             let marker = format!("hawser archive {VERSION}\n");
             disk.write("FORMAT", marker.as_bytes(), Durability::Synced)?;
         }
         Ok(disk)
+    }
+
+    /// Refuses a directory of another version, as [`open`](Self::open) does, and changes nothing.
+    pub fn check(root: &Path) -> io::Result<()> {
+        is_marked(root).map(drop)
     }
 
     /// Sets [`DiskSpace::reserve_bytes`], in place of the default.
@@ -175,6 +170,21 @@ impl Disk for FileDisk {
             unarchived_bytes: 0,
         })
     }
+}
+
+/// Whether a directory has a sound marker. One of another version is an error.
+fn is_marked(root: &Path) -> io::Result<bool> {
+    let found = unless_missing(fs::read(root.join("FORMAT")))?;
+    let found = String::from_utf8_lossy(&found);
+    let version = found.strip_prefix("hawser archive ").and_then(|v| v.trim().parse::<u8>().ok());
+    if let Some(version) = version.filter(|&version| version != VERSION) {
+        let root = root.display();
+        let reason = format!(
+            "{root} has archive format version {version}, but this release reads only {VERSION}"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+    }
+    Ok(version.is_some())
 }
 
 fn sync_directory(directory: &Path) -> io::Result<()> {

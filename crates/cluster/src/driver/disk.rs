@@ -76,6 +76,12 @@ pub(super) fn check(dir: &Path, config: &Config) -> Result<(), DiskError> {
     }
 }
 
+/// Whether a process holds the engine's lock on the log.
+pub(super) fn is_in_use(dir: &Path) -> bool {
+    std::fs::File::open(dir.join("log/entries/LOCK"))
+        .is_ok_and(|lock| lock.try_lock_shared().is_err())
+}
+
 /// Whether a damaged log has been set aside, and is still there.
 pub(super) fn has_damaged_log(dir: &Path) -> bool {
     dir.join("damaged").exists()

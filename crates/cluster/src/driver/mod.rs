@@ -108,6 +108,11 @@ impl Driver {
         Ok(disk::check(data_dir, config)?)
     }
 
+    /// Whether a node is running from `data_dir`.
+    pub fn is_running(data_dir: &Path) -> bool {
+        disk::is_in_use(data_dir)
+    }
+
     /// Whether `data_dir` holds a damaged log that was set aside, for the operator to delete.
     pub fn has_damaged_log(data_dir: &Path) -> bool {
         disk::has_damaged_log(data_dir)

@@ -22,6 +22,9 @@ pub struct Status {
     pub federation: String,
     /// The release that it runs.
     pub version: String,
+    /// The addresses on which it listens.
+    #[serde(default)]
+    pub listening: Vec<std::net::SocketAddr>,
     /// The time on which the nodes' clocks agree, since 1970.
     pub time_ms: u64,
     /// Whether it takes devices, which it does only once it holds its share of history, and

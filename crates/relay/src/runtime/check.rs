@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
+use hawser_archive::FileDisk;
 use hawser_cluster::Driver;
 use rustix::fs::{Access, access};
 use rustls::pki_types::UnixTime;
@@ -26,16 +27,25 @@ pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so res
 /// Returns the error with which [`Relay::start`](super::Relay::start) would fail on this
 /// configuration, or else warnings of what is allowed but is probably a mistake.
 ///
-/// It writes nothing, and opens none of the relay's ports, so it cannot tell whether they are free.
+/// It writes nothing. If the relay is running and will not give its status, this cannot tell
+/// whether it is another program that holds a port.
 pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
     let certificate = Certificate::load(config)?;
     config.directory_key()?;
     Site::load(&file.web)?;
+    let archive = file.data_dir.join("archive");
     check_writable(&file.data_dir)
+        .and_then(|()| check_writable(&archive))
+        .and_then(|()| FileDisk::check(&archive))
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
     Driver::check(&config.cluster(), &config.log_dir())?;
 
+    let running = running_status(file.listen.admin).filter(|it| it.uid == member.uid);
+    let may_be_ours = |listen| match &running {
+        Some(status) => status.listening.iter().any(|held| overlap(*held, listen)),
+        None => Driver::is_running(&config.log_dir()),
+    };
     let ports = [
         ("devices", file.listen.devices, &member.address),
         ("peers", file.listen.peers, &member.peer_address),
@@ -48,6 +58,13 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         }
         // Any free port will show whether the address is one of this machine's.
         TcpListener::bind((listen.ip(), 0)).map_err(failure)?;
+        // Other errors are not counted, as the relay may have the right to a low port, and we not.
+        if let Err(error) = TcpListener::bind(listen)
+            && error.kind() == io::ErrorKind::AddrInUse
+            && !may_be_ours(listen)
+        {
+            return Err(failure(error));
+        }
         if split_address(listed).is_some_and(|(_, port)| port != listen.port()) {
             warnings.push(format!("`listen.{key}` is {listen}, but others will dial {listed}"));
         }
@@ -60,7 +77,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     if file.cluster.may_found && config.log_dir().exists() {
         warnings.push("`cluster.may_found` is on, though this node has run before".into());
     }
-    if running_status(file.listen.admin).is_some_and(|it| it.restart_would_stop_cluster) {
+    if running.is_some_and(|it| it.restart_would_stop_cluster) {
         warnings.push(NO_SPARE_NODE.into());
     }
     Ok(warnings)

@@ -76,11 +76,13 @@ impl Report {
             true => Some("its certificate has expired: renew it".into()),
             false => (!inside.ready).then(|| inside.why_not_ready(config)),
         };
+        let listen = &config.file.listen;
         let status = Status {
             name: config.file.name.clone(),
             uid: config.member().uid,
             federation: config.federation.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
+            listening: vec![listen.devices, listen.peers, listen.admin],
             time_ms: inside.time_ms,
             ready: waiting_for.is_none(),
             waiting_for,
