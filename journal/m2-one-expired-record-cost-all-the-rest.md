@@ -2,6 +2,8 @@
 
 Bug: M2
 
+Open: A device that is away for more than 30 days misses even the newer messages of a group whose keys changed more than 30 days before its return; it shows a gap and rejoins.
+
 **How it showed.** A device came back after 32.5 days to a group in which no key had changed. One message had expired. It showed a gap,
 and never read the messages of day 3 or of a moment before.
 
@@ -18,6 +20,8 @@ each commit that it meets ([`expiry.rs`](../crates/client/src/group/expiry.rs)).
 
 What is left needs an expired commit. The keys after it are gone, and the device shows the gap. It also gives up at the next commit, so it misses a
 message of its own epoch that lost the race to both. That was logged within 20 seconds of a record that has expired.
+To read the younger messages it would need every commit since it left. An absence has no bound, so the relays would have to keep commits
+for as long as a device's term, which is two years. `a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired` shows the loss, and is expected to fail.
 
 **The cost.** The device's store has a new format. A returning device downloads the history that it can now read. If a commit has expired and
 it has queued messages that a copy may have sent, it can fetch the tree once more than before.
@@ -28,6 +32,6 @@ it has queued messages that a copy may have sent, it can fetch the tree once mor
 **Checks that changed.** The simulator used to excuse every message in a gap. It now excuses only one that may have expired, and fails a device
 that skips an epoch unless the next commit may have expired or was poisoned. It lets a device enter epochs by commits between a gap and its rejoin.
 So does the audit's checker, where one absence or restore now excuses one rejoin with the gaps before it, and no message of an epoch entered after a gap.
-The statement of `absences.py` for `old-commit` demanded messages whose keys are gone. It now demands one gap, a rejoin, and messages both ways.
+The statement of `absences.py` for `old-commit` demands messages whose keys are gone, and still fails. A second statement demands one gap, a rejoin, and messages both ways.
 The lying relay in `a_forged_welcome_does_not_take_the_place_of_a_seat_that_is_said_to_have_ended` now also withholds the real record that lies where it
 claims a Welcome. The device would otherwise read that, and never be offered the forgery. What the test asserts is unchanged.

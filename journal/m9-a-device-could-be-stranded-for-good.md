@@ -2,6 +2,8 @@
 
 Bug: M9
 
+Open: A device that is offline while relays are added cannot find the cluster if every relay that it knew is then lost, until a relay runs at one of those addresses again.
+
 **How it showed.** In two ways. A captured relay sent one list of 128 relays at closed ports, and the device never dialled a true relay
 again, even after a restart. And a device that was offline while every node that it knew was replaced reached nobody, although a new relay
 served one of the old addresses, as the operator's guide advised.
@@ -22,4 +24,5 @@ devices by server name. A list still holds at most 256 relays, so after several 
 `a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew` and `a_proof_is_given_only_to_the_relay_that_it_is_good_at`.
 
 **What cannot be fixed.** While no relay runs at any address that a device has known, it has nobody to ask. The first check of `old_addresses` in
-`audit/promises/operating.py` demands just that, and still fails. The second, in which a new relay has taken over an old address, holds.
+`audit/promises/operating.py` demands just that, and still fails, as does
+`a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority`, which is expected to. The second, in which a new relay has taken over an old address, holds.

@@ -48,6 +48,17 @@ fn a_device_finds_the_cluster_through_a_new_relay_at_an_address_that_it_knew() {
     sleeper.expect("Quay", &["ada: one", "ada: two", "sleeper: back"]);
 }
 
+#[test]
+#[should_panic(expected = "no relay answered")]
+fn a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minority() {
+    let mut fleet = Fleet::start(1, "");
+    let sleeper = Member::enrol(&fleet, "sleeper", 0);
+    (0..2).for_each(|_| fleet.spare());
+    fleet.admin(&["add", "n1", "n2"]);
+    fleet.end(0, "KILL");
+    sleeper.ok(&["people", "--timeout=5s"]);
+}
+
 /// Whether a device that dials n0 gives its proof to whoever has these credentials, and says that
 /// it is `node`.
 fn is_given_a_proof(fleet: &Fleet, [certificate, key]: [PathBuf; 2], node: &str) -> bool {

@@ -164,6 +164,16 @@ fn a_device_that_was_removed_after_its_records_expired_reads_up_to_its_removal()
 }
 
 #[test]
+#[should_panic(expected = "a message of 20 days ago is missed")]
+fn a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired() {
+    let rotate = |world: &mut World, group| _ = world.grant(2, group, Wish::Rotate);
+    let (mut world, group) = absence(rotate, |world, group| _ = world.send(0, group, "young"));
+    assert_whole(&mut world, group);
+    let heard = world.phones[READER].heard(group);
+    assert_eq!(heard, ["seen", "young", "welcome back"], "a message of 20 days ago is missed");
+}
+
+#[test]
 fn a_device_signs_nothing_for_an_epoch_whose_end_has_expired() {
     let silent_or_not: [fn(&mut World, GroupId); 2] =
         [|_, _| (), |world, group| _ = world.send(0, group, "unreadable")];
