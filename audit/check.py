@@ -84,7 +84,8 @@ class Seat:
         if self.revoked_at is not None and message.epoch >= self.last_epoch():
             return True
         covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
-        return any(message.epoch < lapse.before_epoch for lapse in covers)
+        # A restored device has the keys of every epoch that it entered, and nothing has expired.
+        return not self.restored and any(message.epoch < lapse.before_epoch for lapse in covers)
 
 
 class Group:
@@ -285,7 +286,7 @@ class Checker:
             if epoch not in group.epochs:
                 self.fail("P3", f"no member entered epoch {epoch}")
         for device, seat in group.seats.items():
-            if seat.lapse:
+            if seat.lapse or seat.rejoining:
                 self.fail("P11", f"{device} never came back from its gap")
             elif seat.inside and seat.last_epoch() != latest and seat.revoked_at is None:
                 self.fail("P4", f"{device} ended in epoch {seat.tenures[-1][1]} of {latest}")
@@ -381,7 +382,8 @@ class Checker:
         """Whatever is sent once a revocation is confirmed is under keys that the device never had."""
         for device, seat in group.seats.items():
             if seat.revoked_at is not None and seat.tenures:
-                out = min((epoch for epoch, (_, gone) in group.changes.items() if device in gone), default=inf)
+                came = max((epoch for epoch, (added, _) in group.changes.items() if device in added), default=0)
+                out = min((epoch for epoch, (_, gone) in group.changes.items() if device in gone and epoch > came), default=inf)
                 for key, message in group.messages.items():
                     if message.epoch is None or message.sent_at is None:
                         continue

@@ -114,6 +114,9 @@ def backups(it, history):
     read = it.find("decrypt", amid_others)
     yield "a copy sends a message again", "P10", it.swap(read, read, dict(read, record=inf))
     yield "a copy swallows a message", "P10", it.swallow(read)
+    stretches = [(e, next((b for b in history[n:] if b["event"] == "rejoined" and seat(b) == seat(e)), e)) for n, e in enumerate(history) if e["event"] == "gap"]
+    meanwhile = it.find("decrypt", lambda e: any(seat(e) == seat(a) and a["record"] <= e["record"] < b["record"] for a, b in stretches))
+    yield "a copy misses a message before it has rejoined", "P9", it.swap(meanwhile)
     yield "a gap with no restore", "P11", it.without(lambda e: e["event"] == "restored" and seat(e) == seat(gap))
 
 

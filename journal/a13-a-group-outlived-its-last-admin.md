@@ -36,4 +36,4 @@ An admin who cares should promote somebody before she goes. A group in which any
 `a_committer_can_neither_keep_a_departing_admin_listed_nor_choose_the_successor` and
 `an_admin_can_neither_promote_an_outsider_nor_leave_nobody_who_may_remove`.
 
-`audit/promises/operating.py` used to try one particular member of each such group. It now tries both, as either may succeed.
+`audit/promises/operating.py` used to try one particular member of each such group. It now tries the one with the lowest account id.
