@@ -255,3 +255,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [One person could have everybody else's flights of messages refused](n18-one-person-had-others-flights-refused.md)
 - [One slow request kept its sender waiting on an idle thread](n19-a-slow-request-was-paid-off-too-slowly.md)
 - [Whole requests from another address could lock the operator out](n20-whole-requests-locked-the-operator-out.md)
+- [N24: The load generator counted as lost a message that was refused with its removal](n24-the-load-generator-gave-up-held-messages.md)

@@ -181,8 +181,12 @@ impl Phone {
                 Event::Group(id, event) => {
                     let group = self.around.names.group(id);
                     let entered = matches!(event, GroupEvent::Entered(_));
+                    let saved = matches!(event, GroupEvent::Saved { .. });
                     let seat = seat_in(&mut self.seats, group, &self.around);
                     seat.witness(event, self.number, &self.device, &self.around, &mut self.notes);
+                    if seat.resume(saved) {
+                        self.run_errands(group);
+                    }
                     if entered {
                         self.entered(group);
                     }

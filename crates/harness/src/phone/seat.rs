@@ -12,7 +12,7 @@ use hawser_client::{
     Wish, WishId,
 };
 use hawser_protocol::wire::Reason;
-use hawser_workload::{Change, DeviceId, GroupId, RequestId};
+use hawser_workload::{Change, DeviceId, GroupId, RequestId, Stamp};
 
 use super::input::Errand;
 use super::siege::Siege;
@@ -35,7 +35,10 @@ pub(super) struct Seat {
     /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
     /// gives a seat at the instant of the request, which is before the device can know.
     held: VecDeque<(Errand, u64)>,
-    sends: VecDeque<(MessageId, u32)>,
+    sends: VecDeque<(MessageId, Stamp)>,
+    /// Set once a removal has yielded to a later addition. The device then fails the messages that
+    /// waited for it, and its user sends these again, ahead of anything newer.
+    again: Option<Vec<Stamp>>,
     wishes: VecDeque<(WishId, RequestId)>,
 }
 
@@ -51,6 +54,7 @@ impl Seat {
             lapsed: false,
             held: VecDeque::new(),
             sends: VecDeque::new(),
+            again: None,
             wishes: VecDeque::new(),
         }
     }
@@ -96,13 +100,16 @@ impl Seat {
             if !is_seated || view.is_leaving(device.id()) || self.epoch < least {
                 return None;
             }
+            if self.again.is_some() && !self.sends.is_empty() {
+                return None;
+            }
             self.held.pop_front();
             let now = around.clock.now_ms();
             match errand {
                 Errand::Send(stamp) => {
                     let plaintext = around.plan.plaintext(me, self.group, stamp).into();
                     self.sends
-                        .push_back((device.send(self.id, plaintext, now).expect(TAKEN), stamp.n));
+                        .push_back((device.send(self.id, plaintext, now).expect(TAKEN), stamp));
                 }
                 Errand::Ask(request) => {
                     let ids =
@@ -119,6 +126,20 @@ impl Seat {
             }
         }
         None
+    }
+
+    /// Takes back the messages to send again, once the device has answered for all that it had.
+    /// Returns whether errands may have been waiting for that.
+    pub(super) fn resume(&mut self, was_saved: bool) -> bool {
+        let Some(again) = self.again.as_mut().filter(|_| self.sends.is_empty()) else {
+            return false;
+        };
+        let is_over = was_saved && again.is_empty();
+        again.drain(..).rev().for_each(|stamp| self.held.push_front((Errand::Send(stamp), 0)));
+        if is_over {
+            self.again = None;
+        }
+        true
     }
 
     pub(super) fn is_holding(&self) -> bool {
@@ -155,24 +176,38 @@ impl Seat {
             }
             GroupEvent::Saved { id, epoch: Some(epoch), record, .. } => {
                 if around.poison.as_ref().is_some_and(|poison| poison.group == self.id)
-                    && let Some(&(_, n)) = self.sends.iter().find(|send| send.0 == id)
+                    && let Some(&(_, Stamp { n, .. })) = self.sends.iter().find(|send| send.0 == id)
                     && let Some(record) = record
                 {
                     self.note(notes, Event::Placed { n, record });
                 }
                 self.note_end(notes, around, |seat| {
-                    Some(Event::Acked { n: take(&mut seat.sends, id)?, epoch })
+                    Some(Event::Acked { n: take(&mut seat.sends, id)?.n, epoch })
                 });
             }
             GroupEvent::Failed { id, failure } => {
+                if matches!(&failure, Failure::Refused(why) if why.reason == Reason::WrongEpoch)
+                    && let Some(again) = &mut self.again
+                    && let Some(stamp) = take(&mut self.sends, id)
+                {
+                    return again.push(stamp);
+                }
                 if let Failure::Refused(denial) = failure {
                     self.note_failure(notes, format!("its message was refused: {denial}"));
                 }
                 self.note_end(notes, around, |seat| {
-                    Some(Event::SendMoot { n: take(&mut seat.sends, id)? })
+                    Some(Event::SendMoot { n: take(&mut seat.sends, id)?.n })
                 });
             }
             GroupEvent::Ended { wish, outcome } => {
+                let removes = |&(id, request): &(WishId, RequestId)| {
+                    id == wish && matches!(around.plan.request(request).change, Change::Remove(_))
+                };
+                if matches!(&outcome, Outcome::Refused(why) if why.reason == Reason::WrongEpoch)
+                    && self.wishes.iter().any(removes)
+                {
+                    self.again.get_or_insert_default();
+                }
                 match &outcome {
                     Outcome::Done { epoch } => {
                         around.counters.epochs[self.group.index()].fetch_max(*epoch, Relaxed);
