@@ -256,3 +256,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [One slow request kept its sender waiting on an idle thread](n19-a-slow-request-was-paid-off-too-slowly.md)
 - [Whole requests from another address could lock the operator out](n20-whole-requests-locked-the-operator-out.md)
 - [N24: The load generator counted as lost a message that was refused with its removal](n24-the-load-generator-gave-up-held-messages.md)
+- [An emptied majority went unnoticed if the survivor had only the founding's entry](n25-a-survivor-took-a-loss-for-a-founding.md)

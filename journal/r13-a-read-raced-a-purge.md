@@ -16,3 +16,5 @@ which may itself be waiting for room on the disk.
 
 **Test.** `entries_can_be_read_while_a_purge_moves_them` raced two threads 200 times, and so could pass by chance. It now has the purge
 run to its end in the middle of the read, after each of the 30 entries in turn, and compares the entries that were read.
+
+The new form was checked independently. It asserts all that the old one did, and fails without the repeated read.

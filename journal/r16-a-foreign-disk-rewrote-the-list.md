@@ -12,7 +12,7 @@ logs no other. An emptied node has no lineage and believes the first list that i
 
 **Cost.** The list is about nine bytes longer, so the peers' protocol and the log's format each have a new version.
 
-**Tests.** `another_clusters_disk_does_not_change_the_list_of_nodes`. `another_nodes_directory_is_refused_and_left_alone` expects the new format's number.
+**Tests.** `another_clusters_disk_does_not_change_the_list_of_nodes`. `another_nodes_directory_is_refused_and_left_alone` expects the new format's number, and was checked independently: nothing else in it changed.
 
 **A foreign list that has struck off the sound nodes.** An emptied node that heard such a list first dialled no leader. Worse, it and the foreign node then resumed the
 *other* cluster's log by themselves, as two nodes of five. The sound nodes [offer their list](r3-restored-founders-formed-a-second-cluster.md) to both. A node with no log now

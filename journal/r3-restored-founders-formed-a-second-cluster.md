@@ -52,6 +52,7 @@ The open case is the expected failure `restored_founders_that_no_other_node_can_
 
 **Tests that changed.** The runs with planted bugs set `may_found`, which they had by default. Without it, the relays whose skipped syncs lose every log stay down, and
 `a_skipped_sync_is_caught` sees a broken P12 in place of P1. `a_config_is_checked_beside_the_running_relay` expected a warning that `may_found` is on by default. It now expects none by default, and that warning when it is set.
+Both changes were checked independently. The planted runs have the setting that they had before, and the other test covers both settings, so neither is less strict.
 
 **The simulators skip the wait before their first founding,** when no disk has been written, and at no other time. So every seeded scenario keeps the timing that it had.
 Without the skip, two of them began at another phase of the heartbeats and failed. One had found [a real fault](n12-the-last-to-recover-blamed-itself.md), and the other had

@@ -128,3 +128,22 @@ fn a_shard_that_elects_nobody_says_whom_it_waits_for() {
         assert!(status.serving || status.cold_start == waiting, "after {delay} ms: {status:?}");
     }
 }
+
+/// Node 2 has only the founding's own entries, so it cannot tell what the others went on to acknowledge.
+#[test]
+fn an_emptied_majority_is_noticed_by_a_node_that_saw_only_the_founding() {
+    let mut world = World::new(21, 3, 1);
+    world.load = None;
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.run(secs(3));
+    world.cut_power(NodeId(2));
+    world.drain(&ids(0..2), secs(3));
+    for id in ids(0..2) {
+        world.cut_power(id);
+        world.hardware.disk(id).restore(Backup::default());
+    }
+    world.load = Some(ms(20));
+    ids(0..3).into_iter().for_each(|id| world.start(id));
+    world.run(secs(10));
+    assert_eq!(world.cluster(NodeId(2)).status().cold_start, Some(ColdStart::Emptied(ids(0..2))));
+}
