@@ -50,7 +50,18 @@ fn has_one_direction(handle: &str) -> bool {
             && !(handle.contains(is_arabic_digit)
                 && handle.contains(|it: char| it.is_numeric() && !is_arabic_digit(it)))
             && bases.next_back().is_some_and(char::is_alphanumeric)
+            && !has_broken_number(handle)
             && skeleton(handle).contains(is_letter))
+}
+
+/// Whether a digit has a mark, or is parted from the next by one separator. Such a number may be
+/// drawn left to right as a whole, which [`in_drawn_order`] does not follow.
+fn has_broken_number(handle: &str) -> bool {
+    let letters = Vec::from_iter(handle.chars().chain([' ']));
+    letters.windows(3).any(|it| {
+        let is_parted = matches!(it[1], '.' | ':' | '-') && it[2].is_numeric();
+        it[0].is_numeric() && (is_combining_mark(it[1]) || is_parted)
+    })
 }
 
 /// Whether a letter has the same mark twice, or an `i` or a `j` has a dot above it. Fonts may draw
