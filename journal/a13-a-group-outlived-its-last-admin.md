@@ -2,6 +2,8 @@
 
 Bug: A13
 
+Open: When a group's last admin goes, the member with the lowest account id takes over, so a member who may add people can decide who that will be, by adding a friend or an absent person beforehand; keep two admins, or let only admins add.
+
 **How it showed.** Once a group's only admin had left or been off-boarded, nobody could remove anyone or change the policy. If only
 admins could post, the group was dead.
 
@@ -26,7 +28,11 @@ An admin can no longer set a policy that leaves no admin among the members while
 | The owner of the leftmost leaf succeeds | A member can take a blank leaf on the left, by rejoining or by adding a device. |
 | The authority signs an appointment | It needs a new order and the offline key, and the group is stuck until the operator acts. |
 
-**Cost.** The successor is arbitrary, and may be idle or new. A member who may add people can add friends in the hope that one ranks first.
+**What is left.** Account ids can be read in the directory, so a member who may add people can see who would rank first, and add that
+person. By default anyone may add. Choosing the member of longest standing would cure it, but the public tree does not show who that is. Only the relay
+knows, and a relay must not be able to appoint an admin. The order of joining would have to go into the group's context, which has not been tried.
+
+**Cost.** The successor is arbitrary, and may be idle or new.
 An admin who cares should promote somebody before she goes. A group in which anyone may remove keeps its policy for good once its last admin has gone.
 
 **Tests.** `a_group_whose_last_admin_is_off_boarded_can_still_remove_a_member`,
@@ -34,6 +40,7 @@ An admin who cares should promote somebody before she goes. A group in which any
 `the_successor_can_act_at_once_although_nobody_was_online_to_commit_the_last_admins_leave`,
 `where_anyone_may_remove_nobody_becomes_an_admin_by_removing_the_last`,
 `a_committer_can_neither_keep_a_departing_admin_listed_nor_choose_the_successor` and
-`an_admin_can_neither_promote_an_outsider_nor_leave_nobody_who_may_remove`.
+`an_admin_can_neither_promote_an_outsider_nor_leave_nobody_who_may_remove`. `whoever_goes_at_once_those_who_stay_agree_on_one_of_themselves_as_admin`
+tries several departures at once. `a_member_who_may_add_cannot_choose_the_last_admins_successor` is expected to fail.
 
 `audit/promises/operating.py` used to try one particular member of each such group. It now tries the one with the lowest account id.

@@ -72,6 +72,13 @@ impl Removals {
         group.targets(removal).all(|device| self.is_going(device, group))
     }
 
+    /// Whether it is the first to name the owner of a device that is only waiting to go. A turn that
+    /// began earlier can still add that person's next device, which must then go too.
+    pub(crate) fn names_new_owner(&self, removal: &Removal, group: &Group) -> bool {
+        let is_new = |device| !group.is_departing(device) && !self.dismissed.contains(&device);
+        removal.whole_accounts && group.targets(removal).any(is_new)
+    }
+
     /// When the earliest came.
     pub(crate) fn since(&self) -> Option<Instant> {
         self.waiting.iter().map(|(_, since)| *since).min()

@@ -114,10 +114,14 @@ impl Sequencer {
             return Ok(());
         }
         if desk.removals.covers(&removal, &desk.tip) {
-            if removal.asker == asker && check_removal(&removal, &desk.tip, state).is_ok() {
-                desk.removals.note_owners(&removal, &desk.tip);
+            if removal.asker != asker || check_removal(&removal, &desk.tip, state).is_err() {
+                return Ok(());
             }
-            return Ok(());
+            let names_new_owner = desk.removals.names_new_owner(&removal, &desk.tip);
+            desk.removals.note_owners(&removal, &desk.tip);
+            if !names_new_owner {
+                return Ok(());
+            }
         }
         let forged = || Reason::Invalid.because("the removal is not signed by this device");
         if removal.asker != asker {

@@ -1,10 +1,11 @@
 //! An admin's rights end with her membership, whatever the committer would like.
 
-use hawser_mls::Proposal;
+use hawser_mls::{CommitRequest, Proposal};
+use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{Ask, Need, Policy, Reason, Turn, Who};
 
 use crate::dock::Dock;
-use crate::phone::GROUP;
+use crate::phone::{GROUP, Phone, upload};
 
 fn policy(dock: &Dock, admins: &[usize]) -> Policy {
     let admins = admins.iter().map(|phone| dock.phones[*phone].identity.account()).collect();
@@ -53,6 +54,20 @@ fn a_committer_can_neither_keep_a_departing_admin_listed_nor_choose_the_successo
 }
 
 #[test]
+fn a_commit_that_removes_an_admin_and_sets_no_policy_is_refused() {
+    let mut dock = with_admins(&[0, 1]);
+    let proposals = vec![dock.phones[0].remove(dock.id(1))];
+    let (request, now) =
+        (CommitRequest { proposals, ..<_>::default() }, unix_time(dock.node.host.now.wall_ms));
+    let Phone { group: Some(group), identity, trust, rng, .. } = &mut dock.phones[0] else {
+        panic!("a member")
+    };
+    let built = group.commit(request, now, trust, rng).unwrap();
+    let commit = upload(&built, group.epoch().0, Vec::new()).signed(identity.key());
+    assert_eq!(dock.refusal(0, commit), Some(Reason::Forbidden));
+}
+
+#[test]
 fn an_admin_whose_phone_is_swapped_in_one_commit_stays_one() {
     let mut dock = with_admins(&[0]);
     let new = dock.sponsor(0);
@@ -78,6 +93,49 @@ fn an_accomplice_cannot_keep_a_dismissed_admin_in_office_by_swapping_her_phone()
         assert_eq!(answer(&mut dock, &turn, vec![]), None);
         assert_eq!(policy_of(&dock, 3), policy(&dock, &[0]));
     }
+}
+
+#[test]
+fn a_dismissed_admin_cannot_stay_by_leaving_while_an_accomplice_adds_her_next_phone() {
+    for leaves_first in [false, true] {
+        let mut dock = with_admins(&[0, 1]);
+        let (new, epoch) = (dock.sponsor(1), dock.phones[0].mls().epoch().0);
+        dock.ask(3, Need::Turn);
+        let (_, early) = dock.only_turn();
+        if leaves_first {
+            dock.ask_to_remove(1, 1);
+        }
+        let removal = dock.phones[0].identity.removal_of_owners(GROUP, epoch, vec![dock.id(1)]);
+        dock.send(0, Ask { group: GROUP, removals: vec![removal], ..Ask::default() });
+        let add = dock.add(new);
+        assert_eq!(answer(&mut dock, &early, vec![add]), None);
+        let turn = turn_for_phone_3(&mut dock);
+        assert!(turn.remove.contains(&dock.id(new)), "her next phone stays ({leaves_first})");
+        assert_eq!(answer(&mut dock, &turn, vec![]), None);
+        assert_eq!(policy_of(&dock, 3), policy(&dock, &[0]));
+    }
+}
+
+/// Bug A13.
+#[test]
+#[should_panic(expected = "a member has chosen the successor")]
+fn a_member_who_may_add_cannot_choose_the_last_admins_successor() {
+    let mut dock = with_admins(&[0]);
+    let account = |dock: &Dock, phone: usize| dock.phones[phone].identity.account();
+    let lowest = (1..4).map(|phone| account(&dock, phone)).min().unwrap();
+    // Anyone can read account ids in the directory.
+    let friend = loop {
+        let phone = dock.enrol();
+        if account(&dock, phone) < lowest {
+            break phone;
+        }
+    };
+    let add = dock.add(friend);
+    dock.commit(3, vec![add]);
+    dock.node.request(dock.id(1), dock.revocation(0));
+    let turn = turn_for_phone_3(&mut dock);
+    assert_eq!(answer(&mut dock, &turn, vec![]), None);
+    assert_ne!(policy_of(&dock, 3), policy(&dock, &[friend]), "a member has chosen the successor");
 }
 
 #[test]
