@@ -18,7 +18,8 @@ node replayed the account's list for each entry, and the leader also for each re
 - The leader keeps the 64 longest lists that it has lately judged against replayed, so that a refusal costs no replay.
 
 Checking an Amendment's signature now counts against its person's ration of the workers. Each device may always have one checked, so that
-a thief cannot take the owner's place there either. A device's Registers count too.
+a thief cannot take the owner's place there either. A device's Registers count too. The Hellos of an account's unenrolled devices have a ration
+of their own, since a revoked phone can make any number of those, and must not use up its owner's.
 
 Claims were logged without limit in the same way. A person now gets 500 a second in each shard, after a burst that can fill the largest group.
 
@@ -27,6 +28,6 @@ cache holds up to about 16 MB for each shard that a node leads.
 
 **Tests.** `requests_that_can_change_no_device_list_do_not_enter_the_log_without_limit`, `futile_amendments_hold_up_no_other_group`,
 `one_persons_claims_enter_the_log_at_a_bounded_rate_whatever_their_devices`, `registers_from_a_device_take_only_a_share_of_the_workers`,
-`rivals_to_an_entry_in_flight_do_not_enter_the_log_without_limit` and
+`hellos_of_one_accounts_unknown_devices_take_only_a_share_of_the_workers`, `rivals_to_an_entry_in_flight_do_not_enter_the_log_without_limit` and
 `a_thiefs_amendments_take_only_a_share_of_the_workers_and_not_the_owners_place`. The second first timed real relays, and passed in that
 form with this fix. It now runs in memory, and counts the entries that are logged and replayed.

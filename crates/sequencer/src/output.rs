@@ -8,7 +8,7 @@ use hawser_protocol::wire::{Addition, Notice};
 use hawser_protocol::{About, DeviceId, GroupId};
 
 use crate::history::Stream;
-use crate::job::Job;
+use crate::job::{Debt, Job};
 use crate::layout::ShardId;
 use crate::origin::Origin;
 use crate::trees::Tree;
@@ -68,7 +68,7 @@ pub struct Ticket(pub(crate) Purpose);
 
 pub(crate) enum Purpose {
     Tree { group: GroupId, epoch: u64 },
-    Welcome { to: Origin, about: About, tree: Arc<Tree> },
+    Welcome { to: Origin, about: About, tree: Arc<Tree>, debt: Debt },
     KeyPackage { to: Origin, about: About, device: DeviceId, number: u64 },
     Addition { group: GroupId, addition: Addition, number: u64 },
     Reseat { group: GroupId, epoch: u64, device: DeviceId },

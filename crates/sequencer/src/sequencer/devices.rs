@@ -19,7 +19,7 @@ use super::lookups::list_from;
 use super::{Sequencer, not_leading};
 use crate::entry::Action;
 use crate::history::Stream;
-use crate::job::{DeviceRequest, ListRequest, Work};
+use crate::job::{DeviceRequest, ListRequest, Payer, Work};
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
@@ -65,8 +65,16 @@ impl Sequencer {
             Some(answer) => self.notify(origin, answer?),
             None => {
                 let Hello { certificate, link, list_length, .. } = hello;
+                let payer = Payer::Newcomers(Certificate::parse(certificate.clone())?.account());
+                if self.rations.is_spent(payer) {
+                    return Err(Reason::Overloaded.because("too many devices are enrolling"));
+                }
                 let event = Event::Enrolled(Enrolment { certificate, link });
-                self.check(origin, about, DeviceRequest::list(event, list_length));
+                let (request, time_ms) =
+                    (DeviceRequest::list(event, list_length), self.now.wall_ms);
+                let debt = Some((payer, origin.device, 0));
+                self.rations.lend(debt);
+                self.start_charged(Work::Check { origin, about, request, time_ms }, debt);
             }
         }
         Ok(())

@@ -39,11 +39,12 @@ impl Sequencer {
         if !welcomed {
             return self.start(Work::Entry { to, about, tree, welcomes: None });
         }
+        let debt = self.lend(to.device, 0);
         self.out.push_back(Output::Read {
             shard: self.state.layout.group_shard(about.group),
             stream: Stream::Welcomes(about.group),
             numbers: tree.epoch()..=tree.epoch(),
-            ticket: Ticket(Purpose::Welcome { to, about, tree }),
+            ticket: Ticket(Purpose::Welcome { to, about, tree, debt }),
         });
     }
 

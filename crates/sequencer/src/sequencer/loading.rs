@@ -13,16 +13,16 @@ use crate::origin::Origin;
 use crate::output::{Output, Purpose, Ticket};
 use crate::trees::Tree;
 
-/// What a tree is wanted for.
+/// What a tree is wanted for. A request's wait for it is charged as its job will be, or any number
+/// could wait and then start at once.
 pub(super) enum Errand {
     Schedule,
-    Judge(Box<Offer>),
-    Proposals(Box<Proposals>),
+    Judge(Box<Offer>, Debt),
+    Proposals(Box<Proposals>, Debt),
     Enter {
         to: Origin,
         about: About,
         welcomed: bool,
-        /// What the wait for the tree has been charged.
         debt: Debt,
     },
     Checkpoint,
@@ -126,19 +126,21 @@ impl Sequencer {
     }
 
     fn run_errand(&mut self, group: GroupId, errand: Errand, tree: Result<Arc<Tree>, Denial>) {
-        if let Errand::Enter { debt, .. } = errand {
+        if let Errand::Enter { debt, .. } | Errand::Judge(_, debt) | Errand::Proposals(_, debt) =
+            errand
+        {
             self.rations.repay(debt);
         }
         match (errand, tree) {
             // An error here means only that this node has stopped leading.
             (Errand::Schedule, Ok(tree)) => self.make_move(group, &tree).unwrap_or_default(),
             (Errand::Schedule, Err(_)) => self.tree_failed(group),
-            (Errand::Judge(offer), Ok(tree)) => self.start(Work::Judge(offer, tree)),
-            (Errand::Judge(offer), Err(denial)) => self.judged(offer, Err(denial)),
-            (Errand::Proposals(proposals), Ok(tree)) => {
+            (Errand::Judge(offer, _), Ok(tree)) => self.start(Work::Judge(offer, tree)),
+            (Errand::Judge(offer, _), Err(denial)) => self.judged(offer, Err(denial)),
+            (Errand::Proposals(proposals, _), Ok(tree)) => {
                 self.start(Work::Proposals(proposals, tree))
             }
-            (Errand::Proposals(it), Err(denial)) => self.refuse(it.origin, it.about, denial),
+            (Errand::Proposals(it, _), Err(denial)) => self.refuse(it.origin, it.about, denial),
             (Errand::Enter { to, about, welcomed, .. }, Ok(tree)) => {
                 self.admit(to, about, welcomed, tree)
             }

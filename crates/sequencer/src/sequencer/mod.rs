@@ -53,7 +53,7 @@ use crate::continuity::StampKey;
 use crate::desk::Desk;
 use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
-use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Work};
+use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
@@ -178,7 +178,8 @@ impl Sequencer {
             Some(Amend(_)) => self.rations.has_job(device),
             _ => false,
         };
-        is_rationed && self.state.person(device).is_some_and(|person| self.rations.is_spent(person))
+        let is_spent = |person| self.rations.is_spent(Payer::Person(person));
+        is_rationed && self.state.person(device).is_some_and(is_spent)
     }
 
     /// Someone who is over the quota can still read, leave, remove others and revoke.
@@ -285,7 +286,8 @@ impl Sequencer {
         self.now = now;
         let item = |wanted| items.iter().find(|(n, _)| *n == wanted).map(|(_, item)| item.clone());
         match ticket.0 {
-            Purpose::Welcome { to, about, tree } => {
+            Purpose::Welcome { to, about, tree, debt } => {
+                self.rations.repay(debt);
                 let welcomes = item(tree.epoch());
                 self.welcome_read(to, about, tree, welcomes);
             }
@@ -437,12 +439,16 @@ impl Sequencer {
 
     fn start(&mut self, work: Work) {
         let debt = work.cause().and_then(|(device, bytes)| self.lend(device, bytes));
+        self.start_charged(work, debt);
+    }
+
+    fn start_charged(&mut self, work: Work, debt: Debt) {
         self.out.push_back(Output::Job(Job::new(Arc::clone(&self.keys), work, debt)));
     }
 
     /// Charges work to the ration of a device's owner, until the debt is repaid.
     fn lend(&mut self, device: DeviceId, bytes: usize) -> Debt {
-        let debt = Some((self.state.person(device)?, device, bytes));
+        let debt = Some((Payer::Person(self.state.person(device)?), device, bytes));
         self.rations.lend(debt);
         debt
     }

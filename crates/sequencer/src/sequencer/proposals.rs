@@ -4,7 +4,7 @@
 //! commit arrives, as when an added device is revoked, is held against the proposal's author.
 
 use hawser_protocol::limits::{DEVICE_PROPOSALS, PROPOSAL_BYTES};
-use hawser_protocol::wire::{Certificate, Need, Propose, Reason};
+use hawser_protocol::wire::{Certificate, Message, Need, Propose, Reason};
 use hawser_protocol::{About, Denial};
 
 use super::Sequencer;
@@ -34,8 +34,9 @@ impl Sequencer {
         let is_current = epoch == desk.tip.epoch() && desk.proposed.is_none();
         match (is_current, propose.proposals.is_empty()) {
             (true, false) => {
+                let debt = self.lend(origin.device, propose.encoded_len());
                 let proposals = Box::new(Proposals { origin, about, propose, time_ms });
-                self.with_tree(group, epoch, Errand::Proposals(proposals));
+                self.with_tree(group, epoch, Errand::Proposals(proposals, debt));
                 return Ok(());
             }
             (true, true) => desk.turns.ask(author, Need::Nothing, now.instant),

@@ -7,9 +7,9 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::DeviceId;
 
-use crate::job::Debt;
+use crate::job::{Debt, Payer};
 
 /// A person may start a job while those unfinished weigh less than this: many small, or one large.
 const SHARE_BYTES: usize = 64 << 10;
@@ -20,14 +20,14 @@ pub(super) const RETRY: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(super) struct Rations {
     /// The weight of each person's unfinished jobs.
-    weights: HashMap<AccountId, usize>,
+    weights: HashMap<Payer, usize>,
     /// How many of them each device has started.
     jobs: HashMap<DeviceId, usize>,
 }
 
 impl Rations {
-    pub(super) fn is_spent(&self, person: AccountId) -> bool {
-        self.weights.get(&person).is_some_and(|bytes| *bytes >= SHARE_BYTES)
+    pub(super) fn is_spent(&self, payer: Payer) -> bool {
+        self.weights.get(&payer).is_some_and(|bytes| *bytes >= SHARE_BYTES)
     }
 
     pub(super) fn has_job(&self, device: DeviceId) -> bool {
@@ -35,15 +35,15 @@ impl Rations {
     }
 
     pub(super) fn lend(&mut self, debt: Debt) {
-        if let Some((person, device, bytes)) = debt {
-            *self.weights.entry(person).or_default() += bytes + JOB_BYTES;
+        if let Some((payer, device, bytes)) = debt {
+            *self.weights.entry(payer).or_default() += bytes + JOB_BYTES;
             *self.jobs.entry(device).or_default() += 1;
         }
     }
 
     pub(super) fn repay(&mut self, debt: Debt) {
-        if let Some((person, device, bytes)) = debt {
-            subtract(&mut self.weights, person, bytes + JOB_BYTES);
+        if let Some((payer, device, bytes)) = debt {
+            subtract(&mut self.weights, payer, bytes + JOB_BYTES);
             subtract(&mut self.jobs, device, 1);
         }
     }
