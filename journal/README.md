@@ -257,3 +257,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Whole requests from another address could lock the operator out](n20-whole-requests-locked-the-operator-out.md)
 - [N24: The load generator counted as lost a message that was refused with its removal](n24-the-load-generator-gave-up-held-messages.md)
 - [An emptied majority went unnoticed if the survivor had only the founding's entry](n25-a-survivor-took-a-loss-for-a-founding.md)
+- [N21: The simulator's checker missed a group's founders](n21-the-checker-missed-a-groups-founders.md)
