@@ -258,3 +258,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N24: The load generator counted as lost a message that was refused with its removal](n24-the-load-generator-gave-up-held-messages.md)
 - [An emptied majority went unnoticed if the survivor had only the founding's entry](n25-a-survivor-took-a-loss-for-a-founding.md)
 - [N21: The simulator's checker missed a group's founders](n21-the-checker-missed-a-groups-founders.md)
+- [N33: The checker called a run forked when a committer had not heard by the limit](n33-a-late-committer-was-taken-for-a-fork.md)

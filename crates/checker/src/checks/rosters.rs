@@ -40,7 +40,7 @@ impl Rosters {
             rosters.spans.entry(founder).or_default().push(first..OPEN);
             roster.add(founder);
         }
-        let (mut previous, mut last_owed) = (first, first);
+        let (mut previous, mut last_owed, mut is_known) = (first, first, true);
         for (&epoch, link) in &chain.links {
             let owed = link.first_seen <= scope.setting.ended;
             match link.commit {
@@ -49,13 +49,17 @@ impl Rosters {
                 // The run ended before its committer heard, so nothing more can be known.
                 None if !owed => break,
                 None => {
+                    // Members' rosters are still compared with each other.
+                    is_known = false;
                     scope.owe(Promise::OneCommit, format_args!("nobody committed epoch {epoch}"))
                 }
             }
             if epoch > previous + 1 + u64::from(poisoned == Some(previous + 1)) {
                 scope.flag(Promise::OneCommit, format_args!("epoch {epoch} follows {previous}"));
             }
-            if let Some((device, _)) = link.entry.filter(|(_, entry)| entry.roster != roster) {
+            if let Some((device, _)) =
+                link.entry.filter(|(_, entry)| is_known && entry.roster != roster)
+            {
                 let what =
                     format_args!("{device}'s roster at {epoch} is not what the commits make");
                 scope.flag(Promise::SameSecrets, what);

@@ -129,6 +129,15 @@ fn a_refused_commit_that_is_applied() {
 }
 
 #[test]
+fn a_commit_that_nobody_has_owned_up_to_is_not_taken_for_differing_rosters() {
+    let mut run = Run::sound(&[]);
+    let adds = |line: &Line| matches!(&line.event, Event::Committed(c) if !c.added.is_empty());
+    run.lines.remove(run.find(adds));
+    let broken = broken(&run.whole());
+    assert!(broken.contains(&OneCommit) && !broken.contains(&SameSecrets), "{broken:?}");
+}
+
+#[test]
 fn a_skipped_epoch() {
     let mut run = Run::sound(&[]);
     run.lines.remove(run.find(|line| matches!(&line.event, Event::Entered(e) if e.epoch == 5)));
