@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P1-P15, P18, D20, D37, D41, D73-D78: everybody's requests race, while relays fail and the operator changes their list.
+"""P1-P15, P18, D20, D37, D40, D41, D44, D55, D73, D76, D77: everybody's requests race, while relays fail and the operator changes their list.
 
 Three admins add, remove, promote and demote the same people, and each other. Members add, leave and rename, often
 offline, and tablets are revoked. SEED=N repeats a plan. It needs `nft`, and root.
