@@ -25,3 +25,5 @@ halted, and its revocation is confirmed that much later. Snapshots have one more
 **Tests.** `a_person_who_revokes_their_own_devices_hangs_no_relay` and `revoking_ones_own_devices_holds_up_no_other_group`. They
 first timed real relays, and passed in that form with this fix. They now run in memory with the largest account, and bound the work of each input
 and the bytes that are ahead of a bystander's message. They also check that no confirmation comes early, across a change of leader.
+The new forms were checked independently, with a larger account than the old. Both fail with unbounded slices, and the first fails if a
+confirmation skips open groups. They do not count the trees that are loaded for the halted groups, which the timed forms included.

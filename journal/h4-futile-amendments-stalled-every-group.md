@@ -31,3 +31,4 @@ cache holds up to about 16 MB for each shard that a node leads.
 `hellos_of_one_accounts_unknown_devices_take_only_a_share_of_the_workers`, `rivals_to_an_entry_in_flight_do_not_enter_the_log_without_limit` and
 `a_thiefs_amendments_take_only_a_share_of_the_workers_and_not_the_owners_place`. The second first timed real relays, and passed in that
 form with this fix. It now runs in memory, and counts the entries that are logged and replayed.
+The new form was checked independently. It fails without the token bucket, and without the cache.
