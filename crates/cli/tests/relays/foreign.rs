@@ -2,6 +2,8 @@
 //!
 //! It uses the schema's generated types, and none of Hawser's MLS, signatures, rules or client.
 
+use std::time::Duration;
+
 use hawser_protocol::wire::{
     Ask, Certificate, Commit, DeviceId, Enter, Follow, GroupId, GroupName, Hello, Invitation,
     Message, Need, Payload, Post, Stock, Text, Turn, notice::Kind, payload, record::Body,
@@ -13,6 +15,7 @@ use mls_rs::identity::SigningIdentity;
 use mls_rs::identity::basic::{BasicCredential, BasicIdentityProvider};
 use mls_rs::mls_rs_codec::MlsEncode;
 use mls_rs::mls_rules::{CommitOptions, DefaultMlsRules};
+use mls_rs::time::MlsTime;
 use mls_rs::{CipherSuite, CipherSuiteProvider, Client, CryptoProvider, Group, MlsMessage};
 use mls_rs_crypto_awslc::AwsLcCryptoProvider;
 
@@ -110,8 +113,10 @@ fn enrol(
         .extension_type(POLICY.into())
         .signing_identity(SigningIdentity::new(credential, public), secret.clone(), SUITE)
         .build();
+    // The protocol has a lifetime start a little in the past, as the log's clock may lag.
+    let start = Some(MlsTime::now() - Duration::from_secs(60));
     let package =
-        client.generate_key_package_message(<_>::default(), <_>::default(), None).unwrap();
+        client.generate_key_package_message(<_>::default(), <_>::default(), start).unwrap();
     let one_time = vec![package.to_bytes().unwrap().into()];
     line.send(vec![Stock { batch: 1, one_time, ..Stock::default() }.into()]);
     assert!(matches!(hear(line), Kind::Shelf(shelf) if shelf.one_time == 1));
