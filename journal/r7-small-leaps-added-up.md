@@ -30,3 +30,7 @@ These three changes were checked independently. The last two are stricter. The f
 loses history. The 44 ms are the fix's cost. But its wait of 250 ms, which is older than this fix, and its 144 ms hold only at some phases of the heartbeats: two heartbeats and three
 delays, or 328 ms, can pass before a jump is agreed. It is kept, and `wrong_clocks_are_outvoted_and_a_jump_is_followed_at_any_phase_of_the_heartbeats` checks the
 true bounds every millisecond, with forty seeds.
+
+**The lag showed in one test.** `an_mls_rs_member_joins_talks_commits_and_agrees` stocked a key package whose lifetime began in the present second, and the relay
+refused it once, as its agreed time had not reached that second. The protocol has always asked clients to start a lifetime a little in the past, so the test's
+member now does. A client that ignores this rule is refused more often than before.

@@ -113,5 +113,6 @@ fn devices_that_a_neighbour_enrolled_can_still_be_added() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn a_loss_in_one_part_is_caught_by_the_merge() {
-    assert!(smoke_in_parts("loss").exited_with(1).said().contains("P9"));
+    let merged = smoke_in_parts("loss").exited_with(1);
+    assert!(merged.said().contains("P9"), "{}", merged.said());
 }
