@@ -35,3 +35,5 @@ A person whose devices fetch more than 48 MiB of trees through one gateway threa
 `many_people_together_leave_no_more_unread_than_a_gateways_budget`.
 
 The measured form, now an ignored benchmark in `hostile/floods.rs`, gave 66 MiB after the fix, against 848. Unfinished frames may take 64.
+
+The replaced test was checked independently. With the rule on strangers' Pongs taken out it fails, finding 19,000. It demands one Pong where the old one allowed 128 MiB, so it is the stricter.

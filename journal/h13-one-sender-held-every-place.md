@@ -31,3 +31,8 @@ sockets with the clock stopped, where they slept beside a relay. The others are 
 
 The first two in their timed forms, now ignored benchmarks in `hostile/floods.rs`, passed after the fix.
 So did `ports.py`: the operator was answered ten times of ten, and a new address got a place.
+
+The two replaced tests were checked independently. Each makes the original attack on one gateway thread, and fails when its own part of the fix is taken out.
+`a_flood_from_the_operators_own_address_does_not_displace_the_operator` is an expected failure: until a handshake is over, nothing tells the operator's connection from the flood's.
+
+Open: A flood of the administrative port from the operator's own address, or through the same NAT, can make the operator's commands fail for as long as it lasts.

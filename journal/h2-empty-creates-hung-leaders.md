@@ -36,3 +36,6 @@ longer than before. A leader that is late now refuses forwarded requests as its 
 `one_person_cannot_fill_the_link_to_a_leader` covers the link.
 
 The timed form, now an ignored benchmark in `hostile/floods.rs`, found the leader healthy after the fix.
+
+The replaced test was checked independently. It is stricter about a Create's cost, but it and its sibling called the node by hand, so neither would have noticed a real relay that handled forwarded requests at once.
+`a_forwarded_request_takes_its_turn_in_a_real_leaders_backlog` closes that gap, and fails if the relay does.

@@ -31,3 +31,5 @@ A person who has over 4,096 small requests waiting at once is told to send the r
 large, where it measured a process's memory for one. `a_persons_devices_share_the_memory_in_which_requests_wait` covers the share.
 
 The measured form, now an ignored benchmark in `hostile/floods.rs`, gave 16 MiB after the fix, against 928.
+
+The replaced test was checked independently. It sends the original frame among others, and fails if requests are not weighed before they are decoded. Every list in a request is in the table.

@@ -40,3 +40,6 @@ To look for siblings, `measure_that_no_kind_of_request_from_the_largest_account_
 of request, for three seconds each. It was run twice, in the test profile, on a machine with four times more work than cores. No leader changed, and the watched relay grew by at most 86 MiB.
 The first run, before futile amendments were metered, failed: a bystander's message took 3.8 s under those, and once 1.2 s under Asks with removals, for which no cause was found.
 In the second the slowest message took 207 ms.
+
+The replaced test was checked independently. It fails if all share one queue, and `a_search_is_charged_as_a_large_request` fails without the charge. It tries the queue alone, which
+the real relay is shown to use by [another test](h2-empty-creates-hung-leaders.md). The wait of 1.2 s was not seen again. It may have been [a gateway's thread](n16-many-connections-held-up-a-gateway.md), where people did not take turns.

@@ -28,3 +28,5 @@ A device in 4,096 groups may connect to one gateway thread ten times at once, an
 process's memory for the first. `hellos_that_the_node_has_not_answered_share_a_budget_and_keep_out_no_other` covers a revoked phone's.
 
 The measured form, now an ignored benchmark in `hostile/floods.rs`, gave under 1 MiB after the fix, against 1,519.
+
+The replaced test was checked independently. It sends the original Hellos and two other kinds, and fails if cursors are neither weighed nor metered.

@@ -152,4 +152,19 @@ mod tests {
             assert!((&*far).write(&[0]).is_ok(), "the operator had to make way");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the operator had to make way")]
+    fn a_flood_from_the_operators_own_address_does_not_displace_the_operator() {
+        let (listener, callers) = (TcpListener::bind("127.0.0.1:0").unwrap(), Callers::default());
+        let call = |_| {
+            let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let far = Arc::new(listener.accept().unwrap().0);
+            let caller = callers.enter(&far, [10, 0, 0, 1].into()).expect("there is a place");
+            caller.note_first_byte();
+            (caller, far, near)
+        };
+        let calls = Vec::from_iter((0..=CALLERS / 2).map(call));
+        assert!((&*calls[0].1).write(&[0]).is_ok(), "the operator had to make way");
+    }
 }
