@@ -71,12 +71,15 @@ impl Node {
         Ok(())
     }
 
-    /// Leaves entries in the log while this node's archive is too far behind to take them. A leader
-    /// refuses requests for its own backlog sooner, but knows nothing of a follower's.
+    /// Leaves entries in the log while this node's archive is too far behind to take them, or too many
+    /// wait for a snapshot to be decoded. A leader refuses requests for its own backlog sooner, but
+    /// knows nothing of a follower's.
     pub(super) fn limit_delivery(&mut self) {
         for shard in 0..self.settings.layout.shards() {
             let unbuilt_bytes = self.archive.unbuilt_bytes(hawser_archive::ShardId(shard));
-            let credit = (2 * self.settings.backlog_bytes).saturating_sub(unbuilt_bytes);
+            let restore = self.shards[usize::from(shard)].restore.as_ref();
+            let waiting_bytes = unbuilt_bytes + restore.map_or(0, |it| it.backlog_bytes);
+            let credit = (2 * self.settings.backlog_bytes).saturating_sub(waiting_bytes);
             self.cluster.set_delivery_credit(ShardId(shard), credit);
         }
     }

@@ -171,6 +171,7 @@ impl Node {
         node.sequencer.set_stamp_key(node.settings.stamp_key);
         node.sequencer.set_quota(node.settings.daily_bytes);
         node.list_nodes();
+        node.limit_delivery();
         node.review_service();
         node
     }

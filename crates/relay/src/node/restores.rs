@@ -24,6 +24,7 @@ pub(super) struct Restore {
     stage: Stage,
     /// Entries that follow the snapshot, each with its index.
     backlog: VecDeque<(u64, Bytes)>,
+    pub(super) backlog_bytes: usize,
 }
 
 enum Stage {
@@ -34,6 +35,7 @@ enum Stage {
 
 impl Restore {
     pub(super) fn defer(&mut self, index: u64, entry: Bytes) {
+        self.backlog_bytes += entry.len();
         self.backlog.push_back((index, entry));
     }
 }
@@ -64,7 +66,8 @@ impl Node {
             self.updates.push_back(Update::Serving(false));
         }
         self.forget_captures(shard, bytes.len());
-        let restore = Restore { index, stage: Stage::Decoding, backlog: VecDeque::new() };
+        let restore =
+            Restore { index, stage: Stage::Decoding, backlog: VecDeque::new(), backlog_bytes: 0 };
         if let Some(superseded) = self.shards[usize::from(shard)].restore.replace(restore) {
             self.discard(superseded);
         }
@@ -109,6 +112,7 @@ impl Node {
                 self.drain_archive()?;
             }
             if !restore.backlog.is_empty() {
+                restore.backlog_bytes -= bytes;
                 self.shards[usize::from(shard)].restore = Some(restore);
             }
         }
