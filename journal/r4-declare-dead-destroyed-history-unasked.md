@@ -22,14 +22,19 @@ whether all nodes that are up hold too little, or whether it cannot tell yet.
 - `remove` and `replace` could also take away a node that history needed. They now refuse, and [the nodes do not complete such a change](r6-running-nodes-left-while-another-was-cut-off.md).
 - If history cannot be read, status says so and fails, `hawser_archive_unreadable_shards` is above zero, and `HawserHistoryLost` pages. Status also fails if any node has given up a fragment.
 
-In a cold start, a node that was put back from a backup cannot know what it lacks, and is counted. That matters only if the dead and the restored together are more than history outlasts.
+A node that was put back from a backup cannot know what it lacks, and at first a cold start counted it. With two of five nodes restored and two others stopped, `declare-dead` destroyed history unasked.
+A node now counts for the segments that need k fragments only if its log reaches the last manifest with that k which any node has applied. So one that was merely cut off still counts for
+earlier history, and what was stored without it needs fewer nodes. The command also waits until each node has replayed its log and listed its disk.
 
 ## What it cost
 
 `declare-dead` takes a few seconds longer, and up to 20 s if no verdict comes. It may ask for `--accept-loss` when nothing would be lost, if it cannot tell: while too many nodes are being repaired, or
-when other nodes are down too. The archive's datagrams are at version 6, and `/status` has new fields.
+when other nodes are down too. The archive's datagrams are at version 6, a shard's snapshot is at version 3, and `/status` has new fields.
 
 ## Tests
 
 - On real relays, `a_node_that_history_cannot_do_without_is_declared_dead_only_with_accept_loss` and `history_is_given_up_only_with_accept_loss_and_status_then_fails`.
+- `in_a_cold_start_nodes_that_were_put_back_from_backups_are_not_counted_on_for_later_history` and `in_a_cold_start_nodes_that_had_fallen_behind_are_counted_on_for_earlier_history`, also on real relays.
 - `history_is_called_unreadable_if_the_nodes_that_are_up_have_slots_but_no_fragments` and `nodes_that_each_lack_a_fragment_still_count_for_the_segments_that_they_hold`.
+
+The first test raced a recoding that took about 40 s, and would have failed had that won. It now has ten nodes and always one of them down, so that nothing is recoded. It makes the same assertions, and one more.

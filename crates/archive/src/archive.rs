@@ -198,6 +198,18 @@ impl Archive {
         Ok(())
     }
 
+    /// If an entry gives nodes fragments to hold, how many of them its segment needs. It is zero for
+    /// one that gives new nodes fragments of all segments.
+    pub fn needed_by(entry: &[u8]) -> Option<u16> {
+        match Control::decode(entry).ok()? {
+            Control::Manifest { manifest, .. } | Control::AnnexManifest { manifest, .. } => {
+                Some(manifest.layout.needed)
+            }
+            Control::Extend { .. } => Some(0),
+            Control::Seal { .. } | Control::Reserve { .. } | Control::Arrival { .. } => None,
+        }
+    }
+
     /// Drops the oldest segments, as long as all their records are older than `before_time_ms`.
     ///
     /// A segment spans at most an hour of log time, so a record outlives its due by no more.
@@ -454,6 +466,7 @@ impl Archive {
             + self.blob_cache.bytes()) as u64;
         stats.keeper_bytes = self.keeper.bytes();
         stats.lacking_fragments = self.audit.lacking_count();
+        stats.audited = self.audit.is_complete(&self.context);
         stats.lost_fragments = self.audit.lost_count();
         let is_unreadable = |shard| self.survey.is_unreadable(shard, &self.context);
         let owners = self.context.shard_ids().filter(|shard| !shard.is_annex());

@@ -58,6 +58,11 @@ impl Audit {
         self.shards[shard.index()].audited
     }
 
+    /// Whether it covers every manifest of every shard.
+    pub(crate) fn is_complete(&self, context: &Context) -> bool {
+        context.shard_ids().all(|it| self.audited(it) == Some(context.catalog(it).manifests()))
+    }
+
     pub(crate) fn lacking(&self, shard: ShardId) -> impl Iterator<Item = u64> {
         self.shards[shard.index()].lacking.values().flatten().copied()
     }

@@ -66,7 +66,9 @@ pub struct Stats {
     pub keeper_bytes: u64,
     /// Gauge: fragments that this node should hold and does not.
     pub lacking_fragments: u64,
-    /// Gauge: those of them that too few other fragments are left to rebuild.
+    /// Gauge: whether that allows for every manifest that it has applied.
+    pub audited: bool,
+    /// Gauge: those of the lacking that too few other fragments are left to rebuild.
     pub lost_fragments: u64,
     /// Gauge: shards with history or blobs of which the nodes that are up hold too few fragments.
     /// A node that is out of touch with a majority counts none.

@@ -60,6 +60,8 @@ pub struct ShardStatus {
     pub voter: bool,
     /// The first entry still in the log.
     pub first_index: u64,
+    /// The last entry in the log, which may not be committed.
+    pub last_index: u64,
     /// The last entry applied.
     pub applied: u64,
     /// How many entries are known to be committed but have not been applied here.

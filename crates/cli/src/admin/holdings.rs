@@ -26,7 +26,8 @@ pub(super) fn check_readable_without(console: &Console, dying: &[String]) -> Res
         let is_fresh = view.history_age().is_some_and(|age| age <= waited)
             && !dying.iter().any(|name| view.node(name).is_some_and(|it| it.live));
         // Only leaders give verdicts, and a cluster that has lost its majority has none.
-        let is_last_look = waited >= PATIENCE || view.spare_nodes < 0;
+        let is_last_look = waited >= PATIENCE
+            || view.spare_nodes < 0 && survey.statuses().all(has_checked_its_disk);
         match view.history().filter(|_| is_fresh).map(|it| it.readability) {
             Some(Readability::Readable) => return Ok(()),
             Some(Readability::Unreadable) => {
@@ -44,8 +45,13 @@ pub(super) fn check_readable_without(console: &Console, dying: &[String]) -> Res
     }
 }
 
-/// Goes by what each node has found on its own disk. One that was emptied has applied no log, and
-/// so does not know that it lacks anything.
+/// A node that has just started knows neither what history there is, nor what it lacks of it.
+fn has_checked_its_disk(node: &Status) -> bool {
+    node.archive.audited && node.shards.iter().all(|shard| shard.lag == 0)
+}
+
+/// Goes by what each node has found on its own disk. One that was emptied, or put back from a backup,
+/// does not know that it lacks anything, but its log ends before another's says that history was stored.
 fn check_own_audits(survey: &Survey, view: &Status) -> Result<()> {
     let votes = |it: &&Status| {
         let standing = view.node(&it.name).map(|it| it.standing);
@@ -53,14 +59,28 @@ fn check_own_audits(survey: &Survey, view: &Status) -> Result<()> {
     };
     let voters = || survey.statuses().filter(votes);
     let inventories = voters().map(|it| &it.archive.inventory).filter(|it| it.bytes() > 0);
-    let needed = inventories.map(|it| it.most_needed()).max().unwrap_or(0);
-    let is_whole = |it: &&Status| {
-        it.archive.lacking_fragments == 0 && it.shards.iter().any(|shard| shard.applied > 0)
-    };
-    let whole = voters().filter(is_whole).count();
+    let most_needed = inventories.map(|it| it.most_needed()).max().unwrap_or(0);
+    let audited = || voters().filter(|it| it.archive.audited);
     ensure!(
-        whole >= needed,
-        "some history needs {needed} nodes, and only {whole} that are up hold all of theirs; {ADVICE}"
+        audited().next().is_some(),
+        "no node has finished checking its disk; try again, {ADVICE}"
     );
+    for shard in voters().flat_map(|it| &it.shards) {
+        let extended = shard.stored_at.get(&0).copied().unwrap_or(0);
+        for (&needed, &stored) in
+            shard.stored_at.iter().filter(|it| usize::from(*it.0) <= most_needed)
+        {
+            let is_whole = |it: &&Status| {
+                let own = it.shards.get(usize::from(shard.shard));
+                it.archive.lacking_fragments == 0
+                    && own.is_some_and(|own| own.last_index >= stored.max(extended))
+            };
+            let whole = audited().filter(is_whole).count();
+            ensure!(
+                whole >= needed.into(),
+                "some history needs {needed} nodes, and only {whole} that are up hold all of theirs; {ADVICE}"
+            );
+        }
+    }
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::phone::{GROUP, Phone};
 const NODES: [usize; 3] = [0, 1, 2];
 
 /// Stops these nodes, replaces one folder of each with a copy of another, and starts them again.
-fn copy_folders(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &str) {
+pub(crate) fn copy_folders(fleet: &mut Fleet, nodes: &[usize], from: &str, to: &str) {
     nodes.iter().for_each(|node| _ = fleet.end(*node, "KILL"));
     for &node in nodes {
         let [from, to] = [from, to].map(|name| fleet.path(node, name));

@@ -82,6 +82,7 @@ impl Shard {
             term: self.node.raft.term,
             voter: self.membership.contains(self.id()),
             first_index: self.log().base() + 1,
+            last_index: self.logged(),
             applied: self.delivered,
             lag: self
                 .freshness

@@ -148,7 +148,7 @@ impl Shard {
     }
 
     /// The last index that has come out of a `Ready`.
-    fn logged(&self) -> u64 {
+    pub(super) fn logged(&self) -> u64 {
         self.log().last_index().unwrap_or_default()
     }
 

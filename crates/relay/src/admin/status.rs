@@ -1,5 +1,6 @@
 //! How the cluster looks from one node. This is also what `/status` serves.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_archive::{
@@ -78,7 +79,10 @@ pub struct ArchiveStatus {
     pub unreadable_shards: u64,
     /// How many fragments this node should hold, and has found that it does not.
     pub lacking_fragments: u64,
-    /// How many of those cannot be rebuilt.
+    /// Whether it has looked for all that it knows it should hold.
+    #[serde(default)]
+    pub audited: bool,
+    /// How many of those that it lacks cannot be rebuilt.
     pub lost_fragments: u64,
     /// This node's own disk, which it knows even before it is added.
     pub disk: Option<DiskSpace>,
@@ -139,6 +143,13 @@ pub struct ShardStatus {
     pub voter: bool,
     /// The first entry still in the log.
     pub first_index: u64,
+    /// The last entry in the log, which may not be committed.
+    #[serde(default)]
+    pub last_index: u64,
+    /// For each number of fragments, the last entry applied that stored history which needs so many.
+    /// Zero stands for the last that gave new nodes their shares of all.
+    #[serde(default)]
+    pub stored_at: BTreeMap<u16, u64>,
     /// The last entry applied.
     pub applied: u64,
     /// Entries known to be committed, and not applied here.

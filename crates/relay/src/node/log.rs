@@ -3,12 +3,13 @@
 //! An entry is its owner's bytes, after one byte that says whose they are. The sequencer's are a
 //! [`Batch`].
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use hawser_archive::Fault;
+use hawser_archive::{Archive, Fault};
 use hawser_cluster::{NodeId, ProposeError, ShardId};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, notice::Kind};
@@ -32,11 +33,19 @@ const MARK: u8 = 3;
 const BATCH_BYTES: usize = 256 << 10;
 
 impl Node {
+    /// For each [number of fragments](Archive::needed_by), the last entry of a shard's log that stored
+    /// history which needs so many.
+    pub fn stored_at(&self, shard: u16) -> &BTreeMap<u16, u64> {
+        &self.shards[usize::from(shard)].stored_at
+    }
+
     pub(super) fn apply(&mut self, shard: u16, index: u64, entry: Bytes) -> Result<(), NodeError> {
         match entry.first() {
             Some(&SEQUENCER) => self.apply_batch(shard, index, entry.slice(1..))?,
             Some(&ARCHIVE) => {
                 self.stats.entries += 1;
+                let stored = Archive::needed_by(&entry[1..]).map(|needed| (needed, index));
+                self.shards[usize::from(shard)].stored_at.extend(stored);
                 let applied = self.archive.apply(hawser_archive::ShardId(shard), &entry[1..]);
                 applied.map_err(|error| NodeError::unreadable(shard, error))?;
             }

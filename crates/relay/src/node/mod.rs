@@ -75,6 +75,7 @@ struct Shard {
     traffic: routing::Traffic,
     snapshots: snapshots::Schedule,
     restore: Option<restores::Restore>,
+    stored_at: capture::StoredAt,
 }
 
 /// One node. It does no I/O and reads no clock.

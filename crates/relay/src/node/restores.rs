@@ -46,7 +46,8 @@ impl Node {
         self.restores().any(|restore| matches!(restore.stage, Stage::Decoding))
     }
 
-    pub(super) fn is_restoring(&self) -> bool {
+    /// Whether a snapshot, or the entries that waited for it, have yet to be applied.
+    pub fn is_restoring(&self) -> bool {
         self.restores().next().is_some()
     }
 
@@ -100,7 +101,8 @@ impl Node {
             };
             if let Stage::Decoded(capture) = std::mem::replace(&mut restore.stage, Stage::Installed)
             {
-                let Capture { sequencer, archive, .. } = *capture?;
+                let Capture { sequencer, archive, stored_at, .. } = *capture?;
+                self.shards[usize::from(shard)].stored_at = stored_at;
                 self.archive.restore(hawser_archive::ShardId(shard), archive);
                 self.sequencer.restore(self.now, shard, sequencer);
                 self.drain_sequencer();

@@ -65,7 +65,9 @@ impl Node {
             && let Some(index) = self.shards[usize::from(shard)].snapshots.applied
             && let Some(archive) = self.archive.capture(ShardId(shard))
         {
-            let capture = Capture { index, sequencer: self.sequencer.snapshot(shard), archive };
+            let (sequencer, stored_at) =
+                (self.sequencer.snapshot(shard), self.stored_at(shard).clone());
+            let capture = Capture { index, sequencer, archive, stored_at };
             let schedule = &mut self.shards[usize::from(shard)].snapshots;
             (schedule.log_bytes, schedule.expired) = (0, false);
             schedule.captured = Some(Box::new(capture));

@@ -1,5 +1,6 @@
 //! All that a node can say of itself, at one instant.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -45,6 +46,8 @@ struct Inside {
     retention: Retention,
     /// For each shard.
     retention_serials: Vec<u64>,
+    stored_at: Vec<BTreeMap<u16, u64>>,
+    is_restoring: bool,
     inventory: Inventory,
     own_disk: Option<DiskSpace>,
     log_blocked: bool,
@@ -96,6 +99,7 @@ impl Report {
                 short_of_space: inside.archive.short_of_space,
                 unreadable_shards: inside.archive.unreadable_shards,
                 lacking_fragments: inside.archive.lacking_fragments,
+                audited: inside.archive.audited && !inside.is_restoring,
                 lost_fragments: inside.archive.lost_fragments,
                 disk: inside.own_disk,
                 repair_bytes_per_s: u64::from(config.file.archive.repair_mib_per_s) << 20,
@@ -140,6 +144,8 @@ impl Inside {
             retention_serials: Vec::from_iter(
                 cluster.shards.iter().map(|it| node.shard_retention(it.shard.0).serial),
             ),
+            stored_at: cluster.shards.iter().map(|it| node.stored_at(it.shard.0).clone()).collect(),
+            is_restoring: node.is_restoring(),
             inventory: archive.inventory(),
             own_disk: node.disk_space(node.cluster().id()),
             log_blocked: node.cluster().is_disk_full(),
@@ -222,6 +228,8 @@ impl Inside {
                 term: it.term,
                 voter: it.voter,
                 first_index: it.first_index,
+                last_index: it.last_index,
+                stored_at: self.stored_at[usize::from(it.shard.0)].clone(),
                 applied: it.applied,
                 lag: it.lag,
                 retention_serial: self.retention_serials[usize::from(it.shard.0)],
