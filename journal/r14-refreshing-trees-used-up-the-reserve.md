@@ -22,7 +22,7 @@ With room to spare, a round is limited to the same number of bytes, so that the 
 
 ## What it cost
 
-On nearly full disks, expiry falls behind by a sweep, and at least two seconds, for every 512 KiB of trees that go stale together in a shard. Trees that cannot be read are given up more slowly there.
+On nearly full disks, expiry falls behind by a sweep, and at least two seconds, for every 512 KiB of trees that go stale together in a shard. At first [lost trees were given up too slowly](n15-lost-trees-stopped-expiry-on-full-disks.md) there.
 
 ## Test
 

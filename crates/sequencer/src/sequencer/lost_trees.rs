@@ -46,7 +46,11 @@ impl Sequencer {
         let checkpoints = self.state.group(group).map(|group| &group.checkpoints);
         if let Some(mark) = checkpoints.filter(|it| !it.is_lost()).and_then(|it| it.newest()) {
             let action = Action::RefreshFailed { group, checkpoint: mark.number };
-            self.propose(self.state.layout.group_shard(group), action);
+            let shard = self.state.layout.group_shard(group);
+            self.propose(shard, action);
+            if let Some(reign) = &mut self.reigns[usize::from(shard)] {
+                reign.has_failed |= reign.batch.contains(&group);
+            }
         }
         self.tree_failed(group);
     }

@@ -46,8 +46,10 @@ pub(super) struct Reign {
     pub(super) swept_ms: u64,
     /// Groups whose trees must be checkpointed again, each with the time of its checkpoint.
     pub(super) stale: BTreeSet<(u64, GroupId)>,
-    /// The group whose checkpoint held history back furthest, when room was last short.
-    pub(super) oldest: Option<GroupId>,
+    /// While room is short, the only ones that may be before the next sweep, oldest first.
+    pub(super) batch: Vec<GroupId>,
+    /// Whether any of their trees has proved unreadable since the last sweep.
+    pub(super) has_failed: bool,
     /// Whether any has been since the last sweep, or retention has changed, so that another would free more.
     pub(super) refreshed: bool,
 }

@@ -3,7 +3,8 @@
 //! Such a tree is checkpointed again, and is then on the disks twice until the old copy expires.
 //! With room to spare that is done ahead of time. Without, it is done only for trees that hold
 //! history back already, oldest first and a batch at a time. A sweep after each batch frees the old
-//! copies, so the reserve need only take a batch and a segment.
+//! copies, so the reserve need only take a batch and a segment. If a tree cannot be read, the others
+//! are tried too but not logged, so that all that are lost are given up in the same few hours.
 
 use std::time::Duration;
 
@@ -46,12 +47,17 @@ impl Sequencer {
             // Nothing is freed while the oldest is left, as it is if it cannot be read.
             let would_free_more = reign.refreshed
                 && !self.state.shard(shard).sweep.is_under_way()
-                && !reign.oldest.is_some_and(|group| self.is_stale(group));
+                && !reign.batch.first().is_some_and(|group| self.is_stale(*group));
             if stale.is_empty()
                 && (overdue || would_free_more)
                 && let Some(reign) = &mut self.reigns[usize::from(shard)]
             {
-                (reign.swept_ms, reign.refreshed, reign.oldest) = (self.now.wall_ms, false, None);
+                (reign.swept_ms, reign.refreshed, reign.has_failed) =
+                    (self.now.wall_ms, false, false);
+                // This sweep will find the rest again.
+                if !std::mem::take(&mut reign.batch).is_empty() {
+                    reign.stale.clear();
+                }
                 self.propose(shard, Action::Sweep);
             }
             if !self.time_in_doubt {
@@ -71,7 +77,8 @@ impl Sequencer {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let Some(reign) = &mut self.reigns[usize::from(shard)] else { return batch };
         // Which is the oldest is known only once the sweep is over.
-        if reign.stale.is_empty() || short && state.sweep.is_under_way() {
+        let waits = state.sweep.is_under_way() || !reign.batch.is_empty() && !reign.has_failed;
+        if reign.stale.is_empty() || short && waits {
             return batch;
         }
         let cutoff_ms = state.retention.setting.cutoff_ms(state.time_ms);
@@ -85,10 +92,8 @@ impl Sequencer {
                 batch.push(id);
             }
         }
-        if short {
-            // The next sweep will find the rest again.
-            reign.stale.clear();
-            reign.oldest = batch.first().copied();
+        if short && reign.batch.is_empty() {
+            reign.batch.clone_from(&batch);
         }
         batch
     }
@@ -99,10 +104,13 @@ impl Sequencer {
         checkpoints.is_some_and(|it| it.is_stale(state.time_ms, &state.retention.setting))
     }
 
-    /// A stale group's tree is ready to be logged, unless another has been meanwhile.
+    /// A stale group's tree is ready to be logged, unless another has been meanwhile or there is no
+    /// room for it yet.
     pub(super) fn exported(&mut self, group: GroupId, epoch: u64, checkpoint: Bytes) {
-        if self.is_stale(group) {
-            let shard = self.state.layout.group_shard(group);
+        let shard = self.state.layout.group_shard(group);
+        let reign = self.reigns[usize::from(shard)].as_ref();
+        let has_room = !self.short_of_room || reign.is_some_and(|it| it.batch.contains(&group));
+        if has_room && self.is_stale(group) {
             self.propose(shard, Action::Checkpoint { group, epoch, checkpoint });
         }
     }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use hawser_protocol::wire::{Create, Reason, notice::Kind};
+use hawser_mls::Group;
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Create, Policy, Reason, notice::Kind};
 use hawser_sequencer::Stream;
 
 use crate::dock::Dock;
-use crate::phone::GROUP;
+use crate::phone::{GROUP, Phone};
 
 /// Returns the checkpoints, which no node can now read.
 fn lose_checkpoints(dock: &mut Dock) -> std::collections::BTreeMap<u64, (u64, bytes::Bytes)> {
@@ -118,4 +120,38 @@ fn a_checkpoint_that_is_out_of_reach_for_a_few_hours_after_a_long_stop_is_not_gi
     assert!(!has_records(&dock));
     dock.node.fail_over();
     dock.commit(0, vec![]);
+}
+
+#[test]
+fn many_lost_checkpoints_delay_expiry_by_hours_on_disks_that_are_nearly_full() {
+    let mut dock = Dock::open(1);
+    let ids = Vec::from_iter((0..400).map(|low| GroupId { high: 1, low }));
+    for &id in &ids {
+        let Phone { identity, trust, rng, .. } = &mut dock.phones[0];
+        let extensions = Policy::default().to_extensions();
+        let group = Group::create(&id.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
+        let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
+        let create = Create { group: id, group_info: group_info.into(), tree: tree.into() };
+        assert_eq!(dock.refusal(0, create), None);
+        dock.node.wait(Duration::from_secs(1));
+    }
+    for id in ids.iter().step_by(2) {
+        dock.node.host.history.remove(&Stream::Checkpoints(*id)).unwrap();
+    }
+    dock.node.fail_over();
+    dock.node.host.sequencer.set_short_of_room(true);
+    let last = Stream::Records(ids[399]);
+    let pass_an_hour = |dock: &mut Dock| {
+        pass_hours(dock, 1);
+        dock.node.wait(Duration::from_secs(30));
+    };
+
+    dock.node.skip_days(31.0);
+    dock.node.wait(Duration::from_secs(30));
+    let copies = |id: &GroupId| dock.node.host.history.get(&Stream::Checkpoints(*id));
+    let twice = ids.iter().filter_map(copies).filter(|it| it.len() > 1).count();
+    assert!(twice <= 64, "{twice} trees were logged again, though that could free nothing");
+    assert!(!dock.node.host.history[&last].is_empty());
+    (0..14).for_each(|_| pass_an_hour(&mut dock));
+    assert!(dock.node.host.history[&last].is_empty(), "history is still held back");
 }
