@@ -260,3 +260,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N21: The simulator's checker missed a group's founders](n21-the-checker-missed-a-groups-founders.md)
 - [N33: The checker called a run forked when a committer had not heard by the limit](n33-a-late-committer-was-taken-for-a-fork.md)
 - [On nearly full disks, lost trees kept history from expiring](n15-lost-trees-stopped-expiry-on-full-disks.md)
+- [The checker called a run forked when a committer was only late](n14-a-late-committer-looked-like-a-fork.md)

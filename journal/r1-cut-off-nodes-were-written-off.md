@@ -52,7 +52,7 @@ Afterwards `audit/promises/tight_disks.py` read 800 of 800 in all three cases, `
 remedies, in which no disk passed 3.68 TB. That table was run before the last change for R6.
 
 `LOSSES=1 scripts/operate` was run twice on an overloaded machine. The second run kept every promise. In the first, the load generator was 18 s late at p99 and never made 6,090 of its sends, and the checker failed it.
-It also found that one group's roster did not follow from the recorded commits, although all members had the same secrets. Probably the committer had fallen too far behind to record its commit. That was not confirmed.
+It also found that one group's roster did not follow from the recorded commits, although all members had the same secrets. That run's record is gone, but [a false alarm of the checker](n14-a-late-committer-looked-like-a-fork.md) gives just that finding.
 
 ## Tests that were replaced
 

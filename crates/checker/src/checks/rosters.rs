@@ -25,12 +25,14 @@ pub(super) struct Rosters {
 }
 
 impl Rosters {
+    /// `None` if the run ended behind, before a committer had heard of its own commit. What that
+    /// commit changed is then unknown, and guessing would make a late device look like a fork.
     pub(super) fn replay(
         scope: &mut Scope<'_>,
         chain: &Chain<'_>,
         seats: &[Seat<'_>],
         poison: Option<&Poison<'_>>,
-    ) -> Self {
+    ) -> Option<Self> {
         // Nobody need have entered this one. If it changed the roster unseen, later rosters show that.
         let poisoned = poison.map(|poison| poison.epoch);
         let first = chain.links.keys().next().copied().unwrap_or(0);
@@ -51,7 +53,10 @@ impl Rosters {
                 None => {
                     // Members' rosters are still compared with each other.
                     is_known = false;
-                    scope.owe(Promise::OneCommit, format_args!("nobody committed epoch {epoch}"))
+                    scope.owe(Promise::OneCommit, format_args!("nobody committed epoch {epoch}"));
+                    if scope.setting.is_behind {
+                        return None;
+                    }
                 }
             }
             if epoch > previous + 1 + u64::from(poisoned == Some(previous + 1)) {
@@ -72,7 +77,7 @@ impl Rosters {
         seats.iter().for_each(|seat| rosters.entered_no_other(scope, seat, last_owed));
         changes_were_asked_for(scope, chain);
         healthy_tree_is_cheap(scope, chain, poisoned.unwrap_or(OPEN));
-        rosters
+        Some(rosters)
     }
 
     pub(super) fn spans(&self, device: DeviceId) -> &[Range<u64>] {

@@ -135,8 +135,9 @@ fn one_group(scope: &mut Scope<'_>, events: &[Seen], exported: &mut Vec<Exported
     let by_device = events.chunk_by(|a, b| a.device == b.device);
     let seats: Vec<Seat<'_>> =
         by_device.map(|own| Seat::follow(scope, own, poison.as_ref())).collect();
+    let is_whole = scope.setting.whole;
     let rosters =
-        scope.setting.whole.then(|| Rosters::replay(scope, &chain, &seats, poison.as_ref()));
+        is_whole.then(|| Rosters::replay(scope, &chain, &seats, poison.as_ref())).flatten();
     let messages = Messages::read(scope, &chain, &seats);
     deliveries::check(scope, &chain, &seats, rosters.as_ref(), &messages);
     requests::check(scope, &seats, rosters.as_ref());

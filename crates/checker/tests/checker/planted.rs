@@ -442,6 +442,19 @@ fn a_run_that_ends_badly_is_behind_or_lost_or_forked() {
 }
 
 #[test]
+fn a_committer_that_is_behind_its_own_removal_is_not_a_fork() {
+    let mut run = Run::sound(&[]);
+    let is_removal =
+        |line: &Line| matches!(&line.event, Event::Committed(it) if !it.removed.is_empty());
+    run.lines.remove(run.find(is_removal));
+    assert_eq!(run.whole().json()["ending"], "forked", "every device had come to rest");
+    run.observations.unsettled_devices = 1;
+    assert_eq!(run.whole().json()["ending"], "behind");
+    run.split(|entry| entry.secret = digest("another"));
+    assert_eq!(run.whole().json()["ending"], "forked");
+}
+
+#[test]
 fn overtime_tells_a_device_that_was_behind_from_a_loss() {
     let mut run = Run::sound(&[]);
     let last = |line: &Line| line.group == HALL && matches!(line.event, Event::Entered(_));
