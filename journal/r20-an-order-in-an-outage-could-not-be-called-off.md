@@ -17,3 +17,5 @@ That `declare-dead` was once slow to return on full disks is a separate matter: 
 As with any `call-off`, it is too late if the cluster completes the change first.
 
 **Tests.** `a_replacement_that_was_ordered_in_an_outage_can_be_called_off` and `a_withdrawn_change_that_is_recorded_all_the_same_is_undone`.
+
+The simulator's operator withdraws waiting orders too when it calls a change off. Without that, a removal took effect after it had been called off, and the run was failed for a node that did not serve.
