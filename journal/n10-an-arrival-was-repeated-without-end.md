@@ -13,3 +13,4 @@ until they had listed their disks. Two tests hid this by no longer trimming the 
 
 **Tests.** `every_remedy_finishes_and_fits_on_small_clusters` and `new_nodes_are_not_counted_on_for_having_lacked_nothing_before_they_had_slots` now trim throughout, and the second fails without the fix.
 `any_minority_can_be_lost_as_soon_as_a_blob_is_stored` keeps its limit of 300 bytes for the snapshot without the arrivals, and limits those separately.
+That was checked independently: the limit is the same for all that the snapshot held before, and trimming throughout is stricter.

@@ -66,3 +66,11 @@ They asserted the old trade, or went on appending to full disks, which a relay d
 | `without_room_a_segment_is_still_stored_only_once_it_outlasts_a_whole_minority` | It was "the rest of the minority", with the dead counted in. |
 | `roomy_disks_are_not_spent_on_allowing_for_the_return_of_dead_nodes_that_are_removed` | It removed 14 dead nodes and a running one at once, and allowed no coding for their return. That now holds if the dead go first. `dead_and_running_nodes_that_leave_together_are_allowed_to_return_until_they_have_left` has the old order. |
 | `dead_relays_are_replaced_on_tight_disks_which_never_fill` | It sends 40 messages during the outage, where it sent 160, which fitted only by writing the dead off. The new test on real relays sends 200. |
+
+Somebody who had not written these changes checked each against the test that it replaced.
+
+- The table of remedies keeps every assertion, and gains one. Its one concession is the refusal of messages while dead nodes vote, which is the new rule. Afterwards the full load must fit.
+- The tests of Harborline, of the first day and of a segment without room now demand more redundancy. They give up only the old trade.
+- The test of roomy disks keeps its limits, and its old order of events is checked for safety by the new test.
+- With 40 messages, `dead_relays_are_replaced_on_tight_disks_which_never_fill` was weaker: no test replaced nodes on disks that the outage had nearly filled.
+  `dead_relays_are_replaced_on_disks_that_have_filled_meanwhile` now does, with 200 messages.

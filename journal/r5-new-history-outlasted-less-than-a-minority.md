@@ -20,7 +20,8 @@ needs more may be recoded to a k above that, which is then no higher than its ow
 Space. With 21 nodes a month of history takes 3.55 TB of the guide's 4 TB, where it took 3.0 TB. On smaller disks messages wait until nodes are added. With no slack, each new segment
 waits for every node, so a slow one delays a seal by 10 s before it is planned around.
 
-History from before the deaths still outlasts only 8 of the 21 on those disks, until it expires. It was acknowledged under a list of 40, of which 19 are lost already.
+History from before the deaths still outlasts only 8 of the 21 on those disks, until it expires. It was acknowledged under a list of 40, of which 19 are lost already,
+so it outlasts 27 of those 40, where 19 are promised. Status says that the disks are too small, and `hawser admin wait` does not return.
 
 ## Test
 

@@ -128,6 +128,25 @@ fn with_relays_down_messages_wait_for_room_until_those_are_declared_dead() {
     tight.read_everything(6);
 }
 
+#[test]
+fn dead_relays_are_replaced_on_disks_that_have_filled_meanwhile() {
+    let Some(mut tight) = Tight::new("presume_lost_s = 1") else { return };
+    (0..3).for_each(|node| _ = tight.fleet.end(node, "KILL"));
+    let more = texts("meanwhile", 200, 40_000);
+    let refused = more.iter().position(|text| !tight.ana.say_if_there_is_room(text)).unwrap();
+
+    (0..3).for_each(|_| tight.spare(tight.share_bytes * 17 / 10));
+    tight.fleet.admin(&["replace", "n0", "n7"]);
+    tight.fleet.admin(&["replace", "n1", "n8", "n2", "n9"]);
+    more[refused + 1..].chunks(5).for_each(|some| tight.ana.say(some));
+    tight.said.extend(more);
+    await_archived(&tight.fleet, 3..10);
+    await_status(&tight.fleet, "if 4 more are lost, and outlasts any minority");
+    assert!((3..10).all(|node| tight.fleet.metric(node, "archive_disk_faults_total") == 0));
+    (3..6).for_each(|node| _ = tight.fleet.end(node, "KILL"));
+    tight.read_everything(9);
+}
+
 /// These disks have no room to recode history, so it needs three nodes throughout.
 #[test]
 fn history_is_given_up_only_with_accept_loss_and_status_then_fails() {
