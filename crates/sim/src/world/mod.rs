@@ -109,6 +109,7 @@ impl World {
         };
         let (authority_key, relays) =
             (authority.public_key(), machines.clone().map(relay).collect());
+        let regions = (0..regions).map(|region| format!("region{region}")).collect();
         let mut world = Self {
             servers: machines.map(|_| Server::new(&shape, &mut dice)).collect(),
             phones: Vec::new(),
@@ -120,7 +121,7 @@ impl World {
             pages: Vec::new(),
             tripwire: None,
             authority,
-            federation: Federation { authority_key, relays, ..Federation::default() },
+            federation: Federation { authority_key, regions, relays, ..Federation::default() },
             links: BTreeMap::new(),
             links_made: 0,
             agenda: Agenda::default(),
