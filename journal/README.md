@@ -262,3 +262,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [On nearly full disks, lost trees kept history from expiring](n15-lost-trees-stopped-expiry-on-full-disks.md)
 - [The checker called a run forked when a committer was only late](n14-a-late-committer-looked-like-a-fork.md)
 - [The simulator's phones discarded every list of relays](n26-simulated-phones-discarded-lists-of-relays.md)
+- [N35: The web app did not show what was only queued](n35-the-web-app-hid-what-was-queued.md)

@@ -44,3 +44,5 @@ An admin who cares should promote somebody before she goes. A group in which any
 tries several departures at once. `a_member_who_may_add_cannot_choose_the_last_admins_successor` is expected to fail.
 
 `audit/promises/operating.py` used to try one particular member of each such group. It now tries the one with the lowest account id.
+
+In a browser, `web/tests/answers.spec.ts` shows that the successor can post.

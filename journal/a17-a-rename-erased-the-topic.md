@@ -17,3 +17,5 @@ costs one or two messages that nobody sees. A newcomer that was caught in the ra
 
 **Tests.** `a_newcomer_learns_a_name_that_was_set_as_it_was_added`, `a_new_name_and_a_new_topic_both_stand_whoever_queued_them`,
 `a_welcomes_committer_corrects_its_name_if_the_renamer_has_gone_offline` and `a_repeat_undoes_no_later_name`.
+
+The web app said that whoever had changed only the topic had set the name, and its form threw away words that the device turned down as too long. Both are mended, and tried in `web/tests/answers.spec.ts`.

@@ -19,3 +19,6 @@ The invitation is not fixed. A browser records an address before any script runs
 **Tests.** `a_disappearing_message_that_was_not_sent_leaves_only_its_failure`, and all of `web/tests/traces.spec.ts`. "a profile does not hold an invitation that was opened and not used" is expected to fail. The test of a notified message now waits for
 `showNotification` to return, and no longer polls `getNotifications`. The test of mutes in
 `web/tests/talking.spec.ts` expected words in notifications, and now expects the two fixed texts, which still tell a mention from a muted message.
+
+Checked independently: the test of a notified message fails if a notification holds the words. The test of mutes still fails if the muted message is notified, the longer wait for search results
+is as strict, and the invitation's test fails at its last assertion every time.

@@ -16,3 +16,6 @@ unerased when they are deleted or disappear. It needs conversations that are ind
 
 **Tests.** In `web/tests/hostile.spec.ts`, "a start does not hold the whole history twice" shows the part that is fixed. "one member's long messages do not keep a phone from starting" is expected
 to fail. It used to limit the renderer to 1 GiB, and would now pass so. In its place it counts the bytes that a start decrypts after 33 MB of messages, and allows 8 MB.
+
+Checked independently: the new bound is stricter than the old one, and the test fails at its last assertion every time. No test now starts a browser on 260 MB, and the
+test of the part that is fixed sees how much is read at once, not how much is kept.

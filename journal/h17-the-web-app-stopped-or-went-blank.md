@@ -17,3 +17,6 @@ to the list of groups, and an unfit browser is told so. If even the device's own
 **Tests.** `web/tests/updates.spec.ts`, and in `web/tests/losses.spec.ts` "a photo for which there is no room does not stop the app", "a toast does not blank a browser that has no popovers",
 "an error in one screen does not blank the page" and "a browser that has no private files is told so plainly". The photo's test used to sleep for 10 s. It now waits for the
 photo's failure, and then for another message.
+
+Checked independently: the photo's test is stricter, and the longer wait in `updates.spec.ts` is for a page that otherwise stays blank. That file also slept for 3 s after each installation of
+a service worker, which a loaded machine could outlast. It now waits for the installation to end.

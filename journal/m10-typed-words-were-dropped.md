@@ -16,3 +16,5 @@ user may no longer write, the words are shown until they are discarded.
 
 **Tests.** In `web/tests/losses.spec.ts`: "messages still go after a takeover that came while some were waiting", "words that could not be saved go back in the box",
 "a draft outlasts an edit" and "a draft outlasts a reload and a removal, and goes once it is sent". They wait as long as every other test does, and no longer for 15 s.
+
+Checked independently: each longer wait is for a state that never comes without the fix, so the tests are as strict.

@@ -13,3 +13,8 @@ The command line reports every read to `Device::handle_activity`, which a browse
 
 **Tests.** "a phone on a slow link joins a group of 8,000", in `web/tests/slow-link.spec.ts`, joins at 750 and at 300 kbit/s over a link that carries only 5 MB, by a clock that the bytes themselves move.
 `web/tests/slow-link.repro.ts` is the first reproduction, through a proxy and in real time.
+
+**A hole that the fix opened.** The worker kept any number of pieces, and each counted as a sign of life, so a lying relay could fill the memory of the page with one endless frame. The worker now hangs up at the
+protocol's limit on a frame. "a relay cannot send pieces of one frame without end", in `web/tests/hostile.spec.ts`, shows that.
+
+Checked independently: `slow-link.spec.ts` is stricter than the first reproduction, as it adds 300 kbit/s and allows for only one copy of the tree.

@@ -15,3 +15,5 @@ No page can make a browser agree.
 
 **Tests.** "storage is made persistent once the browser would allow it" and "storage is asked for again when the app is installed", in `web/tests/losses.spec.ts`.
 The first used to sleep for 3 s and look once. It now waits for `persisted()`, never calls `persist()` itself, and also demands the warning.
+
+Checked independently: the changed test is stricter, as only the app can have asked, and the warning must come and go.

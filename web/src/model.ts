@@ -48,7 +48,14 @@ export interface Group extends Summary {
   policy: Policy | null;
   /** Whether one of this device's changes is under way. */
   changing: boolean;
+  /** Whether a new name or topic is. */
+  renaming: boolean;
+  /** Whether the user has yet to dismiss a removal's failure. Until then no message is taken. */
+  removalFailed: boolean;
+  /** Set from when the user asks to leave. */
   leaving: boolean;
+  /** Set once the log has that. */
+  departed: boolean;
   read: number;
   lifetimeS: number;
 }
@@ -208,6 +215,7 @@ export interface Commands {
   label(_: In<{ name: string | null; topic: string | null }>): void;
   add(_: In<{ people: string[] }>): void;
   remove(_: In<{ people: string[] }>): void;
+  dismissFailure(_: In): void;
   leave(_: In): void;
   confirm(_: In<{ number: number }>): void;
   accept(_: In): void;

@@ -31,6 +31,9 @@ pub struct Config {
     /// over the address. The driver must then see to it that a Challenge names the relay at the
     /// other end, or that relay could pose as the device at another.
     pub any_relay: bool,
+    /// Whether whoever makes a wish waits for its end before writing again, as a command does. If
+    /// not, every removal that fails is a [`RemovalFailed`](crate::CommandError::RemovalFailed).
+    pub awaits_wishes: bool,
     /// Public work that is shared with other devices in this process.
     pub shared: Option<Arc<Shared>>,
     /// What to spoil in each commit that it makes to one group.
@@ -57,6 +60,7 @@ impl Default for Config {
             rotate_every_ms: Some(7 * DAY_MS),
             unaccepted: Some(Quota::default()),
             any_relay: false,
+            awaits_wishes: true,
             shared: None,
             #[cfg(feature = "dealer")]
             poison: None,

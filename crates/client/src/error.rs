@@ -14,7 +14,8 @@ pub enum CommandError {
     /// The device has asked to leave the group, so this would never be done.
     #[error("this device is leaving the group")]
     Leaving,
-    /// A removal that was queued before the device was loaded has failed. No message is taken until
+    /// A removal has failed for which [nobody was waiting](crate::Config::awaits_wishes), such as one
+    /// that was queued before the device was loaded. No message is taken until
     /// the user [has been told](crate::Device::dismiss_failed_removal).
     #[error("this was not sent, as a removal that you had asked for has failed")]
     RemovalFailed,

@@ -166,7 +166,8 @@ impl Core {
 
 fn config(region: u32) -> Config {
     // A browser checks the host in a relay's address, and cannot learn the relay's name.
-    Config { any_relay: true, ..Config::watchful(region) }
+    // A page stays open for days, and its user goes on writing while a change is under way.
+    Config { any_relay: true, awaits_wishes: false, ..Config::watchful(region) }
 }
 
 fn bytes(bytes: &[u8]) -> JsValue {

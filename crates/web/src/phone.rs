@@ -79,22 +79,9 @@ impl Phone {
         now_ms: u64,
     ) -> Result<(), CommandError> {
         let bytes = payload.to_bytes();
-        let sent = self.device.send(group, bytes.clone(), now_ms);
-        let id = self.tell(group, sent)?;
+        let id = self.device.send(group, bytes.clone(), now_ms)?;
         self.scribe.queued(group, id, bytes);
         Ok(())
-    }
-
-    /// The page shows each error, so a failed removal turns down only one message.
-    pub(crate) fn tell<T>(
-        &mut self,
-        group: GroupId,
-        sent: Result<T, CommandError>,
-    ) -> Result<T, CommandError> {
-        if let Err(CommandError::RemovalFailed) = sent {
-            self.device.dismiss_failed_removal(group);
-        }
-        sent
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {

@@ -69,7 +69,10 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
     about["code"] = group.agreement().as_ref().map(agreement_code).into();
     about["policy"] = group.policy().map(|it| rows::policy(it, &group.admins())).into();
     about["changing"] = group.wishes().next().is_some().into();
-    about["leaving"] = group.is_departing(phone.device.id()).into();
+    about["renaming"] = group.is_renaming().into();
+    about["removalFailed"] = group.has_failed_removal().into();
+    about["leaving"] = group.is_leaving(phone.device.id()).into();
+    about["departed"] = group.is_departing(phone.device.id()).into();
     about["read"] = habits.read.into();
     about["lifetimeS"] = habits.lifetime_s.into();
     about

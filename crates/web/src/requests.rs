@@ -37,6 +37,7 @@ pub(crate) enum Request {
     Label { group: String, name: Option<String>, topic: Option<String> },
     Add { group: String, people: Vec<String> },
     Remove { group: String, people: Vec<String> },
+    DismissFailure { group: String },
     Leave { group: String },
     Confirm { group: String, number: u32 },
     Accept { group: String },
@@ -118,8 +119,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Label { group, name, topic } => {
             let label = Label::edit(name.as_deref(), topic.as_deref());
-            let sent = phone.device.rename(group.parse()?, &label, now_ms);
-            phone.tell(group.parse()?, sent)?.into()
+            phone.device.rename(group.parse()?, &label, now_ms)?.into()
         }
         Request::Add { group, people } => wish(phone, &group, Wish::AddPeople(people))?,
         Request::Remove { group, people } => {
@@ -127,6 +127,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             // A removal calls off an addition that is still queued.
             check_members(view, people.iter().filter(|person| !view.is_adding(person)))?;
             wish(phone, &group, Wish::RemovePeople(people))?
+        }
+        Request::DismissFailure { group } => {
+            phone.device.dismiss_failed_removal(group.parse()?);
+            Value::Null
         }
         Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
         Request::Confirm { group, number } => {

@@ -4,6 +4,10 @@ import type { Group, Overview, Rule } from "../model";
 
 export const isIn = (group: Group) => group.status !== "removed" && !group.leaving;
 
+/** Whether the user's leave is still on this device. */
+export const isLeaveQueued = (group: Group) =>
+  group.status !== "removed" && group.leaving && !group.departed;
+
 export const isAdmin = (me: Overview, group: Group) =>
   isIn(group) && (group.policy?.admins.includes(me.person) ?? false);
 

@@ -14,6 +14,8 @@ export const LIFETIMES = [
   [604_800, "1 week"],
 ] as const;
 
+export const LEAVING = "You are leaving this group. The relays have yet to hear of it.";
+
 export const count = (number: number, one: string, many = `${one}s`) =>
   `${number.toLocaleString()} ${number === 1 ? one : many}`;
 
@@ -100,7 +102,7 @@ export function notice(row: Notice): string {
         .filter(Boolean)
         .join(". ");
     case "renamed":
-      return `${row.by} set the name to “${row.name}”${row.topic && `, and the topic to “${row.topic}”`}`;
+      return `${row.by} changed the name or topic. The name is “${row.name}”${row.topic && `, and the topic “${row.topic}”`}`;
     case "failed":
       return `Not ${row.text === null ? "done" : "sent"}: ${row.reason}`;
     case "unknown":

@@ -9,10 +9,11 @@ import {
 import { useEffect, useState } from "react";
 import { call } from "../app/device";
 import { hasKeyboard, useArrival } from "../app/focus";
-import { isIn, may } from "../app/rights";
-import { count, title } from "../app/words";
+import { isIn, isLeaveQueued, may } from "../app/rights";
+import { count, LEAVING, title } from "../app/words";
 import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { FailedRemoval, Underway } from "../parts/Changes";
 import { Connection } from "../parts/Connection";
 import { attempt } from "../parts/Toasts";
 import { Actions } from "./Actions";
@@ -74,6 +75,8 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         </p>
       )}
       <Request group={group} />
+      <FailedRemoval group={group} />
+      {!me.relay && <Underway group={group} />}
       {group.trouble && (
         <p className="banner" role="alert">
           <TriangleAlert size={22} /> This group is held up: {group.trouble}. Your other groups are
@@ -84,7 +87,11 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
         </p>
       )}
       <Timeline {...{ group, at, sent, posting }} onChoose={setChosen} />
-      {!isIn(group) ? (
+      {isLeaveQueued(group) ? (
+        <p className="closed" role="status">
+          <UserX /> {LEAVING}
+        </p>
+      ) : !isIn(group) ? (
         <p className="closed alarm" role="alert">
           <UserX /> You are no longer in this group. You keep what you have, but cannot read or send
           anything new.

@@ -1,10 +1,11 @@
 import { ChevronRight, LogOut, Pencil, ShieldCheck, Users } from "lucide-react";
 import { type FormEvent, useState } from "react";
 import { call } from "../app/device";
-import { isAdmin, isIn } from "../app/rights";
-import { count, LIFETIMES } from "../app/words";
+import { isAdmin, isIn, isLeaveQueued } from "../app/rights";
+import { count, LEAVING, LIFETIMES } from "../app/words";
 import type { Group, Overview, Rule } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { Underway } from "../parts/Changes";
 import { Page, Switch } from "../parts/Page";
 import { Confirm, Sheet } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
@@ -31,7 +32,11 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
           </button>
         )}
       </div>
-      {isIn(group) ? (
+      {isLeaveQueued(group) ? (
+        <p className="banner calm" role="status">
+          {LEAVING}
+        </p>
+      ) : isIn(group) ? (
         <>
           <div className="card">
             <a className="item" href={`#/group/${id}/members`}>
@@ -86,6 +91,7 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
               />
             ))}
           </div>
+          <Underway group={group} />
           <div className="card">
             <Confirm
               className="item danger"
@@ -115,10 +121,8 @@ function Relabel({ group, onClose }: { group: Group; onClose: () => void }) {
   const save = async (event: FormEvent) => {
     event.preventDefault();
     const edit = { name: edited(name, shown.name), topic: edited(topic, shown.topic) };
-    if (edit.name !== null || edit.topic !== null) {
-      await attempt(call("label", { group: group.id, ...edit }));
-    }
-    onClose();
+    const isSame = edit.name === null && edit.topic === null;
+    if (isSame || (await attempt(call("label", { group: group.id, ...edit })))) onClose();
   };
   return (
     <Sheet title="Name and topic" onClose={onClose}>

@@ -87,13 +87,15 @@ function Evictable() {
 
 function Line({ group, current }: { group: Summary; current?: boolean }) {
   const { id, name, last, unread, muted, request } = group;
-  const waiting = request?.paused ? `Request from ${request.from}` : "Getting ready…";
+  const warning = request?.paused && `Paused: accept, or lose messages after ${request.days} days`;
   return (
     <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
       <Avatar name={name} kind="group" />
       <span className="lines">
         <span>
-          <strong>{title(group)}</strong>
+          <strong>
+            {request?.paused && !last ? `Request from ${request.from}` : title(group)}
+          </strong>
           {group.status === "unconfirmed" && (
             <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
           )}
@@ -105,7 +107,7 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
           {last && <time>{when(last.timeMs)}</time>}
         </span>
         <span>
-          <small>{last ? preview(last) : waiting}</small>
+          <small>{warning || (last ? preview(last) : "Getting ready…")}</small>
           {group.mentioned && (
             <b className="badge">
               <AtSign size={14} role="img" aria-label="You are mentioned" />

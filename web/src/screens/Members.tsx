@@ -5,6 +5,7 @@ import { isAdmin, may } from "../app/rights";
 import { count, some } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
+import { FailedRemoval, Underway } from "../parts/Changes";
 import { Page, SearchBox } from "../parts/Page";
 import { Chosen, Person } from "../parts/Picker";
 import { Confirm } from "../parts/Sheet";
@@ -53,11 +54,8 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
         onChange={(to) => (setFilter(to), setLimit(PAGE))}
       />
       {choosing && <Chosen {...picking} />}
-      {group.changing && (
-        <p className="banner calm" role="status">
-          Your change is on its way…
-        </p>
-      )}
+      <FailedRemoval group={group} />
+      <Underway group={group} />
       <div className="card">
         {may(me, group, "add") && !filter && (
           <a className="item accent" href={`#/group/${group.id}/add`}>

@@ -9,6 +9,9 @@ export type Action =
 export type Arrival = Uint8Array | "part" | null;
 export type Report = (link: number, arrival: Arrival) => void;
 
+/** The protocol's limit. Without one, a relay could send pieces of one frame until memory ran out. */
+const FRAME_BYTES = 15 << 20;
+
 export class Links {
   private open = new Map<number, WebSocket>();
 
@@ -30,10 +33,15 @@ export class Links {
       // A browser shows nothing of a message until it is whole, so a tree must come in several.
       const socket = new WebSocket(url(address), "pieces");
       const pieces: Uint8Array[] = [];
+      let bytes = 0;
       socket.binaryType = "arraybuffer";
       socket.onmessage = ({ data }) => {
         if (!(data instanceof ArrayBuffer)) return;
         const piece = new Uint8Array(data);
+        if (pieces.length === 0) bytes = 0;
+        if (bytes > FRAME_BYTES) return (this.close(link), this.report(link, null));
+        // Even an empty piece takes room.
+        bytes += Math.max(piece.length - 1, 1024);
         pieces.push(piece.subarray(0, -1));
         this.report(link, piece.at(-1) === 0 ? "part" : joined(pieces.splice(0)));
       };

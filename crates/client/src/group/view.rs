@@ -210,6 +210,16 @@ impl<'a> GroupView<'a> {
         self.group.hold(id)
     }
 
+    /// Whether a new name or topic is queued.
+    pub fn is_renaming(&self) -> bool {
+        self.group.outbox.letters.iter().any(|letter| letter.content.is_new_name())
+    }
+
+    /// Whether messages are turned down with [`RemovalFailed`](crate::CommandError::RemovalFailed).
+    pub fn has_failed_removal(&self) -> bool {
+        self.group.wishes.is_failure_untold
+    }
+
     /// The wishes that have not ended, in order.
     pub fn wishes(&self) -> impl Iterator<Item = WishId> + use<'a> {
         self.group.wishes.pending.iter().map(|wish| wish.id)

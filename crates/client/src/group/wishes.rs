@@ -135,7 +135,7 @@ impl Wishes {
             is_blind: false,
             strikes: 0,
             draft: None,
-            is_awaited: true,
+            is_awaited: cx.device.config.awaits_wishes,
             is_unchecked: true,
             outlasts_seat: false,
         });

@@ -74,8 +74,7 @@ impl Phone {
                 ..Attachment::default()
             }),
         };
-        let sent = self.device.send_file(group, text, &file, now_ms);
-        let (id, payload) = self.tell(group, sent)?;
+        let (id, payload) = self.device.send_file(group, text, &file, now_ms)?;
         self.scribe.queued(group, id, payload);
         self.files.unsent.insert((group, id), file);
         Ok(())
