@@ -20,3 +20,4 @@ also queues the lines before one that is not UTF-8, however they were batched. `
 asked to leave, or whose departure is logged, now turns down messages and changes on the spot, with `CommandError::Leaving`. Only a removal may still go ahead of a queued
 leave. The test is `a_device_that_is_leaving_takes_no_message`. `the_promises_hold_through_random_crashes_churn_and_failovers` and the load generator no longer give a
 leaving device the commands that it would turn down.
+Checked independently: the test of random crashes omits only commands that would now be turned down, and its checks are unchanged.

@@ -18,3 +18,5 @@ removal of somebody whose addition is queued, which calls that off. People whose
 
 **Changed tests.** `a_message_is_read_by_somebody_whose_removal_was_asked_for_after_it` demanded that the removal wait for the message. It now demands that she reads it
 when it can go first, and that the user is told just when she does not.
+Checked independently: it fixes both what she reads and what the user is told, in each case. `file_then_remove` in `audit/reproductions/races.py` changed likewise,
+and demands exactly one of the two: that she has the file, or that the sender is told that she will not get it.

@@ -17,3 +17,6 @@ takes the next epoch. The web app no longer needs to be connected to change a ru
 
 **Tests.** `two_changes_of_policy_at_once_both_hold`, `a_queued_change_of_policy_promotes_no_demoted_admin`, `a_queued_change_of_policy_undoes_no_later_one`,
 `a_devices_own_changes_of_policy_follow_each_other` and `a_group_is_not_handed_over_to_somebody_who_has_left`.
+
+**A wrong reason.** The commit that removes an admin also changes the policy, so that admin's queued `SetPolicy` was refused as overtaken. It is now refused for the lost seat
+(`a_removed_admins_copy_of_the_policy_is_refused_for_the_lost_seat`).

@@ -12,18 +12,24 @@ back. After a gap or a restore one request took effect twice, and an addition th
 
 - A later removal or departure bars that device from an addition, and bars the person if it was their last device and not a revocation. A signed
   Addition is taken back before the refusal is reported. Other members act on no Addition that is older than a removal from the same account.
-- A later addition makes a queued removal of that person fail, and with it the messages that it held.
+- A later addition makes a queued removal of that person fail, and with it the messages that it held, unless [its targets could have arranged it](n27-targets-defeated-a-queued-removal.md).
 - If commits that may be later than a wish have expired unread, the wish ends as already so, as unknown, or, if nothing was sent for it, as refused.
+  A removal for which nothing was sent [goes on](n28-a-queued-removal-was-given-up-after-a-gap.md).
 - The device's own earlier requests do not count as later changes.
 
 The time is an interval ([`asked.rs`](../crates/client/src/group/asked.rs)), from the device's idea of the relays' clock when it asked and when it
 reads the record. In doubt the removal wins. Either refusal is reported, and asking again works.
 
 **Cost.** The saved form of a wish has changed. A device whose clock is slow by some minutes may refuse an addition that follows a removal which it
-had not read by less than that. A removal that was queued for longer than retention, in a group that has changed, must be asked for again.
+had not read by less than that.
 
 **Limit.** An offline device has only its own clock. If that was ahead when the wish was made, and was set back before the device next connected, a
-removal within that error is taken to be the earlier of the two. Nothing that the device holds could tell it otherwise.
+removal within that error is taken to be the earlier of the two. Nothing that the device holds could tell it otherwise: it sees just what it would if its clock were
+right and the addition were the later, and then the addition must be made. Only refusing every queued addition that meets an unread removal would close this. Likewise a clock that was
+behind makes a removal yield to an earlier addition, which is reported. The expected failures are `an_addition_that_was_queued_by_a_clock_that_was_ahead_undoes_no_removal`
+and `a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_addition`.
+
+Open: If a device's clock is wrong when a change is queued offline, and is put right before it connects, a queued addition can bring back somebody who was removed within the clock's error, and a queued removal can be refused for somebody who was added within it.
 
 **Tests.** `an_addition_that_was_queued_before_a_removal_does_not_undo_it`, `an_addition_is_not_made_a_second_time_after_a_gap`,
 `an_addition_is_not_made_a_second_time_by_a_restored_device`, `a_queued_addition_of_a_device_does_not_bring_back_its_owner`,
@@ -37,3 +43,8 @@ generator leaves it to its checker, which knows the plan.
 **Random histories.** `every_outcome_agrees_with_the_log` plays histories of 40 honest requests, absences, crashes and failovers, and holds each outcome against the log,
 with no exception for a lost seat. A refusal must have a cause there too. Seeds 12281 and 24743 showed a second addition being refused along with an earlier
 one that had been overtaken. It now waits for that one to end (`an_addition_is_not_refused_along_with_an_earlier_one_that_was_overtaken`).
+
+**Checked independently.** The changed race test is stricter about her devices than before, and ties the outcome to whether the tablet was seated. The simulator's checker asks a cause of each
+new refusal, but it let a gap excuse a refused removal, which hid N28 and is undone. It now counts the members of a group that ends with no commit as having departed. The load generator
+passes these refusals to its checker as given up, which fails any that the plan does not explain. The random histories ask a cause of each refused addition and removal, but take any refusal
+of a change of policy as overtaken, and any "only admins" as true, so they do not show that those refusals are just.

@@ -20,3 +20,4 @@ may not name the group. Every command ends by reporting the requests that have f
 
 **Changed tests.** `a_wish_with_nothing_to_do_is_moot` expected `Moot` for a rotation that lost its seat, and now expects the refusal. The simulator's
 checker no longer takes a lost seat as an excuse for `Moot`.
+Checked independently: both changes are stricter than what they replace.

@@ -22,3 +22,8 @@ not become "leave". `hawser decline` leaves at once and gives them up.
 
 **Changed tests.** `wishes_about_one_device_take_effect_in_order` expected "remove, add, remove" to take three epochs, with the last removal waiting for the
 addition. It now expects that order of "remove, add", and that a further removal calls the addition off.
+Checked independently: it still demands an exact order of epochs, and an exact outcome for each of the five wishes.
+
+`add_then_remove` in `audit/reproductions/races.py` now allows that the person never hears of the group. Checked independently: it still demands that she reads nothing.
+
+**The leave.** `on_full_disks_a_leave_keeps_earlier_messages_and_declining_gives_them_up` shows both choices. A leave that went ahead would lose messages that were promised by exit code 4.

@@ -16,3 +16,4 @@ dropped only by an ordinary commit that removes nobody, which the relay takes on
 **Cost.** Such a device may replace its key once without need.
 
 **Tests.** `nothing_is_encrypted_for_a_device_whose_departure_the_sender_has_read`.
+The late joiner's case is `a_late_joiner_that_takes_an_old_removal_for_a_departure_still_sends`.

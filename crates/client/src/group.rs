@@ -227,7 +227,12 @@ impl Group {
         if is_in_vain {
             return Err(CommandError::Leaving);
         }
-        Ok(self.wishes.push(wish, self.outbox.counters.last_id, cx))
+        let leaves_offer = wish == Wish::Leave && self.status() == Status::Joining;
+        let id = self.wishes.push(wish, self.outbox.counters.last_id, cx);
+        if leaves_offer {
+            self.wishes.leave_offered_seat();
+        }
+        Ok(id)
     }
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Scope) {

@@ -9,7 +9,8 @@ pub type WishId = u64;
 /// A change to a group. The device keeps at it, across crashes and lost races, until it ends.
 ///
 /// A wish is carried out at most once, and is refused rather than undo a change that came after it
-/// was made. That includes changes which have expired unread.
+/// was made. That includes changes which have expired unread, except that a removal which was never
+/// sent goes on. Nor does a removal yield to an addition that its own targets could have asked for.
 ///
 /// Wishes run side by side, except where their order matters: two that name the same device, or
 /// any two of which one is to leave or to set the policy. A removal waits for nothing, and calls

@@ -22,6 +22,11 @@ impl Asked {
         Self { device_ms: cx.device.now_ms, log_ms: cx.device.log_ms() }
     }
 
+    /// No record will count as surely later, whatever the clocks say.
+    pub(super) fn precede_nothing(&mut self) {
+        self.log_ms = u64::MAX;
+    }
+
     /// Whether a record of this time may be later than the wish.
     pub(super) fn may_precede(self, time_ms: u64, cx: &Scope) -> bool {
         let revised_ms = self.revised_ms(cx).map(|ms| ms.saturating_add(cx.device.greeting_ms));

@@ -9,7 +9,7 @@ use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
-use super::{Group, NO_EPOCH, Standing};
+use super::{Group, NO_EPOCH, Standing, Status};
 use crate::context::Scope;
 use crate::directory;
 use crate::event::{Failure, GapCause, GroupEvent, Lie, Trouble};
@@ -208,7 +208,12 @@ impl Group {
                 self.feed.handle_rollback(cx)
             }
             // A seat is forgotten along with the records that ended it.
-            (Subject::Follow, _) if denied && cx.device.may_have_expired(self.read_ms) => {
+            // Until a group's first record is read, its age is known only by the device's own clock.
+            (Subject::Follow, _)
+                if denied
+                    && (cx.device.may_have_expired(self.read_ms)
+                        || self.status() == Status::Creating) =>
+            {
                 self.lose(self.feed.cursor, cx);
             }
             (Subject::Follow | Subject::Enter, _)

@@ -129,6 +129,8 @@ pub(super) struct Leavers {
     named_people: BTreeSet<String>,
     /// Whether the targets have been picked from a roster.
     is_resolved: bool,
+    /// Whether one of them may have brought somebody in since the wish, who could bring them back.
+    pub(super) may_have_accomplice: bool,
 }
 
 impl Leavers {
@@ -155,6 +157,11 @@ impl Leavers {
     pub(super) fn bar_from(&self, entrants: &mut Entrants) -> bool {
         let devices = self.named_devices.iter().filter(|it| entrants.bar_device(**it)).count();
         devices + self.named_people.iter().filter(|it| entrants.bar_person(it)).count() > 0
+    }
+
+    /// Whether this copy of the device has ever begun the removal.
+    pub(super) fn is_resolved(&self) -> bool {
+        self.is_resolved
     }
 
     /// Picks the targets. After a gap, it only drops those that have gone.

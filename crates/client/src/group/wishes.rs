@@ -6,7 +6,7 @@
 //!
 //! Begun or not, a wish never undoes a change that the log dates after it. Where the order cannot
 //! be told, the removal wins: an addition yields to a removal that *may* be later, and a removal
-//! only to an addition that *surely* is.
+//! only to an addition that *surely* is, and that surely is not the work of those to be removed.
 
 mod records;
 
@@ -456,6 +456,8 @@ impl Pending {
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
         self.begun = Some(keyed_epoch);
+        // A gap hides the order of events, so a removal that was not sent before it wins.
+        self.is_blind &= !matches!(&self.aim, Aim::Remove(it) if !it.is_resolved());
         self.may_be_sent |= !self.is_blind;
         cx.touch(Part::Wish(self.id));
         // What it did before a gap may not be all, and the rest may have been done inside it.

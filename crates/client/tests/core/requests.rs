@@ -1,5 +1,7 @@
 //! A request is an edit with a time, a removal waits for nothing, and every answer is true.
 
+mod ordering;
+
 use hawser_client::{
     CommandError, Failure, GroupEvent, Hold, Outcome, PolicyEdit, Status, Wish, WishId,
 };
@@ -243,6 +245,15 @@ fn a_request_of_a_device_that_has_lost_its_seat_is_refused() {
         let id = queue(&mut world, group, wish.clone());
         assert_eq!(reason(&come_back(&mut world, group, id)), Some(Reason::NotAMember), "{wish:?}");
     }
+}
+
+#[test]
+fn a_removed_admins_copy_of_the_policy_is_refused_for_the_lost_seat() {
+    let (mut world, group) = scene();
+    let copy = Policy { add: Who::Admins.into(), ..world.view(1, group).policy().unwrap().clone() };
+    let wish = queue(&mut world, group, Wish::SetPolicy(copy));
+    world.grant(0, group, remove("p1"));
+    assert_eq!(reason(&come_back(&mut world, group, wish)), Some(Reason::NotAMember));
 }
 
 #[test]

@@ -99,6 +99,11 @@ impl Wishes {
         let epoch = after.epoch();
         let gone = Vec::from_iter(change.removed.iter().filter_map(|it| before.peer(*it)));
         let gone_people = BTreeSet::from_iter(gone.iter().map(|it| &it.person));
+        // A commit does not say who asked for an addition, so this is who could have.
+        let targets = if change.added.is_empty() { Vec::new() } else { self.targets_in(before) };
+        let may_be_by_target = |newcomer: &Peer| {
+            targets.iter().any(|it| before.policy().may_add(it.account, newcomer.account))
+        };
         // From the last to the first, so that each sees the earlier ones as they were.
         for index in (0..self.pending.len()).rev() {
             let (earlier, rest) = self.pending.split_at_mut(index);
@@ -135,9 +140,12 @@ impl Wishes {
                         leavers.accounts = left.map(|peer| peer.account).collect();
                     }
                 }
-                (Aim::Remove(leavers), None) if precedes => {
-                    for peer in &change.newcomers {
-                        if leavers.would_undo(peer, before) && !is_own_addition(peer) {
+                (Aim::Remove(leavers), None) if may_precede => {
+                    for peer in change.newcomers.iter().filter(|it| !is_own_addition(it)) {
+                        if leavers.may_have_accomplice || may_be_by_target(peer) {
+                            leavers.may_have_accomplice |= !leavers.names(peer);
+                            is_changed = true;
+                        } else if precedes && leavers.would_undo(peer, before) {
                             leavers.spare(peer);
                             is_overtaken = true;
                         }
@@ -152,6 +160,8 @@ impl Wishes {
                     // A whole policy is a copy of the one that the device knew, however old.
                     is_overtaken = (may_precede || matches!(edit, Edit::Whole(_)))
                         && edit.would_undo(before, after)
+                        // Removing an admin changes the policy too. The lost seat is the reason then.
+                        && !change.removed.contains(&me)
                         && !earlier.iter().any(is_own_edit);
                 }
                 _ => {}
@@ -173,6 +183,17 @@ impl Wishes {
             }
         }
         self.end_if(|wish, earlier| wish.is_over(earlier).then(|| wish.conclusion()), cx);
+    }
+
+    /// The members whom this device's removals name, of those that have yet to begin.
+    fn targets_in(&self, roster: &Roster) -> Vec<Peer> {
+        let mut targets = Vec::new();
+        for wish in &self.pending {
+            if let (Aim::Remove(leavers), None) = (&wish.aim, wish.begun) {
+                targets.extend(roster.peers().filter(|it| leavers.names(it)));
+            }
+        }
+        targets
     }
 
     /// The device has entered this epoch with a new key of its own. A commit that it cannot use
@@ -209,6 +230,9 @@ impl Wishes {
         for wish in &mut self.pending {
             let is_copy = matches!(wish.aim, Aim::Policy(Edit::Whole(_)));
             wish.is_blind |= is_copy || wish.asked.may_precede(time_ms, cx);
+            if let Aim::Remove(leavers) = &mut wish.aim {
+                leavers.may_have_accomplice |= wish.is_blind;
+            }
             cx.touch(Part::Wish(wish.id));
         }
     }
@@ -216,6 +240,11 @@ impl Wishes {
     /// The seat has ended at a time that is not known, and another has been offered.
     pub(in crate::group) fn carry_leaves(&mut self) {
         self.pending.iter_mut().for_each(|it| it.outlasts_seat = matches!(it.aim, Aim::Leave));
+    }
+
+    /// The newest wish is a leave of a seat that has been offered, and so is later than that seat.
+    pub(in crate::group) fn leave_offered_seat(&mut self) {
+        self.pending.last_mut().into_iter().for_each(|it| it.asked.precede_nothing());
     }
 
     /// The device was given a seat at this time. An earlier leave was not about that one.

@@ -1,0 +1,234 @@
+//! Requests whose order among a group's changes is hard to tell, through clocks, gaps or intent.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use hawser_client::{GroupEvent, Status, Wish};
+use hawser_protocol::wire::{Policy, Reason, Request, Subject, notice, request::Kind};
+
+use super::{add, come_back, fill_disks, is_done, is_in, queue, remove, scene};
+use crate::world::DAY_MS;
+
+#[test]
+fn those_who_are_being_removed_cannot_defeat_that_by_leaving_and_being_added_again() {
+    for case in ["one request", "two requests", "a go-between"] {
+        let (mut world, group) = scene();
+        let wishes = match case {
+            "one request" => vec![Wish::RemovePeople(vec!["p3".into(), "p4".into()])],
+            "two requests" => vec![remove("p3"), remove("p4")],
+            _ => vec![remove("p3")],
+        };
+        let is_target = case != "a go-between";
+        if is_target {
+            world.grant(0, group, add("p4"));
+        }
+        let wishes = Vec::from_iter(wishes.into_iter().map(|it| queue(&mut world, group, it)));
+        world.send(1, group, "not for p3");
+        if !is_target {
+            world.grant(3, group, add("p4"));
+        }
+        for (leaver, adder) in [(3, 4), (4, 3)] {
+            world.grant(leaver, group, Wish::Leave);
+            assert!(is_done(&world.grant(adder, group, add(&format!("p{leaver}")))));
+        }
+        for wish in wishes {
+            let outcome = come_back(&mut world, group, wish);
+            assert!(is_done(&outcome), "{case}: {outcome:?}");
+        }
+        assert_eq!([3, 4].map(|it| is_in(&world, group, it)), [false, !is_target], "{case}");
+        assert_eq!(world.phones[0].heard(group), ["not for p3"]);
+        assert_eq!(world.phones[3].heard(group), [""; 0]);
+    }
+}
+
+#[test]
+fn a_removal_that_was_never_sent_outlasts_commits_that_have_expired() {
+    for has_rebooted in [false, true] {
+        let (mut world, group) = scene();
+        let wish = queue(&mut world, group, remove("p3"));
+        world.send(1, group, "not for p3");
+        // Any member can bring this about.
+        world.grant(3, group, Wish::Rotate);
+        world.skip_days(70);
+        if has_rebooted {
+            world.restore(1, world.phones[1].disk.clone());
+        }
+        let outcome = come_back(&mut world, group, wish);
+        assert!(is_done(&outcome), "rebooted: {has_rebooted}, {outcome:?}");
+        assert!(!is_in(&world, group, 3) && world.phones[3].heard(group).is_empty());
+        assert_eq!(world.phones[0].heard(group), ["not for p3"]);
+    }
+}
+
+/// The device sees just what it would if its clock were right and it had asked after the removal.
+#[test]
+#[should_panic(expected = "the addition undid a later removal")]
+fn an_addition_that_was_queued_by_a_clock_that_was_ahead_undoes_no_removal() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    let wish = world.phones[1].device.wish(group, add("p3"), world.now_ms + 60_000).unwrap();
+    world.run(10_000);
+    world.grant(0, group, remove("p3"));
+    world.run(120_000);
+    world.crash(1);
+    come_back(&mut world, group, wish);
+    assert!(!is_in(&world, group, 3), "the addition undid a later removal");
+}
+
+#[test]
+#[should_panic(expected = "the removal yielded to an earlier addition")]
+fn a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_addition() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    let slow_ms = world.now_ms;
+    world.run(10_000);
+    world.grant(0, group, remove("p3"));
+    world.grant(0, group, add("p3"));
+    world.run(10_000);
+    world.crash(1);
+    let wish = world.phones[1].device.wish(group, remove("p3"), slow_ms).unwrap();
+    world.run(10_000);
+    come_back(&mut world, group, wish);
+    assert!(!is_in(&world, group, 3), "the removal yielded to an earlier addition");
+}
+
+#[test]
+fn a_late_joiner_that_takes_an_old_removal_for_a_departure_still_sends() {
+    let (mut world, group) = scene();
+    // Phone 1's request to remove phones 2 and 3 is held up until phone 3 has a new seat.
+    let (asker, is_held) = (world.id(1), Rc::new(Cell::new(true)));
+    let (holds, mut first) = (Rc::clone(&is_held), None);
+    world.intercept = Box::new(move |request: &mut Request| match &mut request.kind {
+        Some(Kind::Ask(ask)) if ask.removals.iter().any(|it| it.asker == asker) => {
+            ask.removals = first.get_or_insert_with(|| ask.removals.clone()).clone();
+            holds.get().then(Vec::new)
+        }
+        // Nobody commits it in time, so it is logged as a departure.
+        Some(Kind::Commit(_)) if !holds.get() => Some(Vec::new()),
+        _ => None,
+    });
+    world.wish(1, group, Wish::Remove(vec![world.id(2), world.id(3)]));
+    world.run(100);
+    world.go_offline(1);
+    for wish in [remove("p3"), add("p3"), add("p4")] {
+        assert!(is_done(&world.grant(0, group, wish)));
+    }
+    is_held.set(false);
+    world.go_online(1);
+    world.run(5000);
+    world.intercept = Box::new(|_| None);
+    world.settle();
+    assert!(!is_in(&world, group, 2) && is_in(&world, group, 3));
+    assert!(world.view(4, group).is_departing(world.id(3)), "the late joiner was not misled");
+    world.send(4, group, "for all who are left");
+    world.settle();
+    assert_eq!(world.phones[3].heard(group), ["for all who are left"]);
+    assert!(!world.view(4, group).is_departing(world.id(3)));
+}
+
+#[test]
+fn on_full_disks_a_leave_keeps_earlier_messages_and_declining_gives_them_up() {
+    for declines in [false, true] {
+        let (mut world, group) = scene();
+        fill_disks(&mut world);
+        world.send(1, group, "goodbye");
+        world.wish(1, group, Wish::Leave);
+        world.run(5000);
+        if declines {
+            world.phones[1].device.decline(group, world.now_ms).unwrap();
+        }
+        world.run(5000);
+        assert_eq!(is_in(&world, group, 1), !declines);
+        world.intercept = Box::new(|_| None);
+        world.settle();
+        assert!(!is_in(&world, group, 1));
+        assert_eq!(world.phones[0].heard(group).is_empty(), declines);
+    }
+}
+
+#[test]
+fn a_leave_of_a_seat_that_is_on_offer_ends_that_seat_whatever_the_clocks_say() {
+    let (mut world, group) = scene();
+    // Phone 4's idea of the relays' time is a minute old, as if it had slept since it connected.
+    world.go_offline(4);
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(notice::Kind::Ready(ready)) = &mut notice.kind {
+            ready.time_ms -= 60_000;
+        }
+        vec![notice]
+    });
+    world.go_online(4);
+    world.wish(0, group, add("p4"));
+    while world.phones[4].device.group(group).is_none() {
+        world.run(1);
+    }
+    assert_eq!(world.view(4, group).status(), Status::Joining);
+    let outcome = world.grant(4, group, Wish::Leave);
+    assert!(is_done(&outcome) && !is_in(&world, group, 4), "{outcome:?}");
+}
+
+#[test]
+fn a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_encrypted_again() {
+    let (mut world, group) = scene();
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Post).then(Vec::new));
+    let message = world.send(1, group, "twice encrypted");
+    world.run(100);
+    world.go_offline(1);
+    let backup = world.phones[1].disk.clone();
+    world.intercept = Box::new(|_| None);
+    world.grant(0, group, remove("p3"));
+    world.go_online(1);
+    world.settle();
+    world.go_offline(1);
+    world.skip_days(70);
+    world.restore(1, backup);
+    world.go_online(1);
+    world.settle();
+    let epochs = world.phones[1].events(group).filter_map(|event| match event {
+        GroupEvent::Saved { id, epoch, .. } if *id == message => Some(*epoch),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(epochs), [Some(2), None]);
+}
+
+#[test]
+fn a_group_that_was_made_offline_long_ago_is_not_lost_while_its_creation_is_put_off() {
+    let (mut world, _) = scene();
+    world.go_offline(1);
+    let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
+    let group = device.create_group("hoist", Policy::default(), now_ms).unwrap();
+    let wish = world.wish(1, group, add("p4"));
+    world.send(1, group, "welcome");
+    world.skip_days(35);
+    world.intercept = Box::new(|request: &mut Request| {
+        let refusal = request.about().refuse(Reason::Unavailable.because("no leader"));
+        (request.about().subject == Subject::Create).then(|| vec![refusal])
+    });
+    world.go_online(1);
+    world.run(30_000);
+    world.intercept = Box::new(|_| None);
+    world.run(30_000);
+    let outcome = come_back(&mut world, group, wish);
+    assert!(is_done(&outcome), "{outcome:?}");
+    assert_eq!(world.phones[4].heard(group), ["welcome"]);
+}
+
+#[test]
+fn a_device_that_is_restored_to_making_a_group_that_is_long_over_stops_waiting() {
+    for ahead_days in [0, 100] {
+        let (mut world, _) = scene();
+        world.go_offline(1);
+        let now_ms = world.now_ms + ahead_days * DAY_MS;
+        let group =
+            world.phones[1].device.create_group("hoist", Policy::default(), now_ms).unwrap();
+        world.wish(1, group, Wish::Leave);
+        let backup = world.phones[1].disk.clone();
+        world.crash(1);
+        world.go_online(1);
+        world.settle();
+        world.skip_days(70);
+        world.restore(1, backup);
+        world.run(300_000);
+        assert_eq!(world.view(1, group).status(), Status::Removed, "{ahead_days} days ahead");
+    }
+}

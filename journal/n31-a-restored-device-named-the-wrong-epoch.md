@@ -1,0 +1,14 @@
+# A restored device named the wrong epoch for a message
+
+Bug: N31
+
+**How it showed.** In the simulator, a device was restored from a backup with a message in flight, after that message's record had expired. It reported the message as saved in the epoch
+of its own ciphertext, but the original had encrypted it again in the next.
+
+**Cause.** The device named the epoch whenever it had made only one ciphertext itself.
+
+**Fix.** It names none for a message that another copy may have had.
+
+**Cost.** None.
+
+**Test.** `a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_encrypted_again`.
