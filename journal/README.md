@@ -265,6 +265,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N35: The web app did not show what was only queued](n35-the-web-app-hid-what-was-queued.md)
 - [Those who were being removed could defeat a queued removal](n27-targets-defeated-a-queued-removal.md)
 - [A queued removal was given up because commits had expired](n28-a-queued-removal-was-given-up-after-a-gap.md)
+- [Removing oneself passed for success](n29-removing-oneself-passed-for-success.md)
 - [A leave was called moot while the device stayed](n30-a-leave-was-moot-while-the-device-stayed.md)
 - [A restored device named the wrong epoch for a message](n31-a-restored-device-named-the-wrong-epoch.md)
 - [A device waited to make a group that was long over](n34-a-creation-that-never-ended.md)

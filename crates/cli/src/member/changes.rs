@@ -48,6 +48,7 @@ pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
 
 pub(super) async fn remove(targets: Targets, session: &Session) -> Result<()> {
     let (group, people) = targets.resolve(session).await?;
+    check_others(&people, session).await?;
     check_members(group, &not_being_added(group, &people, session).await?, session).await?;
     let unsent = session.view(group, |it| it.unsent().count()).await?;
     if unsent > 0 {
@@ -57,6 +58,15 @@ pub(super) async fn remove(targets: Targets, session: &Session) -> Result<()> {
     let done = format!("Removed {}", names(&people));
     let ticket = session.client.wish(group, Wish::RemovePeople(people)).await?;
     session.announce(ticket, &done, "They were already out of the group.").await
+}
+
+/// A device never removes itself, so its owner would stay in the group.
+pub(super) async fn check_others(people: &[String], session: &Session) -> Result<()> {
+    let me = session.client.inspect(|it| it.person().to_owned()).await?;
+    if people.contains(&me) {
+        return Err(usage("nothing was done: to go yourself, use `hawser leave` on each device"));
+    }
+    Ok(())
 }
 
 /// A removal calls off an addition that is still queued, so only the others need be members.

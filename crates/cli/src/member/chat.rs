@@ -152,6 +152,7 @@ impl Chat<'_> {
             }
             ("add", false) => (client.wish(group, Wish::AddPeople(people)).await?, ""),
             ("remove", false) => {
+                changes::check_others(&people, session).await?;
                 let members = changes::not_being_added(group, &people, session).await?;
                 changes::check_known(group, &members, session).await?;
                 (client.wish(group, Wish::RemovePeople(people)).await?, "")

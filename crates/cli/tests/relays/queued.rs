@@ -49,3 +49,10 @@ fn a_message_is_not_sent_by_the_command_that_finds_a_removal_refused() {
     ben.ok(&["send", "quay", "for all"]);
     cho.expect("quay", &["ben: for all"]);
 }
+
+#[test]
+fn nobody_is_told_that_they_have_removed_themselves() {
+    let (_fleet, [ana, _, _]) = scene();
+    ana.fails(&["remove", "quay", "ana"], 2, "hawser leave");
+    ana.fails(&["remove", "quay", "cho", "ana"], 2, "nothing was done");
+}
