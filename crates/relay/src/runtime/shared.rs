@@ -163,18 +163,21 @@ impl Shared {
         self.commanded.fetch_sub(weight(charge), Ordering::Relaxed);
     }
 
-    /// Runs something on the node's thread. `None` if that is stuck, though it may still be run.
+    /// Runs something on the node's thread. `None` if that is stuck or the relay has stopped, though
+    /// it may still be run.
     pub(super) fn visit<T: Send + 'static>(
         &self,
         visit: impl FnOnce(&mut node::Node) -> T + Send + 'static,
     ) -> Option<T> {
         let (sender, outcome) = mpsc::channel();
         self.node.post([NodeMail::Visit(Box::new(move |node| drop(sender.send(visit(node)))))]);
-        outcome.recv_timeout(PATIENCE).ok()
+        (!self.is_stopped()).then(|| outcome.recv_timeout(PATIENCE).ok())?
     }
 
+    /// Also releases the visitors that wait, whose time never runs out if the clock has gone back.
     pub(super) fn stop(&self) {
         self.stopped.store(true, Ordering::Relaxed);
+        self.node.collect(&mut Vec::new());
     }
 
     pub(super) fn is_stopped(&self) -> bool {
@@ -206,4 +209,19 @@ fn weight(charge: Option<&Charge>) -> usize {
 pub(super) fn now() -> Now {
     let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     Now { instant: Instant::now(), wall_ms }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A visitor waits for as long as its sender exists.
+    #[test]
+    fn stopping_releases_a_visitor_that_the_node_will_never_answer() {
+        let shared = Shared::new(Mailbox::new(|| {}), Vec::new());
+        let (sender, outcome) = mpsc::channel::<()>();
+        shared.node.post([NodeMail::Visit(Box::new(move |_| drop(sender)))]);
+        shared.stop();
+        assert_eq!(outcome.try_recv(), Err(mpsc::TryRecvError::Disconnected));
+    }
 }
