@@ -14,3 +14,5 @@ did not count a person as staying if one commit removed her only device and adde
 
 **Tests.** `someone_who_leaves_on_one_of_two_devices_is_not_shown_as_gone`, `someone_whose_only_device_is_swapped_in_one_commit_stays`, and the browser's
 `web/tests/notices.spec.ts`, which now forces the swap into one commit by holding an adder's Ask while the old phone is revoked.
+
+Checked independently: the changed browser test is stricter, as it demands the exact notice, and it fails with "dana joined. dana left or was removed" when the fix is taken out.

@@ -15,3 +15,5 @@ a request is erased and hidden, as before.
 
 **Tests.** `declining_erases_the_request_and_no_membership_that_was_accepted`, `declining_to_come_back_keeps_the_history_of_an_earlier_membership` on real
 relays, and "declining to come back to a group keeps its earlier history" in `web/tests/losses.spec.ts`.
+
+Checked independently: the browser's test fails when the fix is taken out, so its longer wait eases nothing.
