@@ -270,3 +270,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A restored device named the wrong epoch for a message](n31-a-restored-device-named-the-wrong-epoch.md)
 - [A device waited to make a group that was long over](n34-a-creation-that-never-ended.md)
 - [N37: A request on the administrative port could keep a failed relay from exiting](n37-a-waiting-visitor-held-up-the-exit.md)
+- [A lasting cut between two leaders held up revocations](n36-two-leaders-were-cut-from-each-other.md)

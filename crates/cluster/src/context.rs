@@ -45,6 +45,8 @@ pub(crate) struct Context {
 
     pub(crate) completeness: Completeness,
     pub(crate) serving: bool,
+    /// Whether this node has been stalled for so long that one that serves had better lead.
+    pub(crate) is_forsaken: bool,
     pub(crate) leaving: bool,
     pub(crate) disk_is_slow: bool,
     /// The application's own work on the disk is overdue.
@@ -79,6 +81,7 @@ impl Context {
             claims: BTreeMap::new(),
             completeness: Completeness::Complete,
             serving: false,
+            is_forsaken: false,
             leaving: false,
             disk_is_slow: false,
             storage_is_slow: false,

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use super::Cluster;
+use super::stall::FORSAKEN;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ids::NodeId;
@@ -152,6 +153,7 @@ impl Cluster {
         if std::mem::replace(&mut self.current, current) != current {
             self.stalled_since = (!current).then_some(context.now);
         }
+        context.is_forsaken = self.stalled_since.is_some_and(|at| context.now >= at + FORSAKEN);
         if current {
             context.leavers.clear();
         }

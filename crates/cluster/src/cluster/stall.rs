@@ -9,7 +9,7 @@ use super::Cluster;
 use crate::roster::Standing;
 
 /// A node that has not heard from a majority for this long is no longer merely stalled.
-const FORSAKEN: Duration = Duration::from_secs(15);
+pub(super) const FORSAKEN: Duration = Duration::from_secs(15);
 
 /// How a node that would be serving, if it could, stands among the others. It is only a guess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -128,7 +128,8 @@ impl Shard {
         }
         let followers = &self.leadership.as_ref()?.followers;
         let outgoing = !self.membership.voters.contains(&self.id());
-        let must_go = outgoing || context.is_reluctant();
+        // A leader that does not hear another shard's cannot act on what that shard has logged.
+        let must_go = outgoing || context.is_reluctant() || context.is_forsaken;
         let candidates = match must_go {
             true => context.placement.order(self.shard),
             false => context.placement.ahead_of(self.shard, context.config.id),
