@@ -304,5 +304,7 @@ fn basis(agenda: &Agenda, turn: Option<&Turn>) -> [u8; 32] {
     ];
     let own: Vec<u8> = counts.iter().chain(&agenda.wishes).flat_map(|n| n.to_be_bytes()).collect();
     let turn = turn.map(|turn| Turn { lease_ms: 0, ..turn.clone() }.encode_to_vec());
-    hash(&[&hash(&[&own]), &turn.unwrap_or_default()])
+    // A package that was claimed again must take the place of the old one, whose secret may be gone.
+    let packages = Vec::from_iter(agenda.add.values().map(|package| &package.signature[..]));
+    hash(&[&hash(&[&own]), &hash(&packages), &turn.unwrap_or_default()])
 }
