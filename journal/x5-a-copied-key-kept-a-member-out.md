@@ -17,14 +17,19 @@ No claim is logged, as that belongs to another shard. So the device treats such 
 Members have now seen the package, and one could make a first Welcome for it to have its secret erased early. So a device that is added by a package which the
 relay may still hand out restocks too, and it erases no spent secret while it is reading a backlog.
 
+She could still have it erased in two ways. A group that was paused did not count as a backlog, and now does. And a crash could lose the Stock, so that the relay
+went on handing out a package whose secret was gone. A device now restocks whenever the relay shows an earlier batch than its last.
+
 **What is left.** A member with no one-time package left keeps its last resort, and can still be left out by a copy in the tree. Five people together can claim all 16, and they lapse
 after 30 days. The same goes if history does not answer within two seconds.
 
 **The cost.** The leader parses every member's last resort once for each reseat, on the thread that applies the logs. If any key is contested, the group's next commit waits for
 those reads. A Turn for a reseat may hold one-time packages, which another client must expect. The relay's state has one more time for each device.
+A paused group puts off the erasure of spent secrets, as an unopened request does, and a node that is behind can cause a needless Stock.
 
 **The tests.** `a_member_cannot_keep_another_out_of_a_reseat_by_copying_its_public_key`, `nor_can_it_do_so_by_putting_that_key_in_the_tree` and
 `a_one_time_package_that_a_reseat_borrowed_is_replaced_and_its_secret_kept`.
+`a_borrowed_package_keeps_its_secret_while_the_reseated_group_is_paused` and `a_borrowed_package_is_taken_off_the_shelf_although_a_crash_lost_the_stock` show the later two.
 `a_member_with_no_one_time_package_left_is_reseated_although_its_key_was_copied` is an expected failure.
 
 Open: If a member's one-time key packages have all been used, a hostile member can keep it out of the recovery from a poisoned key change, and it then misses messages until it is next online.

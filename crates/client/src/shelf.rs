@@ -131,8 +131,9 @@ impl Shelf {
             let wanted = wanted.min(STOCK_PACKAGES as u32);
             let wanted = if self.packages.len() + wanted as usize > KEPT { 0 } else { wanted };
             // A batch that this device never sent means a restored backup, which lacks its secrets.
+            // An earlier one means a lost Stock, and may hold packages whose secrets are about to go.
             let renew = !self.stocked.last_resort
-                || self.stocked.batch > self.ledger.batch
+                || self.stocked.batch != self.ledger.batch
                 || cx.log_ms().abs_diff(self.ledger.renewed_ms) > RESTOCK_MS;
             if renew || self.stocked.one_time < wanted.div_ceil(2) {
                 self.stock = Some((Box::new(self.make_stock(wanted, renew, cx)), false));

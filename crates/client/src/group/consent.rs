@@ -83,10 +83,9 @@ impl Group {
         !self.seats.is_empty()
     }
 
-    /// Whether it is reading a backlog, which may hold a reseat's Welcome.
+    /// Whether it is paused or reading a backlog. What it has not read may hold a reseat's Welcome.
     pub(crate) fn is_behind(&self) -> bool {
-        self.roster().is_some()
-            && !(self.is_paused() || self.feed.is_refused() || self.feed.is_caught_up())
+        self.roster().is_some() && !(self.feed.is_refused() || self.feed.is_caught_up())
     }
 
     /// Whether a request has so many memberships to work through that the next can be left for later.
