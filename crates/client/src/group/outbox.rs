@@ -249,13 +249,14 @@ impl Outbox {
     /// The log has taken the numbers up to `taken`, in records that this device will never see.
     pub(super) fn taken_unseen(&mut self, taken: u64, time_ms: u64, cx: &mut Scope) {
         while self.counters.taken < taken {
-            // Only a letter that is old enough can be among records that have expired.
+            // Another copy may have given a letter's number to a blank, or to a later letter. One that
+            // was not encrypted here can be among records that have expired only if it is old enough.
             let (log_ms, retention) = (cx.device.log_ms(), &cx.device.retention);
-            let is_old = |letter: &Letter| {
-                letter.sealed.is_none()
-                    && log_ms.saturating_sub(letter.queued_ms) > retention.kept_ms(log_ms) / 2
+            let may_be_sent = |letter: &Letter| {
+                letter.sealed.is_some()
+                    || log_ms.saturating_sub(letter.queued_ms) > retention.kept_ms(log_ms) / 2
             };
-            if self.is_copied() && self.letters.front().is_some_and(is_old) {
+            if self.is_copied() && self.letters.front().is_some_and(may_be_sent) {
                 self.lose_track(cx);
                 self.counters.taken += 1;
                 continue;

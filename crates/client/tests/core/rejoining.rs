@@ -1,10 +1,10 @@
 //! A device that cannot follow the keys says so, rejoins, and carries on its own numbering.
 
 use hawser_client::{Failure, GapCause, GroupEvent, Outcome, Status, Wish};
-use hawser_protocol::wire::{Entry, Reason, Subject, notice::Kind};
+use hawser_protocol::wire::{Entry, Policy, Reason, Subject, Who, notice::Kind};
 use hawser_protocol::{About, GroupId};
 
-use crate::world::{Crash, DAY_MS, World};
+use crate::world::{Crash, DAY_MS, World, account};
 
 pub(crate) fn gaps(world: &World, phone: usize, group: GroupId) -> Vec<GapCause> {
     let cause = |event: &GroupEvent| {
@@ -367,4 +367,34 @@ fn a_message_for_a_seat_that_a_restart_forgot_and_that_has_expired_still_ends() 
     assert_eq!(gaps(&world, newcomer, group), [GapCause::Expired]);
     let failed = GroupEvent::Failed { id, failure: Failure::Moot };
     assert!(world.phones[newcomer].events(group).any(|event| *event == failed));
+}
+
+#[test]
+fn a_backup_does_not_call_a_message_saved_because_its_original_used_that_number() {
+    let mut world = World::new(1);
+    let open = Policy { admins: vec![account("p0")], ..Policy::default() };
+    let group = world.form_group(2, open.clone());
+    world.intercept = Box::new(|request| (request.about().subject == Subject::Post).then(Vec::new));
+    let id = world.send(1, group, "never logged");
+    world.run(100);
+    let backup = world.phones[1].disk.clone();
+    // The original is told that this message has failed, and gives its number to another.
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    world.grant(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }));
+    world.go_online(1);
+    world.settle();
+    world.grant(0, group, Wish::SetPolicy(open));
+    world.send(1, group, "another");
+    world.settle();
+    world.go_offline(1);
+    world.skip_days(70);
+
+    world.phones[1].history.clear();
+    world.restore(1, backup);
+    assert_whole(&mut world, group);
+    assert_eq!(world.phones[0].heard(group), ["another", "thanks"]);
+    let is_end = |it: &&_| matches!(it, GroupEvent::Saved { .. } | GroupEvent::Failed { .. });
+    let end = world.phones[1].events(group).find(is_end);
+    assert_eq!(end, Some(&GroupEvent::Failed { id, failure: Failure::Unknown }));
 }
