@@ -20,14 +20,18 @@ impl Group {
         }
     }
 
+    /// Whether, by its own clock, it had read everything too lately for a record to have expired unread.
+    pub(super) fn was_current(&self, cx: &Scope) -> bool {
+        is_recent(cx.device.now_ms, self.current_ms, cx)
+    }
+
     /// The records before this one have expired unread.
     pub(super) fn lose(&mut self, first_kept: u64, cx: &mut Scope) {
         let Some(roster) = self.roster().cloned() else { return };
-        let (from, retention) = (self.feed.cursor, cx.device.retention.clone());
-        let is_recent = |now_ms: u64, ms| now_ms.saturating_sub(ms) < retention.kept_ms(now_ms) / 2;
-        if is_recent(cx.device.now_ms, self.current_ms) {
+        let from = self.feed.cursor;
+        if self.was_current(cx) {
             // The device's clock may be wrong, but not if the relay's own agrees with it.
-            if is_recent(cx.device.log_ms(), self.read_ms) {
+            if is_recent(cx.device.log_ms(), self.read_ms, cx) {
                 return self.reject(from, Lie::EarlyGap, cx);
             }
             cx.alarm(from, Lie::EarlyGap);
@@ -103,4 +107,8 @@ impl Group {
         self.wishes.suspend(cx);
         self.restart_at(cursor);
     }
+}
+
+fn is_recent(now_ms: u64, time_ms: u64, cx: &Scope) -> bool {
+    now_ms.saturating_sub(time_ms) < cx.device.retention.kept_ms(now_ms) / 2
 }

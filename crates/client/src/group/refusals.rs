@@ -9,7 +9,7 @@ use hawser_protocol::{Denial, DeviceId, Ending};
 
 use super::agenda::Agenda;
 use super::claims::{Claims, Question, has_expired};
-use super::{Group, NO_EPOCH, Standing, Status};
+use super::{Group, NO_EPOCH, Standing};
 use crate::context::Scope;
 use crate::directory;
 use crate::event::{Failure, GapCause, GroupEvent, Lie, Trouble};
@@ -207,12 +207,11 @@ impl Group {
             (Subject::Follow, _) if denial.reason == Reason::RolledBack => {
                 self.feed.handle_rollback(cx)
             }
-            // A seat is forgotten along with the records that ended it.
-            // Until a group's first record is read, its age is known only by the device's own clock.
+            // A seat is forgotten along with the records that ended it. The relay's time may lag, so
+            // the device's own clock can also show that it has been away for long enough.
             (Subject::Follow, _)
                 if denied
-                    && (cx.device.may_have_expired(self.read_ms)
-                        || self.status() == Status::Creating) =>
+                    && (cx.device.may_have_expired(self.read_ms) || !self.was_current(cx)) =>
             {
                 self.lose(self.feed.cursor, cx);
             }

@@ -398,3 +398,43 @@ fn a_backup_does_not_call_a_message_saved_because_its_original_used_that_number(
     let end = world.phones[1].events(group).find(is_end);
     assert_eq!(end, Some(&GroupEvent::Failed { id, failure: Failure::Unknown }));
 }
+
+#[test]
+fn a_device_learns_that_its_seat_is_forgotten_although_its_idea_of_the_time_is_wrong() {
+    // It has not read its own group's first record, or has only just entered by a Welcome.
+    for phone in [0, 1] {
+        let mut world = World::new(1);
+        ["p0", "p1"].into_iter().for_each(|person| _ = world.enrol(person));
+        world.settle();
+        let now_ms = world.now_ms;
+        let group = world.phones[0].device.create_group("", Policy::default(), now_ms).unwrap();
+        world.pump(0);
+        let mut backup = world.phones[0].disk.clone();
+        world.tamper = Box::new(|to, notice| match notice.kind {
+            Some(Kind::Head(_)) if to == 1 => Vec::new(),
+            _ => vec![notice],
+        });
+        world.wish(0, group, Wish::Add(vec![world.id(1)]));
+        world.run(2000);
+        if phone == 1 {
+            backup = world.phones[1].disk.clone();
+        }
+        world.tamper = Box::new(|_, notice| vec![notice]);
+        world.settle();
+        world.grant(1 - phone, group, Wish::Remove(vec![world.id(phone)]));
+        world.go_offline(phone);
+        world.skip_days(45);
+
+        // A relay's agreed time stands still for as long as it has no majority.
+        world.tamper = Box::new(|_, mut notice| {
+            if let Some(Kind::Ready(ready)) = &mut notice.kind {
+                ready.time_ms -= 45 * DAY_MS;
+            }
+            vec![notice]
+        });
+        world.restore(phone, backup);
+        world.go_online(phone);
+        world.run(60_000);
+        assert_eq!(world.view(phone, group).status(), Status::Removed, "phone {phone}");
+    }
+}
