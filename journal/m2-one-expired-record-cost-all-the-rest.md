@@ -18,10 +18,13 @@ each commit that it meets ([`expiry.rs`](../crates/client/src/group/expiry.rs)).
 - A sender's expired messages may have moved its ratchet by more than 1,000 keys. So each sender's first message may skip two more for each
   skipped record, up to 2²⁰.
 
-What is left needs an expired commit. The keys after it are gone, and the device shows the gap. It also gives up at the next commit, so it misses a
-message of its own epoch that lost the race to both. That was logged within 20 seconds of a record that has expired.
+What is left needs an expired commit. The keys after it are gone, and the device shows the gap.
 To read the younger messages it would need every commit since it left. An absence has no bound, so the relays would have to keep commits
 for as long as a device's term, which is two years. `a_message_can_be_read_for_30_days_although_the_commit_before_it_has_expired` shows the loss, and is expected to fail.
+
+At first it also gave up at the next commit that was kept, and so missed a message of its own epoch that had lost the race to both. It now reads others'
+messages for as long as that commit's window stays open, and then takes the log up again from before the commit. That costs at most 20 seconds of records twice.
+`a_message_that_lost_to_two_commits_is_read_although_the_first_has_expired` shows it, with a crash at each write.
 
 **The cost.** The device's store has a new format. A returning device downloads the history that it can now read. If a commit has expired and
 it has queued messages that a copy may have sent, it can fetch the tree once more than before.
@@ -35,3 +38,6 @@ So does the audit's checker, where one absence or restore now excuses one rejoin
 The statement of `absences.py` for `old-commit` demands messages whose keys are gone, and still fails. A second statement demands one gap, a rejoin, and messages both ways.
 The lying relay in `a_forged_welcome_does_not_take_the_place_of_a_seat_that_is_said_to_have_ended` now also withholds the real record that lies where it
 claims a Welcome. The device would otherwise read that, and never be offered the forgery. What the test asserts is unchanged.
+
+These changes were checked independently. That test still reaches the forged Welcome, as it demands a doubt that names the spy. Both checkers of real runs are
+at least as strict as they were. The simulator's had come to excuse a rejoin with no gap after a reseat or in a later seat, and no longer does.

@@ -390,7 +390,7 @@ impl Group {
     fn seek_seat(&mut self, cx: &mut Scope) {
         let (group, cursor) = (cx.group, self.feed.cursor);
         self.seats.retain(|record, _| *record >= cursor);
-        self.notice_expired_removal(cx);
+        self.notice_expired_commit(cx);
         if let (Standing::Lost { epoch }, false) = (&self.standing, self.seats.is_empty()) {
             // A new seat shows that the old one ended, somewhere in what has expired.
             self.wishes.carry_leaves();

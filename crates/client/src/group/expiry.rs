@@ -50,6 +50,14 @@ impl Group {
         self.restart_at(first_kept);
     }
 
+    /// Whether it has met a commit that shows an earlier one to have expired. A message of its own
+    /// epoch may have lost the race to both, so it reads others' messages until that epoch leaves
+    /// the window. It takes the log up again from before the commit.
+    pub(super) fn is_reading_ahead(&self) -> bool {
+        let reached = self.reader.as_ref().map(|reader| reader.footing.window.epoch());
+        self.skipped.is_some() && reached > self.roster().map(Roster::epoch)
+    }
+
     /// A commit was among the records that were skipped, so the keys open nothing more.
     pub(super) fn break_off(&mut self, cx: &mut Scope) {
         if let Some((epoch, cursor)) = self.roster().map(Roster::epoch).zip(self.skipped) {
@@ -63,9 +71,10 @@ impl Group {
         self.skipped.is_some() && self.feed.is_caught_up()
     }
 
-    /// If a later seat is on offer, and the records that are kept hold no removal, that was skipped.
-    pub(super) fn notice_expired_removal(&mut self, cx: &mut Scope) {
-        if self.needs_current_epoch() && !self.seats.is_empty() {
+    /// Breaks off once all is read, if a commit is known to have been skipped. A removal was, if a
+    /// later seat is on offer and the records that are kept hold none.
+    pub(super) fn notice_expired_commit(&mut self, cx: &mut Scope) {
+        if self.needs_current_epoch() && (self.is_reading_ahead() || !self.seats.is_empty()) {
             self.break_off(cx);
         }
     }
@@ -75,7 +84,7 @@ impl Group {
     pub(super) fn compare_epochs(&mut self, entry: &Entry, cx: &mut Scope) -> Option<Roster> {
         // A commit that is still to be read will tell, and messages may come before it.
         let tells = self.skipped.is_some() && entry.asked == 0 && entry.record < self.feed.cursor;
-        let roster = self.roster().filter(|_| tells)?;
+        let roster = self.roster().filter(|_| tells && !self.is_reading_ahead())?;
         if roster.is_of(entry) {
             (self.skipped, self.knocked) = (None, false);
             cx.touch(Part::Header);

@@ -35,18 +35,26 @@ impl Group {
             }
             return;
         }
+        let is_later = |it: &CommitBody| self.skipped.is_some() && it.epoch > roster.epoch() + 1;
+        let mut is_ahead = self.is_reading_ahead();
         match &record.body {
-            Some(Body::Message(message)) => self.take_message(record, message, cx),
-            Some(Body::Commit(it)) if self.skipped.is_some() && it.epoch > roster.epoch() + 1 => {
-                return self.break_off(cx);
+            Some(Body::Commit(commit)) if is_ahead || is_later(commit) => {
+                self.reader
+                    .iter_mut()
+                    .for_each(|it| it.footing.window.advance(record.time_ms, false));
+                is_ahead = true;
             }
+            Some(Body::Message(message)) if !is_ahead || message.sender != cx.device.id => {
+                self.take_message(record, message, cx);
+            }
+            _ if is_ahead => {}
             Some(Body::Commit(commit)) => match cx.judge(roster, commit, record.time_ms) {
                 Ok(verdict) => self.take_commit(record, commit, &verdict, shelf, cx),
                 Err(denial) => return self.reject(record.number, Lie::BadCommit(denial), cx),
             },
             Some(Body::Departure(warrants)) => self.take_departure(record, warrants, cx),
             Some(Body::Creation(_)) => self.take_creation(record, cx),
-            None => {}
+            Some(Body::Message(_)) | None => {}
         }
         self.feed.cursor += 1;
         self.feed.last = Stamp { time_ms: record.time_ms, tag: record.time_tag };
@@ -58,6 +66,9 @@ impl Group {
             if member.keys.epoch() < oldest {
                 self.drop_reader();
             }
+        }
+        if is_ahead && self.reader.is_none() {
+            self.break_off(cx);
         }
     }
 
@@ -71,7 +82,9 @@ impl Group {
     }
 
     fn take_message(&mut self, record: &Record, message: &MessageBody, cx: &mut Scope) {
-        self.skipped = self.skipped.and(Some(record.number + 1));
+        if !self.is_reading_ahead() {
+            self.skipped = self.skipped.and(Some(record.number + 1));
+        }
         let is_current = self.has_current_keys() && self.skipped.is_none();
         let member = match &mut self.standing {
             Standing::Member(member) => Some(member),

@@ -2,7 +2,8 @@
 
 use hawser_client::{GapCause, GroupEvent, Lie, Status, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Need, Subject, notice, record::Body, request};
+use hawser_protocol::wire::{Need, Request, Subject, notice, record::Body, request};
+use hawser_sequencer::Stream;
 
 use crate::insiders::request_as;
 use crate::poison::{poison, poison_for};
@@ -259,4 +260,53 @@ fn a_device_that_a_relay_once_told_too_high_a_number_counts_again() {
     world.run(600_000);
     assert_whole(&mut world, group);
     assert_eq!(world.phones[0].heard(group), ["one", "two", "thanks"]);
+}
+
+#[test]
+fn a_message_that_lost_to_two_commits_is_read_although_the_first_has_expired() {
+    let run = |goes_on: bool, crash_at: Option<(usize, Crash)>| {
+        let (mut world, group) = World::with_group(3);
+        let is_post = |request: &Request| request.about().subject == Subject::Post;
+        world.intercept = Box::new(move |request| is_post(request).then(Vec::new));
+        for phone in [0, READER] {
+            world.send(phone, group, "on its way");
+            world.run(100);
+            world.go_offline(phone);
+        }
+        world.intercept = Box::new(|_| None);
+        world.grant(2, group, Wish::Rotate);
+        let first_kept = world.relay.records(group).len() as u64;
+        world.grant(2, group, Wish::Rotate);
+        for phone in [READER, 0] {
+            let post = world.requests.iter().find(|it| it.0 == phone && is_post(&it.1));
+            let post = post.unwrap().1.clone();
+            request_as(&mut world, phone, post);
+            world.run(100);
+        }
+        world.go_online(0);
+        world.skip_days(1);
+        if goes_on {
+            world.grant(2, group, Wish::Rotate);
+        }
+        world.skip_days(28);
+        // Retention runs out between the two commits.
+        let records = world.relay.host.history.get_mut(&Stream::Records(group)).unwrap();
+        records.retain(|number, _| *number >= first_kept);
+
+        let before = world.phones[READER].writes;
+        world.phones[READER].crash_at = crash_at.map(|(write, how)| (before + write, how));
+        assert_whole(&mut world, group);
+        assert_eq!(world.phones[READER].heard(group), ["on its way", "welcome back"]);
+        assert_eq!(world.phones[0].heard(group), ["on its way", "thanks"]);
+        assert_eq!(gaps(&world, READER, group), [GapCause::Expired]);
+        let is_saved = |it: &&_| matches!(it, GroupEvent::Saved { .. });
+        assert_eq!(world.phones[READER].events(group).filter(is_saved).count(), 2);
+        world.phones[READER].writes - before
+    };
+    for goes_on in [false, true] {
+        for write in 0..run(goes_on, None) {
+            run(goes_on, Some((write, Crash::Before)));
+            run(goes_on, Some((write, Crash::After)));
+        }
+    }
 }
