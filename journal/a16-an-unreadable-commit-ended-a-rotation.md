@@ -17,3 +17,4 @@ If the faulty commit was the device's own, the rotation is refused. Left pending
 **The tests.** `a_rotation_is_not_done_by_a_commit_that_the_device_could_not_read` and `a_device_that_cannot_use_its_own_commit_is_told_that_its_rotation_failed`.
 
 **A check that changed.** In a run with `--poison`, the hostile phone's rotation used to be called done. The checker now lets that one phone's rotation be refused.
+That was checked independently: it needs a `Poisoned` event of the same phone in the same group, which no honest phone records.

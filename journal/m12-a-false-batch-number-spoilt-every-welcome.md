@@ -19,3 +19,4 @@ relays. A secret is now erased only when the device's own clock has also run for
 **Tests.** `a_device_that_was_once_shown_a_false_shelf_can_still_be_added` and `a_false_time_does_not_make_a_device_erase_the_secret_of_a_welcome_that_waits`.
 
 `a_welcome_that_outlives_its_key_is_blamed_on_nobody` let a hundred days pass by the relay's word alone. It now moves the device's own clock too, and its assertion is unchanged.
+That was checked independently: the test still demands a gap, which there would not be if the secret had been kept.

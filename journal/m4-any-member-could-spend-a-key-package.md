@@ -25,3 +25,4 @@ and one restocking, which is 50 days. The protocol gains `Offers.id` and the not
 `a_member_that_is_handed_a_key_package_cannot_spend_it_before_the_honest_welcome_is_made`.
 
 `a_reseat_by_a_package_whose_secret_is_gone_is_no_ground_for_another` now lets a day pass first, so that the secret really is gone. Its assertions are unchanged.
+That was checked independently: the test still demands the gap, which shows that the Welcome did not open.

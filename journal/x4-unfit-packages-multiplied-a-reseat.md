@@ -16,3 +16,4 @@ Dropping every package whose key is anywhere in the tree would be simpler. It wo
 
 **The test.** `unfit_packages_do_not_multiply_the_work_of_a_reseat`. It used to allow four times the control's running time. It now counts the key packages that
 are checked, and allows six for each member, which is what two builds and four judgements take.
+The change was checked independently. The attack is the same, and the bound is the control's own work, where it used to be four times that.
