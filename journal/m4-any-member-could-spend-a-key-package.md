@@ -15,6 +15,10 @@ with Offered. If nothing was held back and no seat is left to enter, no Welcome 
 device checks again later, and at the latest erases the secret at the first restocking after such a Welcome has expired. A leaf from a package that
 has been used before is replaced as soon as a last resort's is.
 
+At first that check also erased a package that had merely expired, at its last moment and with no margin. A simulated run showed a commit that was dated in time
+and arrived later, whose Welcome then would not open. An unused package now goes only at a restocking, once such a Welcome would have expired.
+`a_package_that_is_used_just_before_it_expires_keeps_its_secret_until_the_seat_is_offered` shows it.
+
 Keeping every secret for its whole lifetime would have been simpler, but would have cost every addition its forward secrecy for three months.
 
 **Cost.** Forward secrecy begins later. A device that is stolen while it still holds the secret opens the epochs from its addition until it replaced

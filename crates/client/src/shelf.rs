@@ -53,6 +53,13 @@ impl Package {
     fn own_ms(&self, now_ms: u64) -> u64 {
         now_ms.saturating_add_signed(self.skew_ms)
     }
+
+    /// Whether it is a one-time package whose life a Welcome has cut short. Any other may be used
+    /// up to its last moment, by a commit that the device hears of only later.
+    fn is_spent(&self) -> bool {
+        let ends = self.secrets.key_package().lifetime().map(|lifetime| lifetime.not_after);
+        !self.last_resort && ends != Some(unix_time(self.usable_until_ms))
+    }
 }
 
 /// What is saved besides the packages.
@@ -161,8 +168,7 @@ impl Shelf {
             self.stocked.one_time = 0;
             return Pedigree { last_resort: true, copied };
         };
-        let ends = package.secrets.key_package().lifetime().map(|lifetime| lifetime.not_after);
-        let is_reused = ends != Some(unix_time(package.usable_until_ms));
+        let is_reused = package.is_spent();
         self.stocked.one_time = self.stocked.one_time.saturating_sub(u32::from(!is_reused));
         if is_shelved {
             // A reseat may have shown it unclaimed. It can be claimed until the next Stock is in.
@@ -182,17 +188,17 @@ impl Shelf {
 
     /// The earliest time for which [`Self::erase_spent`] would erase something.
     pub(crate) fn first_spent_ms(&self, cx: &Context) -> Option<u64> {
-        let one_time = self.packages.values().filter(|package| !package.last_resort);
+        let spent = self.packages.values().filter(|package| package.is_spent());
         let lag_ms = |package: &Package| cx.log_ms().saturating_sub(package.own_ms(cx.now_ms));
-        one_time.map(|package| package.usable_until_ms.saturating_add(lag_ms(package))).min()
+        spent.map(|package| package.usable_until_ms.saturating_add(lag_ms(package))).min()
     }
 
     /// The device has entered or declined every seat that it was given before this time. A last
     /// resort stays, as a reseat's Welcome comes with no seat.
     pub(crate) fn erase_spent(&mut self, time_ms: u64, cx: &mut Context) {
         let now_ms = cx.now_ms;
-        let is_spent = |it: &Package| it.usable_until_ms <= time_ms.min(it.own_ms(now_ms));
-        self.erase(|package| !package.last_resort && is_spent(package), cx);
+        let is_due = |it: &Package| it.usable_until_ms <= time_ms.min(it.own_ms(now_ms));
+        self.erase(|package| is_due(package) && package.is_spent(), cx);
     }
 
     pub(crate) fn mark_copied(&mut self, cx: &mut Context) {
