@@ -14,6 +14,8 @@ nothing, as the same test already decides whether a Gap is believed.
 Runs with the same flags also failed when a phone never entered a group that was disbanded and forgotten while it was away. That was the checker's fault:
 it excuses a seat whose end has expired, but knew only of ends by a commit.
 
+This rule includes the one for founders in [N34](n34-a-creation-that-never-ended.md), whose tests are unchanged.
+
 **The cost.** None.
 
 **The test.** `a_device_learns_that_its_seat_is_forgotten_although_its_idea_of_the_time_is_wrong`.

@@ -12,3 +12,5 @@ of its own ciphertext, but the original had encrypted it again in the next.
 **Cost.** None.
 
 **Test.** `a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_encrypted_again`.
+
+The copy cannot know that the message was saved at all, which is [N22](n22-a-backup-called-an-unsent-message-saved.md). So this test now expects an unknown fate, and still no epoch.

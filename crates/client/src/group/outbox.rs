@@ -264,10 +264,8 @@ impl Outbox {
             let Some(letter) = self.letters.pop_front_if(|letter| letter.sealed.is_some()) else {
                 return self.renumber(taken, cx);
             };
-            // Another copy of the device may have encrypted it again.
-            let is_only =
-                letter.fingerprints.len() == 1 && letter.id > self.counters.copied_through;
-            let (id, epoch) = (letter.id, letter.epoch().filter(|_| is_only));
+            let (id, epoch) =
+                (letter.id, letter.epoch().filter(|_| letter.fingerprints.len() == 1));
             let event = match letter.refused {
                 Some(denial) => GroupEvent::Failed { id, failure: Failure::Refused(denial) },
                 None => GroupEvent::Saved { id, epoch, record: None, time_ms },

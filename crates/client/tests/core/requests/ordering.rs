@@ -188,7 +188,9 @@ fn a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_enc
         GroupEvent::Saved { id, epoch, .. } if *id == message => Some(*epoch),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(epochs), [Some(2), None]);
+    assert_eq!(Vec::from_iter(epochs), [Some(2)]);
+    let unknown = GroupEvent::Failed { id: message, failure: hawser_client::Failure::Unknown };
+    assert!(world.phones[1].events(group).any(|event| *event == unknown));
 }
 
 #[test]
