@@ -82,6 +82,14 @@ impl Group {
     /// Learns from the current epoch's Entry whether a commit was skipped. If one was, returns the
     /// Entry's roster.
     pub(super) fn compare_epochs(&mut self, entry: &Entry, cx: &mut Scope) -> Option<Roster> {
+        // The answer to a founder's request for epoch 0 looks like one about the current epoch. If it
+        // was taken for that, the true answer shows a commit that has been skipped.
+        let is_misled = self.is_blind()
+            && self.reader.is_none()
+            && self.roster().is_some_and(|it| it.epoch() == 0 && entry.epoch > 0);
+        if is_misled && entry.asked == 0 && entry.record < self.feed.cursor {
+            self.skipped = Some(self.feed.cursor);
+        }
         // A commit that is still to be read will tell, and messages may come before it.
         let tells = self.skipped.is_some() && entry.asked == 0 && entry.record < self.feed.cursor;
         let roster = self.roster().filter(|_| tells && !self.is_reading_ahead())?;

@@ -234,3 +234,40 @@ fn a_device_that_is_restored_to_making_a_group_that_is_long_over_stops_waiting()
         assert_eq!(world.view(1, group).status(), Status::Removed, "{ahead_days} days ahead");
     }
 }
+
+fn restore_founder(is_current_lost: bool) {
+    let (mut world, _) = scene();
+    let backup = world.phones[1].disk.clone();
+    let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
+    let group = device.create_group("hoist", Policy::default(), now_ms).unwrap();
+    world.grant(1, group, Wish::Rotate);
+    // The commit expires unread, and the first Entry comes once more, ahead of the current one.
+    let mut first = None;
+    world.tamper = Box::new(move |_, notice| match &notice.kind {
+        Some(notice::Kind::Record(it)) if it.group == group && it.number == 1 => vec![],
+        Some(notice::Kind::Entry(it)) if it.epoch == 0 => vec![first.insert(notice).clone()],
+        Some(notice::Kind::Entry(_)) => match first.take() {
+            Some(late) if is_current_lost => vec![late],
+            late => late.into_iter().chain([notice]).collect(),
+        },
+        _ => vec![notice],
+    });
+    world.restore(1, backup);
+    world.run(2000);
+    world.go_offline(1);
+    world.skip_days(70);
+    world.go_online(1);
+    world.run(60_000);
+    assert_ne!(world.view(1, group).status(), Status::Rejoining, "it never rejoins");
+}
+
+#[test]
+fn a_restored_founder_rejoins_though_a_late_entry_for_the_first_epoch_passed_for_the_current() {
+    restore_founder(false);
+}
+
+#[test]
+#[should_panic(expected = "it never rejoins")]
+fn a_restored_founder_rejoins_though_the_current_entry_is_lost_after_a_late_one() {
+    restore_founder(true);
+}
