@@ -40,7 +40,8 @@ no cluster would survive a power cut without an operator, and so they resume in 
 This argument was checked independently. Neither a clock nor a file outside the log helps: a power cut can last as long as a backup is old, and an image restores every file.
 
 **Cost.** A cold start and a founding begin no sooner than 1.8 s after the last node starts. The `blackout` workload had stalled for 8.4 s
-against a goal of 10 s, so it may now just miss that goal; it has not been measured again. Each peer without a link is dialled about three more times a second, and one
+against a goal of 10 s, and in the simulator the wait adds 1.6 s. One run since then kept every promise but **missed that goal**, with 14.2 s, and 19.6 s for the loss of two regions.
+It used a development build at a load average of about 100, so it does not show how much of that is the wait; a release build has not been measured. Each peer without a link is dialled about three more times a second, and one
 node goes on dialling former members' addresses for good. A hello may carry a list. The key of a node that is certified but was never added can now
 give a false list to a node that starts and finds no leader. It must know the list's lineage, which only members are sent, unless that node and all its peers are empty. An installation whose folder is read-only has one more step, to move the permit.
 
