@@ -23,6 +23,7 @@ use crate::{
     ids::{Extent, NodeId, SegmentId, ShardId, Stream},
     job::{Done, Outcome},
     keeper::Keeper,
+    layout::Spreads,
     message::{MAX_REPORTED, Message, Report},
     output::{Fault, Output},
     page::{Read, Record},
@@ -196,6 +197,18 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// The nodes that the last verdict on a shard counts on, though this one does not hear them.
+    pub fn unheard_holders(&self, shard: ShardId) -> Vec<u32> {
+        let holders = [shard, shard.annex()].into_iter().flat_map(|it| self.survey.holders(it));
+        holders.filter(|id| !self.context.roster.is_live(*id)).map(|id| id.0).collect()
+    }
+
+    /// How a shard's history and blobs are spread over the nodes.
+    pub fn spreads(&self, shard: ShardId) -> Spreads {
+        let layouts = [shard, shard.annex()].map(|it| self.context.catalog(it).layouts());
+        layouts.into_iter().flatten().map(|it| (it.needed, it.sharers())).collect()
     }
 
     /// If an entry gives nodes fragments to hold, how many of them its segment needs. It is zero for

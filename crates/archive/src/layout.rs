@@ -10,6 +10,9 @@ use crate::{
     ids::{NodeId, SegmentId},
 };
 
+/// The ways in which some history is spread: how many rows each needs, and the nodes that have each row.
+pub type Spreads = BTreeSet<(u16, BTreeSet<Vec<u32>>)>;
+
 /// A way to spread segments over nodes. Most of a shard's segments share one.
 ///
 /// Each node has a *slot*, which stands for one row of each segment. A layout may be
@@ -43,6 +46,13 @@ impl Layout {
     /// How many different rows belong to the nodes that pass `test`.
     pub(crate) fn rows_of(&self, test: impl Fn(NodeId) -> bool) -> usize {
         self.slots_of(test).len()
+    }
+
+    /// For each row, the nodes that have it.
+    pub(crate) fn sharers(&self) -> BTreeSet<Vec<u32>> {
+        let mut rows = vec![Vec::new(); self.rows().into()];
+        self.slots().for_each(|(slot, node)| rows[usize::from(slot)].push(node.0));
+        rows.into_iter().collect()
     }
 
     fn slots_of(&self, test: impl Fn(NodeId) -> bool) -> BTreeSet<u16> {

@@ -90,6 +90,7 @@ pub use forecast::{Forecast, Obstacle};
 pub use format::FormatError;
 pub use ids::{NodeId, ShardId, Stream};
 pub use job::{Done, Job};
+pub use layout::Spreads;
 pub use output::{Fault, Output};
 pub use page::{Page, Read, Record, Ticket, Unavailable};
 pub use redundancy::fragments_needed;

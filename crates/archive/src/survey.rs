@@ -135,6 +135,11 @@ impl Survey {
         stands.then_some((verdict.health, *as_of))
     }
 
+    /// The nodes that the latest verdict counts on.
+    pub(crate) fn holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.shards[shard.index()].heard.iter().flat_map(|it| &it.verdict.holders).copied()
+    }
+
     /// Whether the nodes that are up hold too few fragments of some segment. If too few of them even
     /// have a slot, that takes no verdict. A node that sees no majority may only be cut off itself.
     pub(crate) fn is_unreadable(&self, shard: ShardId, context: &Context) -> bool {

@@ -1,7 +1,8 @@
 //! Nothing rests on what a node said before it lost its disk.
 
-use hawser_archive::{NodeId, SimDisk};
+use hawser_archive::{Node, NodeId, Readability, Role, SimDisk};
 
+use crate::cluster::region;
 use crate::world::{SHARD, World, seconds, uncached};
 
 /// Three nodes, with the leader first.
@@ -62,6 +63,21 @@ fn a_verdict_is_void_as_soon_as_a_node_that_it_counted_on_is_seen_to_go() {
             world.cluster.run_for(seconds(1) / 10);
         }
     }
+}
+
+#[test]
+fn a_node_says_which_holders_only_the_leader_hears() {
+    let (mut world, [_, asked, unheard]) = three(1);
+    world.fill(1);
+    world.cluster.run_for(seconds(15));
+    assert!(world.cluster.archive(asked).unheard_holders(SHARD).is_empty());
+    let node = |id| Node { id, region: region(id), live: id != unheard, role: Role::Member };
+    world.cluster.archive(asked).set_nodes([0, 1, 2].map(NodeId).map(node).into());
+    world.cluster.run_for(seconds(15));
+    let archive = world.cluster.archive(asked);
+    let health = archive.health(SHARD).unwrap();
+    assert!(health.readability == Readability::Readable && health.settled);
+    assert!(archive.unheard_holders(SHARD).contains(&unheard.0));
 }
 
 #[test]

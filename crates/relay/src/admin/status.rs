@@ -150,6 +150,12 @@ pub struct ShardStatus {
     /// Zero stands for the last that gave new nodes their shares of all.
     #[serde(default)]
     pub stored_at: BTreeMap<u16, u64>,
+    /// How its history is spread, by the nodes' numbers.
+    #[serde(default)]
+    pub spreads: hawser_archive::Spreads,
+    /// The nodes that its leader last counted on for history, and that the node asked does not hear.
+    #[serde(default)]
+    pub unheard_holders: Vec<u32>,
     /// The last entry applied.
     pub applied: u64,
     /// Entries known to be committed, and not applied here.

@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel};
+use hawser_archive::{DiskSpace, Health, Inventory, Share, SpaceLevel, Spreads};
 use hawser_cluster::{ColdStart, Driver, NodeId};
 use hawser_protocol::wire::Retention;
 use rustls::pki_types::UnixTime;
@@ -47,6 +47,8 @@ struct Inside {
     /// For each shard.
     retention_serials: Vec<u64>,
     stored_at: Vec<BTreeMap<u16, u64>>,
+    spreads: Vec<Spreads>,
+    unheard_holders: Vec<Vec<u32>>,
     is_restoring: bool,
     inventory: Inventory,
     own_disk: Option<DiskSpace>,
@@ -135,6 +137,8 @@ impl Inside {
     fn of(node: &Node) -> Self {
         let (cluster, archive) = (node.cluster().status(), node.archive());
         let shards = cluster.shards.iter().map(|it| hawser_archive::ShardId(it.shard.0));
+        let spreads = shards.clone().map(|shard| archive.spreads(shard)).collect();
+        let unheard_holders = shards.clone().map(|shard| archive.unheard_holders(shard)).collect();
         let history = shards.map(|shard| archive.health(shard).zip(archive.health_age(shard)));
         Self {
             ready: node.is_serving(),
@@ -145,6 +149,8 @@ impl Inside {
                 cluster.shards.iter().map(|it| node.shard_retention(it.shard.0).serial),
             ),
             stored_at: cluster.shards.iter().map(|it| node.stored_at(it.shard.0).clone()).collect(),
+            spreads,
+            unheard_holders,
             is_restoring: node.is_restoring(),
             inventory: archive.inventory(),
             own_disk: node.disk_space(node.cluster().id()),
@@ -230,6 +236,8 @@ impl Inside {
                 first_index: it.first_index,
                 last_index: it.last_index,
                 stored_at: self.stored_at[usize::from(it.shard.0)].clone(),
+                spreads: self.spreads[usize::from(it.shard.0)].clone(),
+                unheard_holders: self.unheard_holders[usize::from(it.shard.0)].clone(),
                 applied: it.applied,
                 lag: it.lag,
                 retention_serial: self.retention_serials[usize::from(it.shard.0)],
