@@ -37,3 +37,5 @@ A person whose devices fetch more than 48 MiB of trees through one gateway threa
 The measured form, now an ignored benchmark in `hostile/floods.rs`, gave 66 MiB after the fix, against 848. Unfinished frames may take 64.
 
 The replaced test was checked independently. With the rule on strangers' Pongs taken out it fails, finding 19,000. It demands one Pong where the old one allowed 128 MiB, so it is the stricter.
+
+The unread records that one person can pin break no promise: that share is large but bounded, and SECURITY.md gives the limit for each reader. Nothing bounds the sum for many such people.

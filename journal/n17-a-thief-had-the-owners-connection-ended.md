@@ -15,3 +15,7 @@ that holds most, so that a device which has dialled again also loses its dead co
 
 **Tests.** `a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_one` and `a_thiefs_many_connections_do_not_end_the_one_that_would_revoke_them`.
 The first has a form for a real relay, an ignored benchmark in `hostile/floods.rs`.
+
+`a_thiefs_many_devices_do_not_end_a_connection_that_is_fetching_a_tree` shows what is left, and is an expected failure. Until one is revoked, nothing tells the thief's devices from the owner's.
+
+Open: A thief who has linked dozens of devices to an account can have the owner's connection ended while it fetches a large group, which delays the owner until those devices are revoked; an operator can always revoke them.

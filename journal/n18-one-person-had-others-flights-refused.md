@@ -14,3 +14,7 @@ Both were shown on a gateway with a pretend node, and neither was tried on real 
 Two people who act together can still fill the window.
 
 **Tests.** `one_person_who_leaves_the_node_short_of_memory_has_nobody_elses_flight_refused` and `one_persons_unanswered_messages_have_nobody_elses_refused`.
+
+`two_peoples_unanswered_messages_have_nobody_elses_refused` shows what is left, and is an expected failure.
+
+Open: Two people who flood a relay together from many devices can have other people's bursts of messages put off for as long as they keep it up; nothing is lost.

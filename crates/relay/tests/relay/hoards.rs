@@ -322,3 +322,41 @@ fn one_persons_unanswered_messages_have_nobody_elses_refused() {
     assert_eq!(post(&mut rig, eve[0], 20), 12, "the window is full for the one who fills it");
     assert_eq!(post(&mut rig, ana, 128), 0, "so many messages were refused");
 }
+
+/// Only the messages of the one person who has most in flight are set apart.
+#[test]
+#[should_panic(expected = "so many messages were refused")]
+fn two_peoples_unanswered_messages_have_nobody_elses_refused() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let ana = rig.identity();
+    let ana = greeted(&mut rig, &ana);
+    let post = |rig: &mut Rig, from: Caller, count| {
+        for Follow { group, .. } in cursors(count, count) {
+            rig.send(from.session, Post { group, ..Post::default() });
+        }
+        rig.refusals(from.session).len()
+    };
+    for device in ["eve", "mal"].map(|it| household(&mut rig, it)).iter().flatten() {
+        let caller = greeted(&mut rig, device);
+        post(&mut rig, caller, 8);
+    }
+    rig.wait(std::time::Duration::from_secs(1));
+    assert_eq!(post(&mut rig, ana, 128), 0, "so many messages were refused");
+}
+
+/// With a large tree to read, the owner's device holds more than any one of the thief's.
+#[test]
+#[should_panic(expected = "the owner's connection was ended")]
+fn a_thiefs_many_devices_do_not_end_a_connection_that_is_fetching_a_tree() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let devices = household(&mut rig, "ana");
+    let owner = greeted(&mut rig, &devices[0]);
+    let thief = devices[1..].iter().flat_map(|it| [it; 8]);
+    let thief = Vec::from_iter(thief.map(|it| greeted(&mut rig, it)));
+    let entry = Entry { group: GROUP, tree: vec![1; 4 * MIB].into(), ..Entry::default() };
+    rig.gateway.handle_update(rig.now, Update::Notify(owner, Box::new(entry.into())));
+    assert!(rig.gateway.is_open(owner.session));
+    let pings = frame(Ping {}, 2000);
+    thief.iter().for_each(|it| rig.gateway.handle_frame(rig.now, it.session, &pings));
+    assert!(rig.gateway.is_open(owner.session), "the owner's connection was ended");
+}
