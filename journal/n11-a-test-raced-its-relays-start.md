@@ -21,3 +21,5 @@ Nothing.
 ## The test
 
 The same test. The fault was in the test alone, so it has no other.
+
+This was checked independently. The change is one line, which waits for readiness before the flood and under the same limit on descriptors, so the test is as strict.

@@ -15,3 +15,5 @@ The run still fails, as "behind". If every device had come to rest, it is still 
 **What it cost.** In a run that has failed already, that group's other faults of membership may go unreported.
 
 **Test.** `a_committer_that_is_behind_its_own_removal_is_not_a_fork`.
+
+This was checked independently, by reading. The roster is dropped only after a violation has been recorded for that epoch, so no run that failed before can pass.

@@ -13,3 +13,6 @@ groups with whole trees. So the checker missed the removal of their other founde
 **Cost.** None.
 
 **Test.** `every_founder_is_a_member_of_the_first_epoch`.
+
+This was checked independently, by reading. The founders are those that the relay seated, so the checker trusts the relay for the first epoch, as it does for the lists in later commits.
+It excuses only refusals that a founder's real removal explains, and holds more devices to its other checks.

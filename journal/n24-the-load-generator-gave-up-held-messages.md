@@ -12,3 +12,10 @@ Such a removal is now [refused](a3-a-queued-addition-undid-a-removal.md), and th
 **Cost.** After such a refusal, that phone sends one message at a time in that group until one is saved.
 
 **Test.** That workload, which `make promises` plays. In four runs after the fix, two of them with that seed, 6 to 17 messages were sent again, and every promise held.
+
+This was checked independently, by reading. Only a message that the device itself failed as `WRONG_EPOCH` is sent again, and only from such a refusal of a removal until the next message is saved.
+It keeps its number, so the checkers would see it twice if it had been delivered after all. No loss of an acknowledged message can be hidden. A needless refusal of that kind within that short time would be.
+
+Two other changes that were made with this one were checked too. `steady-month.toml` has larger messages, and the same rates, faults and checks. That is a harder load, but it is a change of workload after a failure:
+a month of small messages, in which no log reaches its first purge, still fails the check that costs level off. The rule on revocations in `audit/check.py` now goes by the removal that follows a device's
+last addition. That covers more messages than before, and a message from between two of its memberships still fails P7.

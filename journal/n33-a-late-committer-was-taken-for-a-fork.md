@@ -12,3 +12,5 @@ reported that commit as owed, and then held the members' rosters against a repla
 **Cost.** None.
 
 **Test.** `a_commit_that_nobody_has_owned_up_to_is_not_taken_for_differing_rosters`.
+
+This was checked independently, by reading. The comparison ends only in the branch that records a violation, so no run that failed before can pass.

@@ -19,3 +19,6 @@ As with any `call-off`, it is too late if the cluster completes the change first
 **Tests.** `a_replacement_that_was_ordered_in_an_outage_can_be_called_off` and `a_withdrawn_change_that_is_recorded_all_the_same_is_undone`.
 
 The simulator's operator withdraws waiting orders too when it calls a change off. Without that, a removal took effect after it had been called off, and the run was failed for a node that did not serve.
+
+The simulator's changes were checked independently, by reading. Withdrawing is what the real command does, and no check was changed. The other change has the operator count one node fewer after
+a death during a replacement, when it decides how many more faults make a minority. If the dead node was only on the longer list, that allows up to one fault fewer than it might, until that replacement ends.

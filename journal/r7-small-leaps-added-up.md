@@ -34,3 +34,5 @@ true bounds every millisecond, with forty seeds.
 **The lag showed in one test.** `an_mls_rs_member_joins_talks_commits_and_agrees` stocked a key package whose lifetime began in the present second, and the relay
 refused it once, as its agreed time had not reached that second. The protocol has always asked clients to start a lifetime a little in the past, so the test's
 member now does. A client that ignores this rule is refused more often than before.
+
+That change was checked independently. The rule is in docs/protocol.md, which asked for it before this fix, and the test's assertions are the same.
