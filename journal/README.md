@@ -274,3 +274,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A restored backup called a message saved that had never been logged](n22-a-backup-called-an-unsent-message-saved.md)
 - [A device whose idea of the time was wrong never learned that its seat had been forgotten](n23-a-forgotten-seat-was-followed-for-ever.md)
 - [A restored founder took a late Entry for the current one](n38-a-late-entry-passed-for-the-current-one.md)
+- [A restored device made a queued removal a second time](n39-a-restored-device-repeated-a-removal.md)

@@ -7,7 +7,7 @@ back. After a gap or a restore one request took effect twice, and an addition th
 
 **Cause.** A wish had no time. The device read past the removal, and then looked only at the roster.
 
-**Fix.** Each wish is saved with the time at which it was made, and never undoes a change that the log dates after it
+**Fix.** Each wish is saved with the time at which it was made, and, with the exceptions below for removals, undoes no change that the log dates after it
 ([`records.rs`](../crates/client/src/group/wishes/records.rs)).
 
 - A later removal or departure bars that device from an addition, and bars the person if it was their last device and not a revocation. A signed
@@ -16,6 +16,7 @@ back. After a gap or a restore one request took effect twice, and an addition th
 - If commits that may be later than a wish have expired unread, the wish ends as already so, as unknown, or, if nothing was sent for it, as refused.
   A removal for which nothing was sent [goes on](n28-a-queued-removal-was-given-up-after-a-gap.md).
 - The device's own earlier requests do not count as later changes.
+- A restored device [does not repeat a removal](n39-a-restored-device-repeated-a-removal.md) that the log shows its original to have sent.
 
 The time is an interval ([`asked.rs`](../crates/client/src/group/asked.rs)), from the device's idea of the relays' clock when it asked and when it
 reads the record. In doubt the removal wins. Either refusal is reported, and asking again works.
@@ -48,3 +49,6 @@ one that had been overtaken. It now waits for that one to end (`an_addition_is_n
 new refusal, but it let a gap excuse a refused removal, which hid N28 and is undone. It now counts the members of a group that ends with no commit as having departed. The load generator
 passes these refusals to its checker as given up, which fails any that the plan does not explain. The random histories ask a cause of each refused addition and removal, but take any refusal
 of a change of policy as overtaken, and any "only admins" as true, so they do not show that those refusals are just.
+
+The simulator's rule for a group that ends with no commit was checked independently, by reading. It excuses only the refusal of an addition whose owner was a member in the last epoch, and only
+if a member saw the group end there. Such a departure does bar the addition, so the rule is sound. Like the rule for commits, it does not ask that the departure came before the refusal.

@@ -20,3 +20,6 @@ photo's failure, and then for another message.
 
 Checked independently: the photo's test is stricter, and the longer wait in `updates.spec.ts` is for a page that otherwise stays blank. That file also slept for 3 s after each installation of
 a service worker, which a loaded machine could outlast. It now waits for the installation to end.
+
+That wait was checked independently, by reading. The assertion is the same, and `update()` resolves only once the new worker is `installing`, so the loop cannot end early. It is as strict as the
+sleep. Neither form asserts that the browser found an update.

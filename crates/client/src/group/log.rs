@@ -253,6 +253,10 @@ impl Group {
                 |it: &Peer| verdict.next.devices_of(it).any(|it| !self.departing.contains(&it));
             let warrants = Warrants::carried_by(&verdict.commit);
             let losses = losses(gone, &before, stays, &warrants, change.committer == me, me);
+            // A commit that this copy made itself says nothing of another copy.
+            if change.committer != me || self.offers.is_empty() {
+                self.wishes.follow_original(&losses, &before, time_ms, cx);
+            }
             self.wishes.note_losses(&losses, time_ms, cx);
         }
         for (wish, after) in self.wishes.served_by(change) {
@@ -329,6 +333,7 @@ impl Group {
         if self.wishes.heed_losses() {
             let stays = |it: &Peer| roster.devices_of(it).any(|it| !self.departing.contains(&it));
             let losses = losses(news.into_iter(), roster, stays, warrants, false, cx.device.id);
+            self.wishes.follow_original(&losses, roster, record.time_ms, cx);
             self.wishes.note_losses(&losses, record.time_ms, cx);
         }
         if self.departing.len() == roster.public().member_count() {

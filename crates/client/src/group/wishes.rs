@@ -4,9 +4,11 @@
 //! then judged against the roster, and from there on only the log moves it: each commit strikes
 //! out what it did, whoever made it.
 //!
-//! Begun or not, a wish never undoes a change that the log dates after it. Where the order cannot
-//! be told, the removal wins: an addition yields to a removal that *may* be later, and a removal
-//! only to an addition that *surely* is, and that surely is not the work of those to be removed.
+//! A wish yields to a change that the log dates after it, but in doubt the removal wins. An addition
+//! yields to a removal that *may* be later. A removal yields only to an addition that *surely* is,
+//! and that surely is not the work of those to be removed, so it can undo an honest addition. One
+//! that has not begun also outlasts a gap. A restored device takes a removal as begun where the log
+//! shows that its original sent it, which a gap can hide.
 
 mod records;
 

@@ -9,7 +9,7 @@ use super::{Aim, Pending, Wishes, overtaken};
 use crate::context::Scope;
 use crate::event::{Change, MessageId, Peer};
 use crate::group::edit::Edit;
-use crate::group::targets::Loss;
+use crate::group::targets::{Leavers, Loss};
 use crate::roster::{Roster, Verdict};
 use crate::store::Part;
 use crate::wish::{Outcome, WishId};
@@ -38,9 +38,35 @@ pub(in crate::group) fn losses(
 }
 
 impl Wishes {
-    /// Whether any wish could undo a removal.
+    /// Whether any wish could undo a removal, or repeat one.
     pub(in crate::group) fn heed_losses(&self) -> bool {
-        self.pending.iter().any(|wish| matches!(wish.aim, Aim::Add(_) | Aim::Policy(_)))
+        let heeds = |it: &Pending| matches!(it.aim, Aim::Add(_) | Aim::Policy(_));
+        self.pending.iter().any(|wish| heeds(wish) || wish.copied_removal().is_some())
+    }
+
+    /// Begins each removal that a record of this time shows another copy of the device to have
+    /// sent. The log then strikes it out, so that it is not made a second time.
+    pub(in crate::group) fn follow_original(
+        &mut self,
+        losses: &[Loss],
+        roster: &Roster,
+        time_ms: u64,
+        cx: &mut Scope,
+    ) {
+        let is_explained = |loss: &Loss| {
+            let device = loss.peer.device;
+            self.pending
+                .iter()
+                .any(|wish| matches!(&wish.aim, Aim::Remove(it) if it.devices.contains(&device)))
+        };
+        let traces =
+            Vec::from_iter(losses.iter().filter(|it| it.is_own_doing && !is_explained(it)));
+        for wish in &mut self.pending {
+            let is_traced = |leavers: &Leavers| traces.iter().any(|it| leavers.names(&it.peer));
+            if wish.copied_removal().is_some_and(is_traced) && wish.may_precede(time_ms, cx) {
+                wish.begin(roster, roster.epoch(), cx);
+            }
+        }
     }
 
     /// A record of this time is the first to say that these devices go.
@@ -284,6 +310,14 @@ impl Wishes {
 }
 
 impl Pending {
+    /// The targets of a removal that this copy of the device has yet to begin, and another may have.
+    fn copied_removal(&self) -> Option<&Leavers> {
+        match &self.aim {
+            Aim::Remove(leavers) if self.may_be_sent && !leavers.is_resolved() => Some(leavers),
+            _ => None,
+        }
+    }
+
     /// Whether a record of this time, which has just been read, may be later than the wish.
     fn may_precede(&self, time_ms: u64, cx: &Scope) -> bool {
         self.begun.is_some() || self.asked.may_precede(time_ms, cx)

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hawser_client::{GroupEvent, Status, Wish};
+use hawser_client::{GroupEvent, Outcome, Status, Wish};
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, notice, request::Kind};
 
 use super::{add, come_back, fill_disks, is_done, is_in, queue, remove, scene};
@@ -58,6 +58,56 @@ fn a_removal_that_was_never_sent_outlasts_commits_that_have_expired() {
         assert!(!is_in(&world, group, 3) && world.phones[3].heard(group).is_empty());
         assert_eq!(world.phones[0].heard(group), ["not for p3"]);
     }
+}
+
+/// Phone 1 removes p3, who is added again. Then it is put back from a backup in which that removal
+/// was still queued. Returns how the removal ends there, and whether p3 is still in.
+fn remove_from_backup(is_asked_for: bool, days: u64) -> (Outcome, bool) {
+    let (mut world, group) = scene();
+    let wish = queue(&mut world, group, remove("p3"));
+    let backup = world.phones[1].disk.clone();
+    // For all that phone 1 can tell, p3 has asked for this.
+    world.grant(0, group, add("p4"));
+    if is_asked_for {
+        // A busy group makes it ask, and another member commits.
+        world.go_online(1);
+        world.intercept = Box::new(|it| (it.about().subject == Subject::Commit).then(Vec::new));
+        world.run(20_000);
+        world.go_offline(1);
+        world.intercept = Box::new(|_| None);
+        world.settle();
+    } else {
+        assert!(is_done(&come_back(&mut world, group, wish)));
+        world.go_offline(1);
+    }
+    assert!(!is_in(&world, group, 3));
+    assert!(is_done(&world.grant(0, group, add("p3"))));
+    if days > 0 {
+        world.skip_days(days);
+    }
+    world.restore(1, backup);
+    world.go_online(1);
+    world.settle();
+    let outcomes = world.phones[1].events(group).filter_map(|event| match event {
+        GroupEvent::Ended { wish: id, outcome } if *id == wish => Some(outcome.clone()),
+        _ => None,
+    });
+    (Vec::from_iter(outcomes).pop().unwrap(), is_in(&world, group, 3))
+}
+
+#[test]
+fn a_removal_is_not_made_a_second_time_by_a_restored_device() {
+    for is_asked_for in [false, true] {
+        let (outcome, stays) = remove_from_backup(is_asked_for, 0);
+        assert!(stays && is_done(&outcome), "asked for: {is_asked_for}, {stays}, {outcome:?}");
+    }
+}
+
+/// The device cannot tell this from a reboot, after which the removal must go on.
+#[test]
+#[should_panic(expected = "one request removed p3 twice")]
+fn a_removal_is_not_made_a_second_time_by_a_device_that_is_restored_after_a_gap() {
+    assert!(remove_from_backup(false, 70).1, "one request removed p3 twice");
 }
 
 /// The device sees just what it would if its clock were right and it had asked after the removal.
