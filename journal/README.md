@@ -275,3 +275,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A device whose idea of the time was wrong never learned that its seat had been forgotten](n23-a-forgotten-seat-was-followed-for-ever.md)
 - [A restored founder took a late Entry for the current one](n38-a-late-entry-passed-for-the-current-one.md)
 - [A restored device made a queued removal a second time](n39-a-restored-device-repeated-a-removal.md)
+- [A backup from before a forgotten seat was entered called sent messages unsent](n40-a-backup-called-sent-messages-unsent.md)
+- [A connected device that missed a departure does not learn that its group is forgotten](n41-a-connected-device-waits-in-a-forgotten-group.md)
+- [An expired Welcome is called unreadable if the relay's time lags](n42-an-expired-welcome-is-called-unreadable.md)

@@ -196,7 +196,9 @@ impl Group {
                         cause: GapCause::Expired,
                         authors: Vec::new(),
                     });
-                    self.unseat(epoch.saturating_add(1), None, cx);
+                    // Another copy of the device may have entered it, and sent what is queued.
+                    self.note_removal(epoch.saturating_add(1), None, cx);
+                    self.close(epoch.saturating_add(1), &Failure::Unknown, cx);
                 }
             }
             (Subject::Enter, Standing::Invited | Standing::Removed)

@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hawser_client::{GroupEvent, Outcome, Status, Wish};
+use hawser_client::{Failure, GroupEvent, Outcome, Status, Wish};
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, notice, request::Kind};
 
 use super::{add, come_back, fill_disks, is_done, is_in, queue, remove, scene};
-use crate::world::DAY_MS;
+use crate::world::{DAY_MS, World};
 
 #[test]
 fn those_who_are_being_removed_cannot_defeat_that_by_leaving_and_being_added_again() {
@@ -75,6 +75,7 @@ fn remove_from_backup(is_asked_for: bool, days: u64) -> (Outcome, bool) {
         world.run(20_000);
         world.go_offline(1);
         world.intercept = Box::new(|_| None);
+        world.send(0, group, "this needs the commit");
         world.settle();
     } else {
         assert!(is_done(&come_back(&mut world, group, wish)));
@@ -320,4 +321,77 @@ fn a_restored_founder_rejoins_though_a_late_entry_for_the_first_epoch_passed_for
 #[should_panic(expected = "it never rejoins")]
 fn a_restored_founder_rejoins_though_the_current_entry_is_lost_after_a_late_one() {
     restore_founder(true);
+}
+
+#[test]
+#[should_panic(expected = "the leave never ended")]
+fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_departure() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(0);
+    world.wish(1, group, Wish::Leave);
+    world.run(10_000);
+    world.go_offline(1);
+    world.skip_days(70);
+    // Its own departure is logged, but it gets no further Ask in until the group is forgotten.
+    let mut asks = 0;
+    world.intercept = Box::new(move |request: &mut Request| {
+        let is_ask = matches!(&request.kind, Some(Kind::Ask(ask)) if !ask.removals.is_empty());
+        asks += u32::from(is_ask);
+        (request.about().subject == Subject::Ask && asks > 1)
+            .then(|| vec![request.about().refuse(Reason::Unavailable.because("no leader"))])
+    });
+    let wish = world.wish(0, group, Wish::Leave);
+    world.go_online(0);
+    world.run(10_000);
+    assert!(world.view(0, group).is_departing(world.id(0)));
+    // It follows the group on a node that is just about to forget it, and then answers like this.
+    world.go_offline(0);
+    world.skip_days(29);
+    world.go_online(0);
+    world.run(1000);
+    world.intercept = Box::new(|request: &mut Request| {
+        let about = request.about();
+        [Subject::Ask, Subject::Follow, Subject::Enter]
+            .contains(&about.subject)
+            .then(|| vec![about.refuse(Reason::NotAMember.because("no seat"))])
+    });
+    world.run(600_000);
+    assert!(world.phones[0].outcome(group, wish).is_some(), "the leave never ended");
+}
+
+/// Phone 4 queues a message while its seat is on offer, and sends it. It is removed, and much later
+/// put back from a backup that holds the message. Returns how that fails, and what phone 0 heard.
+fn send_from_forgotten_seat(is_added_again: bool) -> (Option<Failure>, usize) {
+    let (mut world, group) = scene();
+    world.wish(0, group, add("p4"));
+    while world.phones[4].device.group(group).is_none() {
+        world.run(1);
+    }
+    assert_eq!(world.view(4, group).status(), Status::Joining);
+    let message = world.send(4, group, "hello");
+    world.go_offline(4);
+    let backup = world.phones[4].disk.clone();
+    world.go_online(4);
+    world.settle();
+    world.grant(0, group, remove("p4"));
+    world.go_offline(4);
+    world.skip_days(70);
+    if is_added_again {
+        world.grant(0, group, add("p4"));
+    }
+    world.restore(4, backup);
+    world.go_online(4);
+    world.run(60_000);
+    (super::failure(&world, 4, group, message).cloned(), world.phones[0].heard(group).len())
+}
+
+#[test]
+fn a_backup_from_before_a_forgotten_seat_was_entered_does_not_call_its_messages_unsent() {
+    assert_eq!(send_from_forgotten_seat(false), (Some(Failure::Unknown), 1));
+}
+
+#[test]
+#[should_panic(expected = "the message was sent twice")]
+fn a_backup_from_before_a_forgotten_seat_was_entered_repeats_no_message_in_a_new_seat() {
+    assert_eq!(send_from_forgotten_seat(true).1, 1, "the message was sent twice");
 }
