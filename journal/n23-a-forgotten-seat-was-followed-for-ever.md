@@ -19,3 +19,6 @@ This rule includes the one for founders in [N34](n34-a-creation-that-never-ended
 **The cost.** None.
 
 **The test.** `a_device_learns_that_its_seat_is_forgotten_although_its_idea_of_the_time_is_wrong`.
+
+The checker's change was checked independently, by reading. It ends a seat only at the log's last record, and excuses it only once that may have expired. It does not count founders other than the creator, nor
+ask which seat a Removal was for, so in those cases it can take a group for over too soon. Otherwise it is as strict as before.
