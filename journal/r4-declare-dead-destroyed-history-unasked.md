@@ -32,6 +32,9 @@ Two more ways to count too many holders were then found.
 - A leader's verdict counts a node that only it can hear. If the operator could reach neither, that running node was declared dead on the strength of its own fragments. The node that is asked now names
   such holders, and the command refuses. A node that starts while the command waits is not counted either.
 
+The count also refused needlessly, as `cold_start.py twice` showed now and then. A node that lacked any fragment counted for nothing, and in a cold start it cannot be repaired.
+It now counts for a shard's segments that need k fragments if it lacks none of those, and at most 64 others.
+
 ## What it cost
 
 `declare-dead` takes a few seconds longer, and up to 20 s if no verdict comes. It may ask for `--accept-loss` when nothing would be lost, if it cannot tell: while too many nodes are being repaired, or
@@ -41,7 +44,7 @@ when other nodes are down too. The archive's datagrams are at version 6, a shard
 
 - On real relays, `a_node_that_history_cannot_do_without_is_declared_dead_only_with_accept_loss` and `history_is_given_up_only_with_accept_loss_and_status_then_fails`.
 - `in_a_cold_start_nodes_that_were_put_back_from_backups_are_not_counted_on_for_later_history` and `in_a_cold_start_nodes_that_had_fallen_behind_are_counted_on_for_earlier_history`, also on real relays.
-- `in_a_cold_start_two_nodes_with_the_same_fragments_count_as_one`, on real relays.
+- `in_a_cold_start_two_nodes_with_the_same_fragments_count_as_one` and `in_a_cold_start_a_node_that_lacks_later_history_is_counted_on_for_earlier_history`, on real relays.
 - `a_node_says_which_holders_only_the_leader_hears`, and on real relays `audit/promises/cold_start.py BINARIES heard_only_by_the_leader`.
 - `history_is_called_unreadable_if_the_nodes_that_are_up_have_slots_but_no_fragments` and `nodes_that_each_lack_a_fragment_still_count_for_the_segments_that_they_hold`.
 

@@ -205,6 +205,21 @@ impl Archive {
         holders.filter(|id| !self.context.roster.is_live(*id)).map(|id| id.0).collect()
     }
 
+    /// For each of a shard's segments of which this node lacks its fragment, how many fragments that
+    /// needs. `None` if it lacks too many to go through.
+    pub fn lacking_needs(&self, shard: ShardId) -> Option<Vec<u16>> {
+        let mut needs = Vec::new();
+        for shard in [shard, shard.annex()] {
+            let (catalog, mut lacking) = (self.context.catalog(shard), self.audit.lacking(shard));
+            let manifests = lacking.by_ref().take(MAX_REPORTED).flat_map(|it| catalog.manifest(it));
+            needs.extend(manifests.map(|it| it.layout.needed));
+            if lacking.next().is_some() {
+                return None;
+            }
+        }
+        Some(needs)
+    }
+
     /// How a shard's history and blobs are spread over the nodes.
     pub fn spreads(&self, shard: ShardId) -> Spreads {
         let layouts = [shard, shard.annex()].map(|it| self.context.catalog(it).layouts());

@@ -80,9 +80,12 @@ fn check_own_audits(survey: &Survey, view: &Status, dying: &[String]) -> Result<
             shard.stored_at.iter().filter(|it| usize::from(*it.0) <= most_needed)
         {
             let is_whole = |it: &&Status| {
-                let own = it.shards.get(usize::from(shard.shard));
-                it.archive.lacking_fragments == 0
-                    && own.is_some_and(|own| own.last_index >= stored.max(extended))
+                let Some(own) = it.shards.get(usize::from(shard.shard)) else { return false };
+                // What it lacks is known only for the entries that it has applied.
+                let lacks_only_others = own.applied >= stored.max(extended)
+                    && own.lacking_needs.as_ref().is_some_and(|it| !it.contains(&needed));
+                lacks_only_others
+                    || it.archive.lacking_fragments == 0 && own.last_index >= stored.max(extended)
             };
             let holders = audited().filter(is_whole).filter_map(|it| view.node(&it.name));
             let holders = Vec::from_iter(holders.map(|it| u32::from(it.id)));

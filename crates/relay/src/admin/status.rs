@@ -156,6 +156,9 @@ pub struct ShardStatus {
     /// The nodes that its leader last counted on for history, and that the node asked does not hear.
     #[serde(default)]
     pub unheard_holders: Vec<u32>,
+    /// How many fragments each segment needs of which the node lacks its own, unless those are many.
+    #[serde(default)]
+    pub lacking_needs: Option<Vec<u16>>,
     /// The last entry applied.
     pub applied: u64,
     /// Entries known to be committed, and not applied here.

@@ -49,6 +49,7 @@ struct Inside {
     stored_at: Vec<BTreeMap<u16, u64>>,
     spreads: Vec<Spreads>,
     unheard_holders: Vec<Vec<u32>>,
+    lacking_needs: Vec<Option<Vec<u16>>>,
     is_restoring: bool,
     inventory: Inventory,
     own_disk: Option<DiskSpace>,
@@ -139,6 +140,7 @@ impl Inside {
         let shards = cluster.shards.iter().map(|it| hawser_archive::ShardId(it.shard.0));
         let spreads = shards.clone().map(|shard| archive.spreads(shard)).collect();
         let unheard_holders = shards.clone().map(|shard| archive.unheard_holders(shard)).collect();
+        let lacking_needs = shards.clone().map(|shard| archive.lacking_needs(shard)).collect();
         let history = shards.map(|shard| archive.health(shard).zip(archive.health_age(shard)));
         Self {
             ready: node.is_serving(),
@@ -151,6 +153,7 @@ impl Inside {
             stored_at: cluster.shards.iter().map(|it| node.stored_at(it.shard.0).clone()).collect(),
             spreads,
             unheard_holders,
+            lacking_needs,
             is_restoring: node.is_restoring(),
             inventory: archive.inventory(),
             own_disk: node.disk_space(node.cluster().id()),
@@ -238,6 +241,7 @@ impl Inside {
                 stored_at: self.stored_at[usize::from(it.shard.0)].clone(),
                 spreads: self.spreads[usize::from(it.shard.0)].clone(),
                 unheard_holders: self.unheard_holders[usize::from(it.shard.0)].clone(),
+                lacking_needs: self.lacking_needs[usize::from(it.shard.0)].clone(),
                 applied: it.applied,
                 lag: it.lag,
                 retention_serial: self.retention_serials[usize::from(it.shard.0)],
