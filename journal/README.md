@@ -147,8 +147,97 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 
 ## Bugs
 
+[What the fixes cost in speed](what-the-fixes-cost.md) was measured for all of them together.
+
 One entry for each bug: how it showed, its cause, its fix and the test that shows it.
 
+- [R1: Nodes that were only cut off were counted as lost, and a minority then lost history](r1-cut-off-nodes-were-written-off.md)
+- [R2: During a replacement, a shard could shrink to one voter](r2-voters-were-a-mixture-of-two-lists.md)
+- [R3: Restored founders formed a second cluster](r3-restored-founders-formed-a-second-cluster.md)
+- [R4: A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](r4-declare-dead-destroyed-history-unasked.md)
+- [R5: After `declare-dead`, new messages were stored so that a minority of the rest could lose them](r5-new-history-outlasted-less-than-a-minority.md)
+- [R6: Removing running nodes while another was cut off left history that a minority could lose](r6-running-nodes-left-while-another-was-cut-off.md)
+- [R7: One node's small leaps added up in the log's time](r7-small-leaps-added-up.md)
+- [R8: One slow disk kept a cold start from ending](r8-a-slow-disk-outlasted-every-ballot.md)
+- [R9: A needless cold start gave up sound votes](r9-a-needless-cold-start-gave-up-votes.md)
+- [R10: One large commit in a quiet group kept its whole shard's history for 59 days](r10-a-large-commit-held-back-expiry.md)
+- [R11: The last staying node of a replacement could not be declared dead](r11-the-last-staying-node-could-not-die.md)
+- [R12: A leader whose archive hung kept its shards](r12-a-hung-archive-kept-its-shards.md)
+- [R13: A read that raced a purge was taken for damage](r13-a-read-raced-a-purge.md)
+- [R14: Refreshing silent groups' trees used up the reserve, after which nothing expired](r14-refreshing-trees-used-up-the-reserve.md)
+- [R15: A follower with a slow archive grew in memory without limit](r15-a-slow-follower-grew-without-limit.md)
+- [R16: Another founding's disk rewrote the list of nodes](r16-a-foreign-disk-rewrote-the-list.md)
+- [R17: Overwritten entries came back after a restart](r17-overwritten-entries-came-back.md)
+- [R18: One shard's stamp proved a rollback of another](r18-one-shards-stamp-proved-anothers-rollback.md)
+- [R19: `relay --check` did not read the directory key](r19-the-check-skipped-the-directory-key.md)
+- [R20: A replacement that was ordered in an outage could not be called off](r20-an-order-in-an-outage-could-not-be-called-off.md)
+- [R21: With the largest minority dead, one restart stops the cluster](r21-a-restart-stops-a-bare-majority.md)
+- [M1: A replay used up another sender's keys](m1-a-replay-used-up-a-senders-keys.md)
+- [M2: One expired record cost a device 30 days of messages](m2-one-expired-record-cost-all-the-rest.md)
+- [M3: A restored device threw away messages that it had the keys for](m3-a-restored-device-gave-up-its-keys.md)
+- [M4: Any member could spend a newcomer's key package](m4-any-member-could-spend-a-key-package.md)
+- [M5: Restocking dropped secrets that a Welcome still needed](m5-restocking-dropped-secrets-that-were-needed.md)
+- [M6: Declining erased an earlier membership](m6-declining-erased-an-earlier-membership.md)
+- [M7: The browser evicted the device](m7-the-browser-evicted-the-device.md)
+- [M8: A double tap erased the device](m8-a-double-tap-erased-the-device.md)
+- [M9: A device could be stranded for good](m9-a-device-could-be-stranded-for-good.md)
+- [M10: Typed words were dropped](m10-typed-words-were-dropped.md)
+- [M11: A claimed key package outlived its secret](m11-a-claimed-key-package-outlived-its-secret.md)
+- [M12: One false batch number spoilt every later Welcome](m12-a-false-batch-number-spoilt-every-welcome.md)
+- [M13: A relay hid any message by dating it back](m13-a-relay-hid-messages-by-dating-them-back.md)
+- [M14: A device whose sequence number was too high could never send again](m14-too-high-a-number-stopped-a-sender.md)
+- [M15: A browser took a slow tree for silence](m15-a-browser-took-a-slow-tree-for-silence.md)
+- [M16: A decline was not followed up until the next connection](m16-a-decline-was-not-followed-up.md)
+- [M17: A paused request loses messages](m17-a-paused-request-loses-messages.md)
+- [A1: A removed admin kept her rights](a1-a-removed-admin-kept-her-rights.md)
+- [A2: Changes of policy undid each other](a2-changes-of-policy-undid-each-other.md)
+- [A3: A queued addition undid a removal](a3-a-queued-addition-undid-a-removal.md)
+- [A4: A lost seat passed for success](a4-a-lost-seat-passed-for-success.md)
+- [A5: A removal waited behind what the relays put off](a5-a-removal-waited-behind-what-was-put-off.md)
+- [A6: Messages that were held for a refused removal were sent](a6-messages-held-for-a-refused-removal-were-sent.md)
+- [A7: A message overtook a revocation](a7-a-message-overtook-a-revocation.md)
+- [A8: Senders encrypted to a departing member](a8-senders-encrypted-to-a-departing-member.md)
+- [A9: The operator could not revoke a person who was in many groups](a9-large-accounts-could-not-be-revoked.md)
+- [A10: Exit code 4 covered work that was never queued](a10-exit-code-4-covered-work-that-was-never-queued.md)
+- [A11: Adding somebody who had left added nobody](a11-adding-somebody-who-had-left-added-nobody.md)
+- [A12: Newcomers counted as one author](a12-newcomers-counted-as-one-author.md)
+- [A13: A group that outlived its last admin could remove nobody](a13-a-group-outlived-its-last-admin.md)
+- [A14: Exit codes that were not true](a14-exit-codes-that-were-not-true.md)
+- [A15: Someone was shown as gone who read on](a15-someone-was-shown-as-gone-who-read-on.md)
+- [A16: A rotation was called done by a commit that the device could not read](a16-an-unreadable-commit-ended-a-rotation.md)
+- [A17: A rename erased the topic, and a newcomer kept an old name](a17-a-rename-erased-the-topic.md)
+- [A18: A device's own requests changed places](a18-a-devices-own-requests-changed-places.md)
+- [A19: What had happened was called unsent or moot](a19-what-had-happened-was-called-unsent-or-moot.md)
+- [A20: Members raised false alarms against an honest relay](a20-false-alarms-against-an-honest-relay.md)
+- [A21: Deleted words stayed in the browser](a21-deleted-words-stayed-in-the-browser.md)
+- [A22: An admin who was being removed still added a stranger](a22-an-admin-who-was-going-still-added.md)
+- [A23: Two handles could be drawn alike, or differ only in case](a23-handles-that-are-drawn-alike.md)
+- [A24: A deposed leader writes old-epoch messages after a removal](a24-a-deposed-leader-writes-old-epoch-messages.md)
+- [A25: A captured relay can revive a revoked phone](a25-a-captured-relay-can-revive-a-revoked-phone.md)
+- [H1: Strangers filled a relay's memory with Pongs](h1-strangers-hoarded-pongs.md)
+- [H2: One frame of empty Creates hung a leader](h2-empty-creates-hung-leaders.md)
+- [H3: Revoking one's own devices hung every relay](h3-revoking-ones-own-devices-hung-every-relay.md)
+- [H4: Futile amendments stalled every group](h4-futile-amendments-stalled-every-group.md)
+- [H5: A frame swelled sixty times when it was decoded](h5-frames-swelled-when-decoded.md)
+- [H6: One device's searches kept out everybody's messages](h6-searches-kept-out-messages.md)
+- [H7: One device's Hellos took 8 MiB each](h7-hellos-were-not-metered.md)
+- [H8: A back-dated Removal halted the group](h8-a-back-dated-removal-halted-the-group.md)
+- [H9: Rejoins on ordinary turns starved those who had no keys](h9-rejoins-on-ordinary-turns-starved-real-ones.md)
+- [H10: A commit was dated before its verdict](h10-a-commit-was-dated-before-its-verdict.md)
+- [H11: A stranger's group made `status` and `policy` fail](h11-a-strangers-group-stopped-commands.md)
+- [H12: One person's Enters started any number of replays](h12-entries-started-any-number-of-replays.md)
+- [H13: One sender could hold every connection, or keep out every large commit](h13-one-sender-held-every-place.md)
+- [H14: A group that was over let its last member write outside the quota](h14-a-group-that-was-over-wrote-outside-the-quota.md)
+- [H15: Long messages froze the page](h15-long-messages-froze-the-page.md)
+- [H16: A long history stops the web app](h16-a-long-history-stops-the-web-app.md)
+- [H17: The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)
+- [H18: Members can delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
+- [X1: After a poisoned commit, members dropped messages whose keys they held](x1-poison-cost-the-keys-of-earlier-epochs.md)
+- [X2: A poisoner switched recovery off by reseating one device](x2-a-partial-reseat-switched-recovery-off.md)
+- [X3: The messages of a poisoned epoch are lost to its victims](x3-a-poisoned-epoch-cannot-be-read.md)
+- [X4: One member's key packages made every reseat outlast its lease](x4-unfit-packages-multiplied-a-reseat.md)
+- [X5: A member kept others out of a reseat by copying their public keys](x5-a-copied-key-kept-a-member-out.md)
+- [X6: Nobody was told who had made a poisoned commit](x6-nobody-was-told-who-poisoned.md)
 - [N1: Files were never stored over slow links between relays](n1-files-never-arrived-over-slow-links.md)
 - [N2: A lost Create was put off for ever](n2-a-creation-was-never-repeated.md)
 - [N3: Refusals of repeated messages kept a halted group's records from a device](n3-refusals-kept-records-out.md)
@@ -156,125 +245,37 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N5: The leader gave a removal's turns to devices that could not or would not commit it](n5-removals-went-to-members-that-could-not-commit.md)
 - [N6: The first node of a region to recover was given all of the region's shards](n6-one-node-took-a-whole-regions-shards.md)
 - [N7: The simulator failed two kinds of sound run](n7-the-simulator-raised-two-false-alarms.md)
-- [Restocking dropped secrets that a Welcome still needed](m5-restocking-dropped-secrets-that-were-needed.md)
-- [A claimed key package outlived its secret](m11-a-claimed-key-package-outlived-its-secret.md)
-- [Any member could spend a newcomer's key package](m4-any-member-could-spend-a-key-package.md)
-- [One false batch number spoilt every later Welcome](m12-a-false-batch-number-spoilt-every-welcome.md)
-- [A decline was not followed up until the next connection](m16-a-decline-was-not-followed-up.md)
-- [A device could be stranded for good](m9-a-device-could-be-stranded-for-good.md)
-- [Exit code 4 covered work that was never queued](a10-exit-code-4-covered-work-that-was-never-queued.md)
-- [Newcomers counted as one author](a12-newcomers-counted-as-one-author.md)
-- [Declining erased an earlier membership](m6-declining-erased-an-earlier-membership.md)
-- [The browser evicted the device](m7-the-browser-evicted-the-device.md)
-- [A double tap erased the device](m8-a-double-tap-erased-the-device.md)
-- [Long messages froze the page](h15-long-messages-froze-the-page.md)
-- [Typed words were dropped](m10-typed-words-were-dropped.md)
-- [The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)
-- [Deleted words stayed in the browser](a21-deleted-words-stayed-in-the-browser.md)
-- [A long history stops the web app](h16-a-long-history-stops-the-web-app.md)
-- [A read that raced a purge was taken for damage](r13-a-read-raced-a-purge.md)
-- [One node's small leaps added up in the log's time](r7-small-leaps-added-up.md)
-- [One slow disk kept a cold start from ending](r8-a-slow-disk-outlasted-every-ballot.md)
-- [A needless cold start gave up sound votes](r9-a-needless-cold-start-gave-up-votes.md)
-- [The last staying node of a replacement could not be declared dead](r11-the-last-staying-node-could-not-die.md)
-- [Overwritten entries came back after a restart](r17-overwritten-entries-came-back.md)
-- [H10: A commit was dated before its verdict](h10-a-commit-was-dated-before-its-verdict.md)
-- [H8: A back-dated Removal halted the group](h8-a-back-dated-removal-halted-the-group.md)
-- [H9: Rejoins on ordinary turns starved those who had no keys](h9-rejoins-on-ordinary-turns-starved-real-ones.md)
-- [R18: One shard's stamp proved a rollback of another](r18-one-shards-stamp-proved-anothers-rollback.md)
-- [A22: An admin who was being removed still added a stranger](a22-an-admin-who-was-going-still-added.md)
-- [A1: A removed admin kept her rights](a1-a-removed-admin-kept-her-rights.md)
-- [A13: A group that outlived its last admin could remove nobody](a13-a-group-outlived-its-last-admin.md)
-- [Nodes that were only cut off were counted as lost, and a minority then lost history](r1-cut-off-nodes-were-written-off.md)
-- [After `declare-dead`, new messages were stored so that a minority of the rest could lose them](r5-new-history-outlasted-less-than-a-minority.md)
-- [Removing running nodes while another was cut off left history that a minority could lose](r6-running-nodes-left-while-another-was-cut-off.md)
-- [A second `declare-dead` destroyed history without `--accept-loss`, and status called it readable](r4-declare-dead-destroyed-history-unasked.md)
-- [A node with no room left would not confirm a fragment that it already held](n8-a-full-node-would-not-confirm-its-fragment.md)
-- [A segment was coded for a short list just before a longer one took over, and crowded the disks](n9-a-segment-crowded-the-disks-before-a-longer-list.md)
-- [A restarted node that skipped its arrival by a snapshot repeated it without end](n10-an-arrival-was-repeated-without-end.md)
-- [A replay used up another sender's keys](m1-a-replay-used-up-a-senders-keys.md)
-- [A poisoner switched recovery off by reseating one device](x2-a-partial-reseat-switched-recovery-off.md)
-- [After a poisoned commit, members dropped messages whose keys they held](x1-poison-cost-the-keys-of-earlier-epochs.md)
-- [One expired record cost a device 30 days of messages](m2-one-expired-record-cost-all-the-rest.md)
-- [A restored device threw away messages that it had the keys for](m3-a-restored-device-gave-up-its-keys.md)
-- [Changes of policy undid each other](a2-changes-of-policy-undid-each-other.md)
-- [A queued addition undid a removal](a3-a-queued-addition-undid-a-removal.md)
-- [A lost seat passed for success](a4-a-lost-seat-passed-for-success.md)
-- [A removal waited behind what the relays put off](a5-a-removal-waited-behind-what-was-put-off.md)
-- [Messages that were held for a refused removal were sent](a6-messages-held-for-a-refused-removal-were-sent.md)
-- [A message overtook a revocation](a7-a-message-overtook-a-revocation.md)
-- [Senders encrypted to a departing member](a8-senders-encrypted-to-a-departing-member.md)
-- [Adding somebody who had left added nobody](a11-adding-somebody-who-had-left-added-nobody.md)
-- [A device's own requests changed places](a18-a-devices-own-requests-changed-places.md)
-- [What had happened was called unsent or moot](a19-what-had-happened-was-called-unsent-or-moot.md)
-- [A browser took a slow tree for silence](m15-a-browser-took-a-slow-tree-for-silence.md)
-- [`relay --check` did not read the directory key](r19-the-check-skipped-the-directory-key.md)
-- [R19: `relay --check` did not read the directory key](r19-the-check-skipped-the-directory-key.md)
-- [H1: Strangers filled a relay's memory with Pongs](h1-strangers-hoarded-pongs.md)
-- [H2: One frame of empty Creates hung a leader](h2-empty-creates-hung-leaders.md)
-- [H5: A frame swelled sixty times when it was decoded](h5-frames-swelled-when-decoded.md)
-- [H6: One device's searches kept out everybody's messages](h6-searches-kept-out-messages.md)
-- [H7: One device's Hellos took 8 MiB each](h7-hellos-were-not-metered.md)
-- [A9: The operator could not revoke a person who was in many groups](a9-large-accounts-could-not-be-revoked.md)
-- [H13: One sender could hold every connection, or keep out every large commit](h13-one-sender-held-every-place.md)
-- [Exit codes that were not true](a14-exit-codes-that-were-not-true.md)
-- [Someone was shown as gone who read on](a15-someone-was-shown-as-gone-who-read-on.md)
-- [A paused request loses messages](m17-a-paused-request-loses-messages.md)
-- [A rename erased the topic, and a newcomer kept an old name](a17-a-rename-erased-the-topic.md)
-- [One large commit in a quiet group kept its whole shard's history for 59 days](r10-a-large-commit-held-back-expiry.md)
-- [Refreshing silent groups' trees used up the reserve, after which nothing expired](r14-refreshing-trees-used-up-the-reserve.md)
-- [A follower with a slow archive grew in memory without limit](r15-a-slow-follower-grew-without-limit.md)
-- [During a replacement, a shard could shrink to one voter](r2-voters-were-a-mixture-of-two-lists.md)
-- [Another founding's disk rewrote the list of nodes](r16-a-foreign-disk-rewrote-the-list.md)
-- [Restored founders formed a second cluster](r3-restored-founders-formed-a-second-cluster.md)
-- [A leader whose archive hung kept its shards](r12-a-hung-archive-kept-its-shards.md)
-- [A replacement that was ordered in an outage could not be called off](r20-an-order-in-an-outage-could-not-be-called-off.md)
-- [With the largest minority dead, one restart stops the cluster](r21-a-restart-stops-a-bare-majority.md)
-- [H12: One person's Enters started any number of replays](h12-entries-started-any-number-of-replays.md)
-- [H14: A group that was over let its last member write outside the quota](h14-a-group-that-was-over-wrote-outside-the-quota.md)
-- [H3: Revoking one's own devices hung every relay](h3-revoking-ones-own-devices-hung-every-relay.md)
-- [H4: Futile amendments stalled every group](h4-futile-amendments-stalled-every-group.md)
-- [A23: Two handles could be drawn alike, or differ only in case](a23-handles-that-are-drawn-alike.md)
-- [A24: A deposed leader writes old-epoch messages after a removal](a24-a-deposed-leader-writes-old-epoch-messages.md)
-- [A25: A captured relay can revive a revoked phone](a25-a-captured-relay-can-revive-a-revoked-phone.md)
-- [H18: Members can delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
-- [A relay hid any message by dating it back](m13-a-relay-hid-messages-by-dating-them-back.md)
-- [A device whose sequence number was too high could never send again](m14-too-high-a-number-stopped-a-sender.md)
-- [A rotation was called done by a commit that the device could not read](a16-an-unreadable-commit-ended-a-rotation.md)
-- [Members raised false alarms against an honest relay](a20-false-alarms-against-an-honest-relay.md)
-- [A stranger's group made `status` and `policy` fail](h11-a-strangers-group-stopped-commands.md)
-- [Nobody was told who had made a poisoned commit](x6-nobody-was-told-who-poisoned.md)
-- [One member's key packages made every reseat outlast its lease](x4-unfit-packages-multiplied-a-reseat.md)
-- [The messages of a poisoned epoch are lost to its victims](x3-a-poisoned-epoch-cannot-be-read.md)
-- [A member kept others out of a reseat by copying their public keys](x5-a-copied-key-kept-a-member-out.md)
+- [N8: A node with no room left would not confirm a fragment that it already held](n8-a-full-node-would-not-confirm-its-fragment.md)
+- [N9: A segment was coded for a short list just before a longer one took over, and crowded the disks](n9-a-segment-crowded-the-disks-before-a-longer-list.md)
+- [N10: A restarted node that skipped its arrival by a snapshot repeated it without end](n10-an-arrival-was-repeated-without-end.md)
 - [N11: A test invited its users before its relay was listening](n11-a-test-raced-its-relays-start.md)
-- [The last node to recover from a general stall told its devices to go elsewhere](n12-the-last-to-recover-blamed-itself.md)
-- [An emptied node would not link with a removed node that still led](n13-an-emptied-node-shunned-a-removed-leader.md)
-- [One person's connections held up a gateway's thread](n16-many-connections-held-up-a-gateway.md)
-- [A revoked phone could have its owner's connections ended](n17-a-thief-had-the-owners-connection-ended.md)
-- [One person could have everybody else's flights of messages refused](n18-one-person-had-others-flights-refused.md)
-- [One slow request kept its sender waiting on an idle thread](n19-a-slow-request-was-paid-off-too-slowly.md)
-- [Whole requests from another address could lock the operator out](n20-whole-requests-locked-the-operator-out.md)
-- [N24: The load generator counted as lost a message that was refused with its removal](n24-the-load-generator-gave-up-held-messages.md)
-- [An emptied majority went unnoticed if the survivor had only the founding's entry](n25-a-survivor-took-a-loss-for-a-founding.md)
+- [N12: The last node to recover from a general stall told its devices to go elsewhere](n12-the-last-to-recover-blamed-itself.md)
+- [N13: An emptied node would not link with a removed node that still led](n13-an-emptied-node-shunned-a-removed-leader.md)
+- [N14: The checker called a run forked when a committer was only late](n14-a-late-committer-looked-like-a-fork.md)
+- [N15: On nearly full disks, lost trees kept history from expiring](n15-lost-trees-stopped-expiry-on-full-disks.md)
+- [N16: One person's connections held up a gateway's thread](n16-many-connections-held-up-a-gateway.md)
+- [N17: A revoked phone could have its owner's connections ended](n17-a-thief-had-the-owners-connection-ended.md)
+- [N18: One person could have everybody else's flights of messages refused](n18-one-person-had-others-flights-refused.md)
+- [N19: One slow request kept its sender waiting on an idle thread](n19-a-slow-request-was-paid-off-too-slowly.md)
+- [N20: Whole requests from another address could lock the operator out](n20-whole-requests-locked-the-operator-out.md)
 - [N21: The simulator's checker missed a group's founders](n21-the-checker-missed-a-groups-founders.md)
+- [N22: A restored backup called a message saved that had never been logged](n22-a-backup-called-an-unsent-message-saved.md)
+- [N23: A device whose idea of the time was wrong never learned that its seat had been forgotten](n23-a-forgotten-seat-was-followed-for-ever.md)
+- [N24: The load generator counted as lost a message that was refused with its removal](n24-the-load-generator-gave-up-held-messages.md)
+- [N25: An emptied majority went unnoticed if the survivor had only the founding's entry](n25-a-survivor-took-a-loss-for-a-founding.md)
+- [N26: The simulator's phones discarded every list of relays](n26-simulated-phones-discarded-lists-of-relays.md)
+- [N27: Those who were being removed could defeat a queued removal](n27-targets-defeated-a-queued-removal.md)
+- [N28: A queued removal was given up because commits had expired](n28-a-queued-removal-was-given-up-after-a-gap.md)
+- [N29: Removing oneself passed for success](n29-removing-oneself-passed-for-success.md)
+- [N30: A leave was called moot while the device stayed](n30-a-leave-was-moot-while-the-device-stayed.md)
+- [N31: A restored device named the wrong epoch for a message](n31-a-restored-device-named-the-wrong-epoch.md)
 - [N33: The checker called a run forked when a committer had not heard by the limit](n33-a-late-committer-was-taken-for-a-fork.md)
-- [On nearly full disks, lost trees kept history from expiring](n15-lost-trees-stopped-expiry-on-full-disks.md)
-- [The checker called a run forked when a committer was only late](n14-a-late-committer-looked-like-a-fork.md)
-- [The simulator's phones discarded every list of relays](n26-simulated-phones-discarded-lists-of-relays.md)
+- [N34: A device waited to make a group that was long over](n34-a-creation-that-never-ended.md)
 - [N35: The web app did not show what was only queued](n35-the-web-app-hid-what-was-queued.md)
-- [Those who were being removed could defeat a queued removal](n27-targets-defeated-a-queued-removal.md)
-- [A queued removal was given up because commits had expired](n28-a-queued-removal-was-given-up-after-a-gap.md)
-- [Removing oneself passed for success](n29-removing-oneself-passed-for-success.md)
-- [A leave was called moot while the device stayed](n30-a-leave-was-moot-while-the-device-stayed.md)
-- [A restored device named the wrong epoch for a message](n31-a-restored-device-named-the-wrong-epoch.md)
-- [A device waited to make a group that was long over](n34-a-creation-that-never-ended.md)
+- [N36: A lasting cut between two leaders held up revocations](n36-two-leaders-were-cut-from-each-other.md)
 - [N37: A request on the administrative port could keep a failed relay from exiting](n37-a-waiting-visitor-held-up-the-exit.md)
-- [A lasting cut between two leaders held up revocations](n36-two-leaders-were-cut-from-each-other.md)
-- [A restored backup called a message saved that had never been logged](n22-a-backup-called-an-unsent-message-saved.md)
-- [A device whose idea of the time was wrong never learned that its seat had been forgotten](n23-a-forgotten-seat-was-followed-for-ever.md)
-- [A restored founder took a late Entry for the current one](n38-a-late-entry-passed-for-the-current-one.md)
-- [A restored device made a queued removal a second time](n39-a-restored-device-repeated-a-removal.md)
-- [A backup from before a forgotten seat was entered called sent messages unsent](n40-a-backup-called-sent-messages-unsent.md)
-- [A connected device that missed a departure does not learn that its group is forgotten](n41-a-connected-device-waits-in-a-forgotten-group.md)
-- [An expired Welcome is called unreadable if the relay's time lags](n42-an-expired-welcome-is-called-unreadable.md)
+- [N38: A restored founder took a late Entry for the current one](n38-a-late-entry-passed-for-the-current-one.md)
+- [N39: A restored device made a queued removal a second time](n39-a-restored-device-repeated-a-removal.md)
+- [N40: A backup from before a forgotten seat was entered called sent messages unsent](n40-a-backup-called-sent-messages-unsent.md)
+- [N41: A connected device that missed a departure does not learn that its group is forgotten](n41-a-connected-device-waits-in-a-forgotten-group.md)
+- [N42: An expired Welcome is called unreadable if the relay's time lags](n42-an-expired-welcome-is-called-unreadable.md)
