@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Follow, Notice, Offers, Relay, Request, Retention, Seat, Stalled};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{DeviceId, Ending, GroupId};
 
 /// One connection to one of a node's gateways. A running node does not use an id twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -104,8 +104,8 @@ pub enum Update {
     },
     /// Tell a device on each of its open sessions.
     Push(DeviceId, Box<Notice>),
-    /// A device must be cut off.
-    Revoked(DeviceId),
+    /// A device must be cut off, as it has ended in this way.
+    Revoked(DeviceId, Ending),
     /// The relays that devices should use.
     Relays(Arc<[Relay]>),
     /// How long records are kept, now that this has changed.
@@ -141,7 +141,7 @@ impl Update {
             Self::Publish(_)
             | Self::Canvass { .. }
             | Self::Push(..)
-            | Self::Revoked(_)
+            | Self::Revoked(..)
             | Self::Relays(_)
             | Self::Retention(_)
             | Self::Parting

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{Addition, Notice};
-use hawser_protocol::{About, DeviceId, GroupId};
+use hawser_protocol::{About, DeviceId, Ending, GroupId};
 
 use crate::history::Stream;
 use crate::job::{Debt, Job};
@@ -39,7 +39,7 @@ pub enum Output {
     /// Tell this device on each connection that it has to this node. Every node is told the same.
     Push { to: DeviceId, notice: Box<Notice> },
     /// Close this device's connections to this node: it has been revoked, or has expired.
-    Revoked(DeviceId),
+    Revoked(DeviceId, Ending),
 }
 
 /// A committed record, with what a gateway needs to know about it.

@@ -89,7 +89,7 @@ impl Host {
             Output::Notify { to, notice } => return Some(Errand::Notify(to, notice)),
             Output::Canvass(group) => return Some(Errand::Canvass(group)),
             Output::Push { to, notice } => return Some(Errand::Push(to, notice)),
-            Output::Revoked(device) => return Some(Errand::Revoked(device)),
+            Output::Revoked(device, _) => return Some(Errand::Revoked(device)),
             Output::TreeUnreadable(group) => self.unreadable_trees.push(group),
             Output::Propose { entry, .. } => self.uncommitted.push_back(entry),
             Output::Append { stream, number, time_ms, bytes, .. } => {

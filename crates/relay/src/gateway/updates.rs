@@ -45,10 +45,16 @@ impl Gateway {
                     self.notify(now, Caller { session: id, device }, Notice::clone(&notice));
                 }
             }
-            Update::Revoked(device) => {
+            Update::Revoked(device, ending) => {
                 for id in self.sessions_of(device) {
-                    let why = "this device has been revoked, or has expired";
-                    self.refuse(now, id, Reason::Revoked.because(why));
+                    // A Hello that this overtakes gets the answer that the node would have given.
+                    let denial = match self.sessions.get(id).map(|session| &session.phase) {
+                        Some(Phase::Greeting(_)) => ending.denial(device),
+                        _ => {
+                            Reason::Revoked.because("this device has been revoked, or has expired")
+                        }
+                    };
+                    self.refuse(now, id, denial);
                 }
             }
             Update::Relays(relays) => self.announce(now, &relays),

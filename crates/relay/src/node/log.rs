@@ -154,7 +154,9 @@ impl Node {
                     tracing::error!(%group, "a group's tree cannot be read; asking its members for it");
                 }
                 Output::Push { to, notice } => self.updates.push_back(Update::Push(to, notice)),
-                Output::Revoked(device) => self.updates.push_back(Update::Revoked(device)),
+                Output::Revoked(device, ending) => {
+                    self.updates.push_back(Update::Revoked(device, ending))
+                }
             }
         }
     }

@@ -8,7 +8,7 @@ use hawser_protocol::wire::{
     Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Ping, Pong, Referral,
     Removal, Resumed, Retry, Stalled, Subject, notice::Kind,
 };
-use hawser_protocol::{About, Authority, GroupId};
+use hawser_protocol::{About, Authority, Ending, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
 use hawser_relay::link::{Caller, Command, SessionId, Update};
 
@@ -212,10 +212,20 @@ fn a_notice_for_an_old_session_or_another_device_is_dropped() {
 }
 
 #[test]
+fn a_hello_that_its_devices_expiry_overtakes_is_refused_as_expired() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let identity = rig.identity();
+    let session = rig.dial(&identity, Vec::new(), PLENTY);
+    rig.updates.push_back(Update::Revoked(identity.device(), Ending::Expired));
+    assert_eq!(Vec::from_iter(rig.refusals(session).into_iter().map(|it| it.1)), [Expired]);
+    assert!(rig.ended.contains(&session));
+}
+
+#[test]
 fn revocation_cuts_off_one_device_and_losing_the_cluster_cuts_off_all() {
     let mut rig = Rig::new(Limits::default(), 1);
     let (lost, other) = (greeted(&mut rig), greeted(&mut rig));
-    rig.updates.push_back(Update::Revoked(lost.device));
+    rig.updates.push_back(Update::Revoked(lost.device, Ending::Revoked));
     assert_dismissed(&mut rig, lost.session, Subject::Connection, Revoked);
     assert_unharmed(&mut rig, other.session);
     rig.updates.push_back(Update::Serving(false));

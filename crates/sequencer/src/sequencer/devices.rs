@@ -13,7 +13,7 @@ use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
     Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, Ready, Reason, Stock,
 };
-use hawser_protocol::{About, Denial, DeviceId};
+use hawser_protocol::{About, Denial, DeviceId, Ending};
 
 use super::lookups::list_from;
 use super::{Sequencer, not_leading};
@@ -152,7 +152,10 @@ impl Sequencer {
         if !ended.is_empty() {
             self.acknowledge_endings_everywhere();
         }
-        self.out.extend(ended.iter().copied().map(Output::Revoked));
+        for &device in &ended {
+            let ending = self.state.device(device).and_then(|it| it.ended);
+            self.out.push_back(Output::Revoked(device, ending.unwrap_or(Ending::Revoked)));
+        }
         (0..self.state.layout.shards()).for_each(|shard| self.expel(shard, &ended));
     }
 
