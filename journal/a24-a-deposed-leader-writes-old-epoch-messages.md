@@ -2,7 +2,7 @@
 
 Bug: A24
 
-Open: A relay that is cut off or paused can write a message to its own disk just after a removal, and the removed device could read it if it obtained that disk; and a group that a program makes with `Policy::default()` lets any member remove any other.
+Open: A relay that is cut off or paused can write a message to its own disk just after a removal, and the removed device could read it if it obtained that disk.
 
 **How it showed.** It had only been read. In the simulator, a leader is cut off from its peers, and perhaps paused, while an admin
 removes two phones and three others keep sending. In 26 of 32 runs the old leader's log grew by a message after the admin had seen the
@@ -17,8 +17,7 @@ it has lost its majority, it does not know of its successor's removal.
   leader hands over, so they would first have to wait out the lease, at every failover. A pause between the check and the write would still defeat it.
 - Hearing from a majority before each append closes the hole for every message that arrives after the removal. It adds a wide-area round trip to every message.
 
-**The default policy.** `Policy::default()` is the schema's empty message: no admins, and anyone may do anything. The command line and the web app leave
-removals to admins. The library's example now does too, and `create_group` says what the default means. The default itself is unchanged.
+**The default policy.** That part of this bug is [fixed](a24-the-default-policy-let-anyone-remove.md).
 
 **Cost.** None.
 

@@ -2,7 +2,7 @@
 
 use prost_types::field_descriptor_proto::Label;
 
-const FILES: [&str; 5] = ["identity", "group", "request", "notice", "payload"];
+const FILES: [&str; 6] = ["identity", "group", "policy", "request", "notice", "payload"];
 const IDS: [&str; 3] = [".hawser.v1.AccountId", ".hawser.v1.DeviceId", ".hawser.v1.GroupId"];
 /// Absent, these read as their default, which spares every reader an `Option`.
 const NEVER_OPTIONAL: &[&str] = &[

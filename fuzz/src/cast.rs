@@ -20,7 +20,7 @@ fn cast() -> (Identity, Federation, Group) {
     let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", 0);
     let invitation = authority.invite(federation.clone(), terms, rng).unwrap();
     let identity = Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap();
-    let (id, policy) = (GroupId::default().to_bytes(), Policy::default().to_extensions());
+    let (id, policy) = (GroupId::default().to_bytes(), Policy::open().to_extensions());
     let keys = Group::create(&id, policy, &identity.mls(), &Trust::from(&federation), rng).unwrap();
     (identity, federation, keys)
 }

@@ -66,7 +66,7 @@ impl Crowd {
         let order = Order {
             group_id: &group.to_bytes(),
             epoch: Epoch(1),
-            extensions: Policy::default().to_extensions(),
+            extensions: Policy::open().to_extensions(),
             members: &Vec::from_iter(identities.iter().map(Identity::mls)),
             shape: Shape::Full,
         };

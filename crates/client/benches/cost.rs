@@ -84,7 +84,7 @@ impl Stage {
         let order = Order {
             group_id: &group.to_bytes(),
             epoch: Epoch(1),
-            extensions: Policy::default().to_extensions(),
+            extensions: Policy::open().to_extensions(),
             members: &members,
             shape: Shape::Full,
         };

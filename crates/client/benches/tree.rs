@@ -30,7 +30,7 @@ fn main() {
         let order = Order {
             group_id: &[7; 16],
             epoch: Epoch(1),
-            extensions: Policy::default().to_extensions(),
+            extensions: Policy::open().to_extensions(),
             members: &Vec::from_iter((0..MEMBERS).map(&mut enrol)),
             shape: Shape::Full,
         };

@@ -2,13 +2,11 @@
 //!
 //! ```no_run
 //! # use hawser_client::native::{Client, Error, Secret};
-//! # use hawser_client::{Device, Wish};
-//! # use hawser_protocol::wire::{Payload, Policy, Who};
+//! # use hawser_client::Wish;
+//! # use hawser_protocol::wire::{Payload, Policy};
 //! # async fn example() -> Result<(), Error> {
 //! let client = Client::open("ada", Secret::KeyFile("ada.key".into())).await?;
-//! let admins = vec![client.inspect(Device::account).await?];
-//! let policy = Policy { remove: Who::Admins.into(), admins, ..Policy::default() };
-//! let group = client.create_group("Night shift", policy).await?.group;
+//! let group = client.create_group("Night shift", Policy::default()).await?.group;
 //! client.wish(group, Wish::AddPeople(vec!["bram".into()])).await?;
 //! let ticket = client.send(group, &Payload::text("Berth 4 at ten")).await?;
 //! client.outcome(ticket).await?;

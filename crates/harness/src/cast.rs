@@ -216,7 +216,7 @@ pub(crate) fn deal(
         let order = Order {
             group_id: &names.group_id(number).to_bytes(),
             epoch: Epoch(1),
-            extensions: Policy::default().to_extensions(),
+            extensions: Policy::open().to_extensions(),
             members: &members.map(Identity::mls).collect::<Vec<_>>(),
             shape: if group.tree == Tree::Full { Shape::Full } else { Shape::Fresh },
         };

@@ -12,6 +12,17 @@ use crate::wire::{AccountId, Certificate, DeviceId, Message, Policy, Reason, Who
 pub const POLICY_EXTENSION: u16 = 0xF0A1;
 
 impl Policy {
+    /// A policy with no admins, under which any member may do anything, and so remove any other.
+    /// The [default](Self::default) leaves removals to admins.
+    pub fn open() -> Self {
+        Self { remove: Who::Anyone.into(), ..Self::default() }
+    }
+
+    /// Whether it leaves something to admins, and names none.
+    pub fn lacks_admin(&self) -> bool {
+        self.admins.is_empty() && [self.add(), self.remove(), self.post()].contains(&Who::Admins)
+    }
+
     /// The policy among a group context's extensions.
     pub fn of(extensions: &Extensions) -> Result<Self, Denial> {
         let policy = extensions.get(POLICY_EXTENSION).and_then(|bytes| Self::decode(bytes).ok());

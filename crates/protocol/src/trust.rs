@@ -206,7 +206,7 @@ mod tests {
             let order = Order {
                 group_id: b"group",
                 epoch: Epoch(1),
-                extensions: Policy::default().to_extensions(),
+                extensions: Policy::open().to_extensions(),
                 members: &Vec::from_iter(honest.iter().enumerate().map(member)),
                 shape: Shape::Fresh,
             };
@@ -237,7 +237,7 @@ mod tests {
             let order = Order {
                 group_id: b"group",
                 epoch: Epoch(1),
-                extensions: Policy::default().to_extensions(),
+                extensions: Policy::open().to_extensions(),
                 members: &[identity.mls()],
                 shape: Shape::Fresh,
             };

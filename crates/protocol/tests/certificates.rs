@@ -56,7 +56,7 @@ fn batched_certificates() {
             let order = Order {
                 group_id: b"group",
                 epoch: Epoch(1),
-                extensions: Policy::default().to_extensions(),
+                extensions: Policy::open().to_extensions(),
                 members: &members.each_ref().map(Identity::mls),
                 shape: Shape::Fresh,
             };

@@ -30,7 +30,7 @@ pub fn gate(data: &[u8]) {
     let founders: Vec<DeviceId> = (0..4).map(device).collect();
     let seats = founders.iter().map(|device| (*device, (0, 0))).collect();
     let mut model = Model { seats, ..Model::default() };
-    let (policy, checkpoint) = (Some(Policy::default()), Some(Default::default()));
+    let (policy, checkpoint) = (Some(Policy::open()), Some(Default::default()));
     let transition = Transition { policy, checkpoint, founders, ..Transition::default() };
     let body = Some(Body::Creation(CreationBody::default()));
     let mut group = Group::found(&Record { body, ..Record::default() }, &transition)

@@ -176,7 +176,7 @@ impl Phone {
     }
 
     pub(crate) fn create(&mut self) {
-        let (extensions, identity) = (Policy::default().to_extensions(), self.identity.mls());
+        let (extensions, identity) = (Policy::open().to_extensions(), self.identity.mls());
         let group =
             Group::create(&GROUP.to_bytes(), extensions, &identity, &self.trust, &mut rand::rng())
                 .unwrap();

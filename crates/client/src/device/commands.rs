@@ -24,16 +24,21 @@ pub const PAYLOAD_BYTES: usize = MESSAGE_BYTES - 512;
 
 impl Device {
     /// Makes a group of one, ordered from the device's region. It can be used at once, and is
-    /// [entered](crate::GroupEvent::Entered) when the relay has saved it. [`Policy::default`] has no
-    /// admins, and lets any member remove any other.
+    /// [entered](crate::GroupEvent::Entered) when the relay has saved it.
+    ///
+    /// If the policy leaves something to admins and names none, the creator is its admin. So with
+    /// [`Policy::default`], any member may add and post, and only the creator may remove others.
     pub fn create_group(
         &mut self,
         name: &str,
-        policy: Policy,
+        mut policy: Policy,
         now_ms: u64,
     ) -> Result<GroupId, CommandError> {
         check_length(name.len(), NAME_BYTES)?;
         let cx = &mut self.cx;
+        if policy.lacks_admin() {
+            policy.admins.push(cx.identity.account());
+        }
         let id =
             GroupId::random(u8::try_from(cx.config.region).unwrap_or_default(), cx.chance.rng());
         let (extensions, me) = (policy.to_extensions(), cx.identity.mls());
@@ -255,7 +260,10 @@ impl Device {
         now_ms: u64,
     ) -> Result<GroupId, CommandError> {
         self.set_time(now_ms);
-        let (id, _) = judge_group(keys.public())?;
+        let (id, policy) = judge_group(keys.public())?;
+        if creating && policy.lacks_admin() {
+            return Err(Reason::Invalid.because("this policy needs an admin").into());
+        }
         if DeviceId::from(keys.own_member().id()) != self.cx.id {
             return Err(Reason::Invalid.because("these are another device's keys").into());
         }

@@ -77,12 +77,12 @@ fn withheld(members: usize, policy: Policy) -> (World, GroupId, usize, Newcomer)
 
 fn admins(people: &[&str]) -> Policy {
     let admins = people.iter().map(|person| account(person)).collect();
-    Policy { add: Who::Admins.into(), admins, ..Policy::default() }
+    Policy { add: Who::Admins.into(), admins, ..Policy::open() }
 }
 
 #[test]
 fn another_member_makes_an_addition_whose_asker_has_gone() {
-    let (mut world, group, outsider) = with_outsider(3, Policy::default());
+    let (mut world, group, outsider) = with_outsider(3, Policy::open());
     let wish = ask_and_vanish(&mut world, 0, group, outsider);
     world.run(1500);
     assert_eq!(world.view(outsider, group).status(), Status::Member);
@@ -94,7 +94,7 @@ fn another_member_makes_an_addition_whose_asker_has_gone() {
 
 #[test]
 fn it_is_made_with_the_one_time_package_that_the_asker_claimed() {
-    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    let (mut world, group, outsider) = with_outsider(2, Policy::open());
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(1500);
     let stocked = world.requests.iter().find_map(|(from, request)| match &request.kind {
@@ -120,7 +120,7 @@ fn in_an_empty_room_it_waits_for_the_next_member_that_may_add() {
 
 #[test]
 fn an_asker_that_stays_makes_its_own_addition_and_nobody_else_is_troubled() {
-    let (mut world, group, outsider) = with_outsider(3, Policy::default());
+    let (mut world, group, outsider) = with_outsider(3, Policy::open());
     let before = world.requests.len();
     world.grant(1, group, Wish::Add(vec![world.id(outsider)]));
     world.run(5000);
@@ -149,8 +149,7 @@ fn an_addition_is_believed_only_as_it_was_signed_and_only_by_one_that_may_add() 
 #[test]
 fn an_old_addition_does_not_bring_back_a_device_that_was_removed() {
     for others_removed in [0, 15, 16] {
-        let (mut world, group, outsider, newcomer) =
-            withheld(3 + others_removed, Policy::default());
+        let (mut world, group, outsider, newcomer) = withheld(3 + others_removed, Policy::open());
         assert!(is_fooled(&mut world, 1, group, &newcomer));
         world.grant(1, group, Wish::Remove(vec![world.id(outsider)]));
         for phone in 3..3 + others_removed {
@@ -168,7 +167,7 @@ fn an_old_addition_does_not_bring_back_a_device_that_was_removed() {
 
 #[test]
 fn an_addition_ends_with_its_askers_seat_and_with_the_policy() {
-    let (mut world, group, _, newcomer) = withheld(2, Policy::default());
+    let (mut world, group, _, newcomer) = withheld(2, Policy::open());
     world.grant(1, group, Wish::Remove(vec![world.id(0)]));
     assert!(!is_fooled(&mut world, 1, group, &newcomer));
     world.grant(1, group, Wish::Add(vec![world.id(0)]));
@@ -182,7 +181,7 @@ fn an_addition_ends_with_its_askers_seat_and_with_the_policy() {
 
 #[test]
 fn an_addition_that_was_reported_as_refused_is_never_made() {
-    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    let (mut world, group, outsider) = with_outsider(2, Policy::open());
     world.intercept = Box::new(|request| {
         let denial = Reason::NoKeyPackage.because("it has published none");
         matches!(request.kind, Some(Kind::Claim(_))).then(|| vec![request.about().refuse(denial)])
@@ -198,7 +197,7 @@ fn an_addition_that_was_reported_as_refused_is_never_made() {
 
 #[test]
 fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_wish() {
-    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    let (mut world, group, outsider) = with_outsider(2, Policy::open());
     let device = world.id(outsider);
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(1500);
@@ -215,7 +214,7 @@ fn a_claim_whose_package_another_member_has_used_is_not_repeated_for_a_later_wis
 /// Phone 1, whose leaf is still that of the key package which is returned, was told that it could
 /// not add the outsider. The relay kept its Addition.
 fn taken_back() -> (World, GroupId, Newcomer, Bytes) {
-    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    let (mut world, group, outsider) = with_outsider(2, Policy::open());
     // Phone 0 has grounds for a reseat, which the relay keeps for later.
     crate::poison::poison_unreported(&mut world, 0, group);
     world.intercept = Box::new(|request| {
@@ -285,7 +284,7 @@ fn refused_commits(world: &World, phone: usize) -> usize {
 
 #[test]
 fn a_newcomer_that_is_revoked_while_it_waits_spoils_no_commit() {
-    let (mut world, group, outsider) = with_outsider(2, Policy::default());
+    let (mut world, group, outsider) = with_outsider(2, Policy::open());
     world.go_offline(1);
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(2000);
@@ -299,7 +298,7 @@ fn a_newcomer_that_is_revoked_while_it_waits_spoils_no_commit() {
 
 #[test]
 fn an_addition_that_spoils_commits_costs_a_revocation_one_turn() {
-    let (mut world, group, outsider) = with_outsider(3, Policy::default());
+    let (mut world, group, outsider) = with_outsider(3, Policy::open());
     [1, 2].into_iter().for_each(|phone| world.go_offline(phone));
     ask_and_vanish(&mut world, 0, group, outsider);
     world.run(2000);
@@ -321,7 +320,7 @@ fn an_addition_that_spoils_commits_costs_a_revocation_one_turn() {
 
 #[test]
 fn others_cannot_spend_the_second_half_of_a_persons_quota() {
-    let (mut world, group, outsider) = with_outsider(8, Policy::default());
+    let (mut world, group, outsider) = with_outsider(8, Policy::open());
     world.relay.host.sequencer.set_quota(200 << 10);
     for phone in (0..8).chain(0..8) {
         world.send(phone, group, &"x".repeat(55 << 10));
@@ -343,7 +342,7 @@ fn others_cannot_spend_the_second_half_of_a_persons_quota() {
 #[test]
 fn no_refusal_is_reported_while_the_asker_cannot_take_its_addition_back() {
     for made_by_another in [false, true] {
-        let (mut world, group, outsider) = with_outsider(3, Policy::default());
+        let (mut world, group, outsider) = with_outsider(3, Policy::open());
         let asker = world.id(0);
         // The relay hides the Addition, and refuses the asker's commits.
         world.intercept = Box::new(move |request| {

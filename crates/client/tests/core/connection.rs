@@ -9,7 +9,7 @@ use crate::world::{Health, World};
 fn pair(seed: u64, region: u32) -> (World, GroupId) {
     let mut world = World::new(seed);
     world.config.region = region;
-    let group = world.form_group(2, Policy::default());
+    let group = world.form_group(2, Policy::open());
     (world, group)
 }
 
@@ -336,7 +336,7 @@ fn a_watchful_device_leaves_a_silent_node_within_five_seconds_however_long_it_ha
     for seed in 0..8 {
         let mut world = World::new(seed);
         world.config.idle_ping_ms = hawser_client::Config::watchful(0).idle_ping_ms;
-        world.form_group(2, Policy::default());
+        world.form_group(2, Policy::open());
         world.run(100_000 + 500 * seed);
         let node = world.phones[0].device.relay().unwrap();
         world.set_health(node, Health::Silent);
@@ -350,7 +350,7 @@ fn closed_and_retired_relays_do_not_keep_an_idle_device_from_the_one_that_is_bac
     for seed in 0..20 {
         let mut world = World::new(seed);
         world.federation.relays[4..].iter_mut().for_each(|relay| relay.retired = true);
-        world.form_group(2, Policy::default());
+        world.form_group(2, Policy::open());
         (0..9).for_each(|node| world.set_health(node, Health::Dead));
         world.run(30_000 + 1500 * seed);
         world.set_health(seed as usize % 4, Health::Up);
@@ -385,7 +385,7 @@ fn a_referral_to_a_relay_that_has_moved_leads_to_its_new_address() {
     let relays = &mut world.federation.relays;
     (relays[0].name, relays[0].retired) = (relays[2].name.clone(), true);
     world.set_health(2, Health::Dead);
-    world.form_group(2, Policy::default());
+    world.form_group(2, Policy::open());
     world.set_health(2, Health::Up);
     world.run(60_000);
     assert_eq!(world.phones[0].device.relay(), Some(1));

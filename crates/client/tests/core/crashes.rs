@@ -21,8 +21,7 @@ fn life(crash_at: Option<(usize, Crash)>) -> (World, GroupId) {
         world.go_online(n);
     }
     world.settle();
-    let group =
-        world.phones[0].device.create_group("dock", Policy::default(), world.now_ms).unwrap();
+    let group = world.phones[0].device.create_group("dock", Policy::open(), world.now_ms).unwrap();
     world.grant(0, group, Wish::Add((1..8).map(|phone| world.id(phone)).collect()));
     let mut said = 0;
     let mut talk = |world: &mut World| {
@@ -106,7 +105,7 @@ fn the_checks_catch_a_driver_that_speaks_before_it_saves() {
     };
     let mut world = World::new(1);
     world.witness = 0;
-    let group = world.form_group(2, Policy::default());
+    let group = world.form_group(2, Policy::open());
     world.intercept = Box::new(|request| (request.about().number == 1).then(Vec::new));
     crash_next(&mut world, 0);
     world.send(VICTIM, group, "twice");
@@ -126,7 +125,7 @@ fn turmoil(seed: u64) {
     const PHONES: usize = 9;
     let mut world = World::new(seed);
     world.witness = 0;
-    let group = world.form_group(PHONES, Policy::default());
+    let group = world.form_group(PHONES, Policy::open());
     (1..PHONES).for_each(|n| world.phones[n].disk_ms = world.below(30) as u64);
     for step in 0..250 {
         // The first phone stays, as a witness and so that the group never ends.

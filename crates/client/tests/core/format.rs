@@ -15,7 +15,7 @@ fn busy_store() -> Disk {
     let (mut world, group) = World::with_group(3);
     let [left, doubted] = ["left", "doubted"].map(|name| {
         let now_ms = world.now_ms;
-        let other = world.phones[0].device.create_group(name, Policy::default(), now_ms).unwrap();
+        let other = world.phones[0].device.create_group(name, Policy::open(), now_ms).unwrap();
         world.grant(0, other, Wish::Add(vec![world.id(1)]));
         world.grant(0, other, Wish::Remove(vec![world.id(1)]));
         other

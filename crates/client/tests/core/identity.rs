@@ -63,7 +63,7 @@ fn a_second_device_is_sponsored_added_and_can_revoke_the_first() {
     let mut world = World::new(1);
     let admins = Who::Admins.into();
     let policy =
-        Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::default() };
+        Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::open() };
     let group = world.form_group(2, policy);
     let invitation = world.phones[1].device.sponsor(DAY_MS, world.now_ms);
     let second = world.unbox(invitation);

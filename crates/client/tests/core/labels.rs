@@ -20,7 +20,7 @@ fn a_new_name_and_a_new_topic_both_stand_whoever_queued_them() {
     for other in [0, 1] {
         let mut world = World::new(1);
         let admins = vec![account("p0"), account("p1")];
-        let group = world.form_group(3, Policy { admins, ..Policy::default() });
+        let group = world.form_group(3, Policy { admins, ..Policy::open() });
         (0..2).for_each(|phone| world.go_offline(phone));
         edit(&mut world, 0, group, Some("berth 9"), None);
         edit(&mut world, other, group, None, Some("Muster at gate 4"));
@@ -43,8 +43,7 @@ fn a_new_name_and_a_new_topic_both_stand_whoever_queued_them() {
 fn a_welcomes_committer_corrects_its_name_if_the_renamer_has_gone_offline() {
     for lead_ms in (0..200).step_by(10) {
         let mut world = World::new(1);
-        let group =
-            world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::default() });
+        let group = world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::open() });
         let eve = world.enrol("eve");
         world.run(10_000);
         world.wish(1, group, Wish::Add(vec![world.id(eve)]));

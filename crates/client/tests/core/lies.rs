@@ -223,7 +223,7 @@ fn a_tree_that_has_been_altered_is_not_joined() {
 fn a_name_in_a_welcome_is_believed_only_if_an_admin_signed_it() {
     let mut world = World::new(1);
     let admins = vec![account("p0")];
-    let group = world.form_group(3, Policy { admins, ..Policy::default() });
+    let group = world.form_group(3, Policy { admins, ..Policy::open() });
     let [honest, deceived, next] = ["honest", "deceived", "next"].map(|it| world.enrol(it));
     world.settle();
     world.grant(1, group, Wish::Add(vec![world.id(honest)]));

@@ -147,7 +147,7 @@ fn the_longest_payload_fits_and_a_longer_one_is_turned_down_at_once() {
 #[test]
 fn a_message_that_the_policy_overtakes_fails_and_its_number_is_used_again() {
     let mut world = World::new(1);
-    let open = Policy { admins: vec![account("p0")], ..Policy::default() };
+    let open = Policy { admins: vec![account("p0")], ..Policy::open() };
     let group = world.form_group(2, open.clone());
     world.wish(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..open.clone() }));
     world.run(50);
@@ -221,7 +221,7 @@ fn catching_up_writes_once_for_many_records_and_reports_progress() {
 fn a_download_that_keeps_breaking_resumes_where_it_broke() {
     let mut world = World::new(1);
     world.config.credit_bytes = 8000;
-    let group = world.form_group(3, Policy::default());
+    let group = world.form_group(3, Policy::open());
     world.go_offline(2);
     for n in 0..200 {
         world.wish(n % 2, group, Wish::Rotate);
@@ -253,7 +253,7 @@ fn a_download_that_keeps_breaking_resumes_where_it_broke() {
 fn credit_is_given_only_for_what_is_saved() {
     let mut world = World::new(1);
     world.config.credit_bytes = 4000;
-    let group = world.form_group(2, Policy::default());
+    let group = world.form_group(2, Policy::open());
     let delivered = std::rc::Rc::new(std::cell::Cell::new(0));
     let count = delivered.clone();
     world.tamper = Box::new(move |phone, notice| {

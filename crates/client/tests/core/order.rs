@@ -12,7 +12,7 @@ fn offline_founder() -> (World, GroupId) {
     ["ana", "bram", "cleo"].into_iter().for_each(|person| _ = world.enrol(person));
     world.settle();
     world.go_offline(0);
-    let group = world.phones[0].device.create_group("dock 7", Policy::default(), world.now_ms);
+    let group = world.phones[0].device.create_group("dock 7", Policy::open(), world.now_ms);
     (world, group.unwrap())
 }
 

@@ -372,7 +372,7 @@ fn a_message_for_a_seat_that_a_restart_forgot_and_that_has_expired_still_ends() 
 #[test]
 fn a_backup_does_not_call_a_message_saved_because_its_original_used_that_number() {
     let mut world = World::new(1);
-    let open = Policy { admins: vec![account("p0")], ..Policy::default() };
+    let open = Policy { admins: vec![account("p0")], ..Policy::open() };
     let group = world.form_group(2, open.clone());
     world.intercept = Box::new(|request| (request.about().subject == Subject::Post).then(Vec::new));
     let id = world.send(1, group, "never logged");
@@ -407,7 +407,7 @@ fn a_device_learns_that_its_seat_is_forgotten_although_its_idea_of_the_time_is_w
         ["p0", "p1"].into_iter().for_each(|person| _ = world.enrol(person));
         world.settle();
         let now_ms = world.now_ms;
-        let group = world.phones[0].device.create_group("", Policy::default(), now_ms).unwrap();
+        let group = world.phones[0].device.create_group("", Policy::open(), now_ms).unwrap();
         world.pump(0);
         let mut backup = world.phones[0].disk.clone();
         world.tamper = Box::new(|to, notice| match notice.kind {

@@ -14,7 +14,7 @@ use crate::world::{World, account};
 fn scene() -> (World, GroupId) {
     let mut world = World::new(1);
     let admins = ["p0", "p1", "p2"].map(account).into();
-    let policy = Policy { remove: Who::Admins.into(), admins, ..Policy::default() };
+    let policy = Policy { remove: Who::Admins.into(), admins, ..Policy::open() };
     let group = world.form_group(4, policy);
     world.enrol("p4");
     world.run(10_000);

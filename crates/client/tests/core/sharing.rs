@@ -28,7 +28,7 @@ fn dealt() -> (World, GroupId) {
     }
     world.settle();
     let group = GroupId::random(0, &mut world.rng);
-    let (group_id, extensions) = (&group.to_bytes(), Policy::default().to_extensions());
+    let (group_id, extensions) = (&group.to_bytes(), Policy::open().to_extensions());
     let order =
         Order { group_id, epoch: Epoch(40), extensions, members: &members, shape: Shape::Full };
     let deal = Deal::new(&order, &Trust::from(&world.federation), &mut world.rng).unwrap();

@@ -16,12 +16,8 @@ fn a_stream_of_rejoins_does_not_starve_senders() {
         let mut world = World::new(1);
         world.config.region = 1;
         let admins = Who::Admins.into();
-        let policy = Policy {
-            add: admins,
-            remove: admins,
-            admins: vec![account("p0")],
-            ..Policy::default()
-        };
+        let policy =
+            Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::open() };
         let group = world.form_group(6, policy);
         let mallory = world.enrol_sibling(5);
         world.grant(5, group, Wish::Add(vec![world.id(mallory)]));

@@ -22,7 +22,7 @@ const QUOTA: Quota = Quota {
 fn scene(strangers: usize) -> (World, GroupId) {
     let mut world = World::new(1);
     world.config.unaccepted = Some(QUOTA);
-    let real = world.form_group(2, Policy::default());
+    let real = world.form_group(2, Policy::open());
     accept(&mut world, VICTIM, real);
     (0..strangers).for_each(|at| _ = world.enrol(&format!("stranger{at}")));
     world.settle();
@@ -42,8 +42,7 @@ fn decline(world: &mut World, group: GroupId) {
 /// A phone makes so many groups, and adds the victim to each.
 fn add_to_new(world: &mut World, adder: usize, count: usize) -> Vec<GroupId> {
     let found = |_| {
-        let group =
-            world.phones[adder].device.create_group("junk", Policy::default(), world.now_ms);
+        let group = world.phones[adder].device.create_group("junk", Policy::open(), world.now_ms);
         let group = group.unwrap();
         world.wish(adder, group, Wish::Add(vec![world.id(VICTIM)]));
         group
@@ -301,7 +300,7 @@ fn a_stranger_cannot_pass_for_a_contact_by_the_relays_word_or_by_a_contacts_comm
     assert_eq!(world.view(VICTIM, group).request().unwrap().adder.device, world.id(2));
 
     // The stranger asks for the addition and goes quiet, so that the relay offers it to the friend.
-    let group = world.phones[2].device.create_group("", Policy::default(), world.now_ms).unwrap();
+    let group = world.phones[2].device.create_group("", Policy::open(), world.now_ms).unwrap();
     world.grant(2, group, Wish::Add(vec![friend]));
     world.wish(2, group, Wish::Add(vec![world.id(VICTIM)]));
     world.run(30);

@@ -48,7 +48,7 @@ fn declining_erases_the_request_and_no_membership_that_was_accepted() {
     for accepts in [Some(false), Some(true), None] {
         let mut world = World::new(1);
         world.config.unaccepted = Some(Quota::default());
-        let group = world.form_group(2, Policy::default());
+        let group = world.form_group(2, Policy::open());
         let (add, remove) = (Wish::Add(vec![world.id(1)]), Wish::Remove(vec![world.id(1)]));
         say(&mut world, 0, group, Payload::text("Double pay for Sunday"));
         for is_over in [false, true] {

@@ -101,7 +101,7 @@ impl Scene {
 }
 
 fn found(world: &mut World) -> GroupId {
-    let group = world.phones[0].device.create_group("", Policy::default(), world.now_ms).unwrap();
+    let group = world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap();
     world.wish(0, group, Wish::Add(vec![world.id(1)]));
     world.run(1000);
     group
@@ -234,7 +234,7 @@ fn create_after(answer: fn(&Request) -> Vec<Notice>) -> (World, GroupId) {
         (is_create && std::mem::take(&mut is_first)).then(|| answer(request))
     });
     let now_ms = world.now_ms;
-    let group = world.phones[0].device.create_group("new", Policy::default(), now_ms).unwrap();
+    let group = world.phones[0].device.create_group("new", Policy::open(), now_ms).unwrap();
     (world, group)
 }
 

@@ -16,7 +16,7 @@ fn reason(outcome: &Outcome) -> Option<Reason> {
 
 pub(crate) fn strict() -> Policy {
     let admins = Who::Admins.into();
-    Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::default() }
+    Policy { add: admins, remove: admins, admins: vec![account("p0")], ..Policy::open() }
 }
 
 #[test]
@@ -156,14 +156,11 @@ fn the_policy_refuses_what_it_forbids() {
         Wish::Add(vec![world.id(outsider)]),
         Wish::AddPeople(vec!["outsider".into()]),
         Wish::Remove(vec![world.id(2)]),
-        Wish::SetPolicy(Policy::default()),
+        Wish::SetPolicy(Policy::open()),
     ] {
         assert_eq!(reason(&world.grant(1, group, wish)), Some(Reason::Forbidden));
     }
-    assert!(matches!(
-        world.grant(0, group, Wish::SetPolicy(Policy::default())),
-        Outcome::Done { .. }
-    ));
+    assert!(matches!(world.grant(0, group, Wish::SetPolicy(Policy::open())), Outcome::Done { .. }));
     assert!(matches!(world.grant(1, group, Wish::Remove(vec![world.id(2)])), Outcome::Done { .. }));
     world.verify(group);
 }
@@ -230,7 +227,7 @@ fn keys_rotate_on_a_schedule_that_differs_between_devices() {
 fn spread_of_rotations_ms(seed: u64) -> u64 {
     let mut world = World::new(seed);
     world.config.rotate_every_ms = Some(60_000);
-    let group = world.form_group(4, Policy::default());
+    let group = world.form_group(4, Policy::open());
     let before: Vec<_> = (0..4).map(|phone| leaf_key(&world, phone, group)).collect();
     world.run(40_000);
     assert_eq!(world.view(0, group).epoch(), Some(1));
@@ -245,8 +242,7 @@ fn spread_of_rotations_ms(seed: u64) -> u64 {
 fn key_packages_are_refilled_and_the_last_resort_covers_a_long_absence() {
     let (mut world, _) = World::with_group(2);
     let join = |world: &mut World| {
-        let group =
-            world.phones[0].device.create_group("", Policy::default(), world.now_ms).unwrap();
+        let group = world.phones[0].device.create_group("", Policy::open(), world.now_ms).unwrap();
         assert!(matches!(
             world.grant(0, group, Wish::Add(vec![world.id(1)])),
             Outcome::Done { .. }
@@ -268,7 +264,7 @@ fn more_devices_than_fit_in_a_proposal_are_added_by_one_commit() {
     let mut world = World::new(1);
     (world.config.key_packages, world.config.shared) = (Some(0), Some(Shared::new()));
     world.config.persistent = false;
-    let group = world.form_group(270, Policy::default());
+    let group = world.form_group(270, Policy::open());
     assert_eq!(world.view(269, group).epoch(), Some(1));
     world.verify(group);
 }
@@ -407,7 +403,7 @@ fn a_device_that_was_shown_a_stale_shelf_can_still_open_a_welcome_to_its_last_re
 #[test]
 fn a_policy_that_overtakes_an_addition_refuses_only_what_it_forbids() {
     let mut world = World::new(1);
-    let group = world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::default() });
+    let group = world.form_group(2, Policy { admins: vec![account("p0")], ..Policy::open() });
     let [own, other] = ["p1", "other"].map(|person| world.enrol(person));
     world.settle();
     let wish = claim_and_go_offline(&mut world, 1, group, &[own, other]);

@@ -51,7 +51,7 @@ impl Entries {
     /// Record 0 of a group that begins at epoch 0.
     pub fn create(self, group: GroupId, founders: Vec<DeviceId>) -> Entry {
         let body = Body::Creation(CreationBody { creator: founders[0], epoch: 0 });
-        let (policy, checkpoint) = (Some(Policy::default()), Some(Bytes::new()));
+        let (policy, checkpoint) = (Some(Policy::open()), Some(Bytes::new()));
         self.record(
             group,
             0,

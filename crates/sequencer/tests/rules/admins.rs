@@ -9,7 +9,7 @@ use crate::phone::{GROUP, Phone, upload};
 
 fn policy(dock: &Dock, admins: &[usize]) -> Policy {
     let admins = admins.iter().map(|phone| dock.phones[*phone].identity.account()).collect();
-    Policy { remove: Who::Admins.into(), admins, ..Policy::default() }
+    Policy { remove: Who::Admins.into(), admins, ..Policy::open() }
 }
 
 fn setting(policy: &Policy) -> Proposal {

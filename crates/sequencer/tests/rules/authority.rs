@@ -66,7 +66,7 @@ impl History {
     fn new(seed: u64) -> Self {
         let mut dock = Dock::new(2, Who::Admins);
         let (only, admins) = (Who::Admins.into(), vec![dock.phones[HONEST].identity.account()]);
-        let policy = Policy { add: only, remove: only, admins, ..Policy::default() };
+        let policy = Policy { add: only, remove: only, admins, ..Policy::open() };
         dock.commit(HONEST, vec![Proposal::GroupContextExtensions(policy.to_extensions())]);
         let (federation, rng) = (dock.invite().federation, ChaCha20Rng::seed_from_u64(seed));
         let (invitations, devices, is_closed, tally) = Default::default();

@@ -57,7 +57,7 @@ fn the_policy_says_who_changes_the_roster_and_the_policy() {
     let changes = [
         dock.add(newcomer),
         dock.phones[1].remove(dock.id(2)),
-        Proposal::GroupContextExtensions(Policy::default().to_extensions()),
+        Proposal::GroupContextExtensions(Policy::open().to_extensions()),
     ];
     for change in changes {
         let commit = dock.build(1, vec![change.clone()]);

@@ -16,7 +16,7 @@ use crate::phone::{GROUP, Phone};
 
 fn new_group(dock: &mut Dock, phone: usize, number: usize) -> (GroupId, Group) {
     let id = GroupId::from_bytes((number as u128).to_be_bytes());
-    let (Phone { identity, trust, rng, .. }, policy) = (&mut dock.phones[phone], Policy::default());
+    let (Phone { identity, trust, rng, .. }, policy) = (&mut dock.phones[phone], Policy::open());
     (
         id,
         Group::create(&id.to_bytes(), policy.to_extensions(), &identity.mls(), trust, rng).unwrap(),

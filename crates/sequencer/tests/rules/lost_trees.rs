@@ -128,7 +128,7 @@ fn many_lost_checkpoints_delay_expiry_by_hours_on_disks_that_are_nearly_full() {
     let ids = Vec::from_iter((0..400).map(|low| GroupId { high: 1, low }));
     for &id in &ids {
         let Phone { identity, trust, rng, .. } = &mut dock.phones[0];
-        let extensions = Policy::default().to_extensions();
+        let extensions = Policy::open().to_extensions();
         let group = Group::create(&id.to_bytes(), extensions, &identity.mls(), trust, rng).unwrap();
         let (group_info, tree) = (group.group_info().to_bytes(), group.public().export_tree());
         let create = Create { group: id, group_info: group_info.into(), tree: tree.into() };

@@ -64,7 +64,7 @@ fn assert_harmless(mut dock: Dock, attackers: Range<usize>, attack: Attack) {
 
 fn policy(dock: &Dock) -> Policy {
     let admins = dock.phones.iter().map(|phone| phone.identity.account()).collect();
-    Policy { admins, remove: Who::Admins.into(), ..Policy::default() }
+    Policy { admins, remove: Who::Admins.into(), ..Policy::open() }
 }
 
 fn with_attackers(people: usize) -> (Dock, Range<usize>) {

@@ -129,8 +129,8 @@ fn a_commit_may_be_only_as_large_as_what_it_does() {
     let (add, padding) = (dock.add(newcomer), vec![0; GROUP_INFO_BYTES]);
     let adding = || CommitRequest { proposals: vec![add.clone()], ..CommitRequest::default() };
     // Its author's own GroupInfo fits, but leaves too little room for anybody's Welcome.
-    // Protobuf lets a field be repeated, so this is a valid encoding of the default policy.
-    let policy = [8, 0].repeat((GROUP_INFO_BYTES - 400) / 2);
+    // Protobuf lets a field be repeated, so this is a valid encoding of the open policy.
+    let policy = [16, 0].repeat((GROUP_INFO_BYTES - 400) / 2);
     let extensions =
         hawser_mls::Extensions::default().with(hawser_protocol::POLICY_EXTENSION, policy);
     let proposals = vec![Proposal::GroupContextExtensions(extensions)];

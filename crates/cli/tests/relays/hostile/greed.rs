@@ -34,7 +34,7 @@ fn a_swollen_leaf_gets_into_no_tree_and_onto_no_shelf() {
     let stock = Stock { batch: 9, last_resort, ..Stock::default() };
     assert_eq!(quay.refusal(1, stock).reason(), Reason::TooLarge);
 
-    let (group, policy) = (GroupId::default(), Policy::default().to_extensions());
+    let (group, policy) = (GroupId::default(), Policy::open().to_extensions());
     let lax = hawser_mls::AnyCredential;
     let keys = Group::create(&group.to_bytes(), policy, &swollen, &lax, &mut rand::rng()).unwrap();
     let (group_info, tree) =
@@ -134,8 +134,7 @@ fn with_flooder() -> (Quay, Vec<Request>) {
     quay.settle();
     let trust = quay.fleet.federation.trust();
     let commits = (0..8).map(|_| {
-        let (id, policy) =
-            (GroupId::random(0, &mut rand::rng()), Policy::default().to_extensions());
+        let (id, policy) = (GroupId::random(0, &mut rand::rng()), Policy::open().to_extensions());
         let me = quay.handsets[flooder].identity.mls();
         let keys = Group::create(&id.to_bytes(), policy, &me, &trust, &mut rand::rng()).unwrap();
         quay.handsets[flooder].device.found(keys.clone(), now_ms()).unwrap();

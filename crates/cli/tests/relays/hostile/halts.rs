@@ -29,7 +29,7 @@ pub(super) fn strict(members: usize) -> Quay {
         add: admins,
         remove: admins,
         admins: vec![quay.handsets[0].identity.account()],
-        ..Policy::default()
+        ..Policy::open()
     };
     assert!(matches!(quay.grant(0, Wish::SetPolicy(policy)), Outcome::Done { .. }));
     quay.agree(0..members);
@@ -185,7 +185,7 @@ fn a_stranger_cannot_knock_devices_off_the_network() {
     packages.extend(spares.iter().map(package));
 
     let (trust, now) = (fleet.federation.trust(), unix_time(now_ms()));
-    let (group, policy) = (GroupId { high: 0, low: 1 }, Policy::default().to_extensions());
+    let (group, policy) = (GroupId { high: 0, low: 1 }, Policy::open().to_extensions());
     let mut keys = Group::create(&group.to_bytes(), policy, &mallory.mls(), &trust, rng).unwrap();
     let proposals = packages.into_iter().map(Proposal::Add).collect();
     let request = CommitRequest { proposals, ..CommitRequest::default() };

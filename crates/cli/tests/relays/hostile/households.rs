@@ -39,7 +39,7 @@ pub(super) fn found_groups(fleet: &Fleet, devices: &[Identity], count: usize) ->
         let order = Order {
             group_id: &group.to_bytes(),
             epoch: Epoch(1),
-            extensions: Policy::default().to_extensions(),
+            extensions: Policy::open().to_extensions(),
             members: &members,
             shape: Shape::Fresh,
         };

@@ -27,7 +27,7 @@ fn flood(quay: &mut Quay, attacker: usize) {
     };
     let (trust, now, rng) = (quay.fleet.federation.trust(), unix_time(now_ms()), &mut rand::rng());
     let create = |low| {
-        let (group, policy) = (GroupId { high: 0, low }, Policy::default().to_extensions());
+        let (group, policy) = (GroupId { high: 0, low }, Policy::open().to_extensions());
         let mut keys = Group::create(&group.to_bytes(), policy, &me, &trust, rng).unwrap();
         let add =
             CommitRequest { proposals: vec![Proposal::Add(package.clone())], ..<_>::default() };

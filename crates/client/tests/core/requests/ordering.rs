@@ -249,7 +249,7 @@ fn a_group_that_was_made_offline_long_ago_is_not_lost_while_its_creation_is_put_
     let (mut world, _) = scene();
     world.go_offline(1);
     let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
-    let group = device.create_group("hoist", Policy::default(), now_ms).unwrap();
+    let group = device.create_group("hoist", Policy::open(), now_ms).unwrap();
     let wish = world.wish(1, group, add("p4"));
     world.send(1, group, "welcome");
     world.skip_days(35);
@@ -272,8 +272,7 @@ fn a_device_that_is_restored_to_making_a_group_that_is_long_over_stops_waiting()
         let (mut world, _) = scene();
         world.go_offline(1);
         let now_ms = world.now_ms + ahead_days * DAY_MS;
-        let group =
-            world.phones[1].device.create_group("hoist", Policy::default(), now_ms).unwrap();
+        let group = world.phones[1].device.create_group("hoist", Policy::open(), now_ms).unwrap();
         world.wish(1, group, Wish::Leave);
         let backup = world.phones[1].disk.clone();
         world.crash(1);
@@ -290,7 +289,7 @@ fn restore_founder(is_current_lost: bool) {
     let (mut world, _) = scene();
     let backup = world.phones[1].disk.clone();
     let (device, now_ms) = (&mut world.phones[1].device, world.now_ms);
-    let group = device.create_group("hoist", Policy::default(), now_ms).unwrap();
+    let group = device.create_group("hoist", Policy::open(), now_ms).unwrap();
     world.grant(1, group, Wish::Rotate);
     // The commit expires unread, and the first Entry comes once more, ahead of the current one.
     let mut first = None;

@@ -105,7 +105,7 @@ impl World {
     /// A world whose first phones, of people p0, p1…, are all in one group made by the first.
     pub(crate) fn with_group(members: usize) -> (Self, GroupId) {
         let mut world = Self::new(1);
-        let group = world.form_group(members, Policy::default());
+        let group = world.form_group(members, Policy::open());
         (world, group)
     }
 
