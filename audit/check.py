@@ -13,7 +13,7 @@ send's `file` (its hash), and these events.
     change     epoch, added, removed    What a commit did.
     confirmed  epoch                    A command returned this epoch.
     wish       verb, people, asked, epoch    A change was reported done, or with no epoch, unjustly not.
-    absent     days                     The device was away for so long.
+    absent     days, kept_from          The device was away for so long. Nothing since that instant has expired.
     restored                            Its store was put back from a backup.
     gap        record                   It was told that it has missed this record, and those after.
     rejoined   record                   It came back by this record.
@@ -63,7 +63,7 @@ class Seat:
         self.oldest_read = {}
         # Each long absence or restore excuses one rejoin, and the lapses before it.
         self.excuses, self.lapses, self.lapse = 0, [], None
-        self.restored = False
+        self.restored, self.kept_from = False, -inf
         # From a gap until it rejoins. It may read on through commits meanwhile.
         self.rejoining = False
         self.revoked_at, self.doubts, self.files = None, [], {}
@@ -84,8 +84,8 @@ class Seat:
         if self.revoked_at is not None and message.epoch >= self.last_epoch():
             return True
         covers = (lapse for lapse in self.lapses if lapse.from_record <= message.record < lapse.to_record)
-        # A restored device has the keys of every epoch that it entered, and nothing has expired.
-        return not self.restored and any(message.epoch < lapse.before_epoch for lapse in covers)
+        # It has the keys of every epoch that it entered, so only age excuses a message of those.
+        return message.sent_at < self.kept_from and any(message.epoch < lapse.before_epoch for lapse in covers)
 
 
 class Group:
@@ -214,6 +214,7 @@ class Checker:
 
     def on_absent(self, group, seat, event):
         seat.excuses += event["days"] > 30
+        seat.kept_from = event["kept_from"]
 
     def on_restored(self, group, seat, event):
         seat.excuses, seat.restored = seat.excuses + 1, True
@@ -290,6 +291,11 @@ class Checker:
                 self.fail("P11", f"{device} never came back from its gap")
             elif seat.inside and seat.last_epoch() != latest and seat.revoked_at is None:
                 self.fail("P4", f"{device} ended in epoch {seat.tenures[-1][1]} of {latest}")
+            for lapse in seat.lapses if not seat.restored else ():
+                added = (epoch for epoch, (added, _) in group.changes.items() if device in added)
+                first = lapse.after_epoch + 1 or min(added, default=0)
+                if first < lapse.before_epoch and group.known_at.get(first, inf) >= seat.kept_from:
+                    self.fail("P11", f"{device} never entered epoch {first}, whose commit had not expired")
         names = list(group.seats)
         for epoch, (added, removed) in group.changes.items():
             before, after = ({names[seat] for seat in members[e]} for e in (epoch - 1, epoch))

@@ -47,6 +47,7 @@ def play(port, relays, draw):
     port.settle([admin, *crew, stranger, punctual])
 
     skip_to(LAST_DAY - 29.9)
+    kept_from = time.monotonic()
     admin.attach(quay, 300_000)
     work([["wipe", "pause"]])
     port.settle([admin, *crew, stranger])
@@ -77,9 +78,9 @@ def play(port, relays, draw):
     for relay in draw.sample(relays.all, 2):
         relay.strike("wipe", draw)
 
-    punctual.note(quay, "absent", days=29.9)
+    punctual.note(quay, "absent", days=29.9, kept_from=kept_from)
     for person, group in (late, quay), (late, shed), (unwelcomed, quay):
-        person.note(group, "absent", days=LAST_DAY)
+        person.note(group, "absent", days=LAST_DAY, kept_from=kept_from)
     since = time.monotonic()
     late.send(shed)
     late.send(quay, timeout="30s")

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use hawser_workload::{DeviceId, Time};
+use hawser_workload::{DeviceId, PastKind, Time};
 
 use super::catch_up::CatchUp;
 use super::chain::Chain;
@@ -91,7 +91,11 @@ fn had_all(
             continue;
         };
         let excuse = seat.and_then(|seat| seat.excuse.as_ref());
-        if seat.is_some_and(|seat| seat.excused(epoch))
+        let has_expired = || {
+            let sent = PastKind::Send { sender: *sender, n: stamp.n };
+            scope.plan.past(scope.id).iter().any(|it| it.kind == sent && scope.may_have_expired(it))
+        };
+        if seat.is_some_and(|seat| seat.excused(epoch) || seat.lapsed_in(epoch) && has_expired())
             || excuse.is_some_and(|excuse| excuse.covers(message.record, epoch, *first_seen))
         {
             continue;

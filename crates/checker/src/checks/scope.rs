@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_workload::{DeviceId, Group, GroupId, Part, Plan, RequestId, Time};
+use hawser_workload::{DeviceId, Group, GroupId, Part, PastStep, Plan, RequestId, Time};
 
 use super::catch_up::CatchUp;
 use crate::observations::Struck;
@@ -64,6 +64,11 @@ impl Scope<'_> {
     /// Whether some of the group's past is old enough to have expired.
     pub(super) fn may_expire(&self) -> bool {
         self.plan.past(self.id).first().is_some_and(|step| step.age > RETENTION)
+    }
+
+    /// Whether a step of the past may have expired by the end of the run.
+    pub(super) fn may_have_expired(&self, step: &PastStep) -> bool {
+        step.age + Duration::from_secs(86_400) * self.plan.workload().days > RETENTION
     }
 
     /// Whether `t` is between time 0 and the end of traffic.

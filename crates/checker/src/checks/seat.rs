@@ -22,7 +22,7 @@ pub(super) struct Seat<'a> {
     pub(super) entries: Vec<(Time, &'a Entry)>,
     /// Each removal that it learnt of, and when.
     pub(super) removals: Vec<(Time, u64)>,
-    /// Epochs that expired before it could read them.
+    /// The epochs that it could not enter, as a commit had expired. One may be empty.
     gaps: Vec<Range<u64>>,
     /// What it may have missed because of a poisoned commit.
     pub(super) excuse: Option<Excuse>,
@@ -85,7 +85,12 @@ impl<'a> Seat<'a> {
         self.entry_at(t).is_some_and(|(entered, _)| entered > removed)
     }
 
-    /// Whether it was told that this epoch had expired.
+    /// Whether it was told of a gap while it had the keys of this epoch.
+    pub(super) fn lapsed_in(&self, epoch: u64) -> bool {
+        self.gaps.iter().any(|gap| gap.start == epoch + 1)
+    }
+
+    /// Whether it was told of a gap, and an expired commit kept it out of this epoch.
     pub(super) fn excused(&self, epoch: u64) -> bool {
         self.gaps.iter().any(|gap| gap.contains(&epoch))
     }
@@ -122,12 +127,18 @@ impl<'a> Seat<'a> {
 
     fn gap(&mut self, scope: &mut Scope<'_>, cursor: &mut Cursor, gap: Range<u64>) {
         let (device, from) = (self.device, gap.start);
-        let kept_back = scope.plan.past(scope.id).iter().find(
-            |step| matches!(&step.kind, PastKind::KeepBack(devices) if devices.contains(&device)),
+        let mut unread = scope.plan.past(scope.id).iter().skip_while(
+            |step| !matches!(&step.kind, PastKind::KeepBack(devices) if devices.contains(&device)),
         );
+        let kept_back = unread.next();
         let first = self.gaps.is_empty() && from + 1 == cursor.epochs.end;
         if first && kept_back.is_some_and(|step| step.age > RETENTION) {
-            self.gaps.push(gap.clone());
+            let next_commit = unread.find(|step| matches!(step.kind, PastKind::Ask(_)));
+            if gap.end > from + 1 && !next_commit.is_some_and(|it| scope.may_have_expired(it)) {
+                let what = format_args!("{device} gave up its keys of epoch {from}");
+                scope.flag(Promise::Retention, what);
+            }
+            self.gaps.push(from + 1..gap.end);
         } else {
             let what =
                 format_args!("{device} was told that epoch {from} had expired, within 30 days");

@@ -337,6 +337,35 @@ fn a_gap_is_allowed_only_past_thirty_days() {
 }
 
 #[test]
+fn a_gap_excuses_only_what_has_expired_and_what_needs_an_expired_commit() {
+    // Only the oldest message has expired.
+    let gap = |lost: usize, to: u64| {
+        let mut run = Run::sound(&["group.hall.past_days=29.901", "group.hall.past_messages=44"]);
+        let mut founders = run.plan.groups()[HALL.index()].founders.iter().copied();
+        let device = founders.find(|d| run.plan.devices()[d.index()].kept_back.is_some()).unwrap();
+        let mut read = 0;
+        run.lines.retain(|line| match line.event {
+            _ if (line.device, line.group) != (device, HALL) => true,
+            Event::Entered(ref entry) => !(DEALT_EPOCH + 1..to).contains(&entry.epoch),
+            Event::Decrypted { epoch, .. } => {
+                read += 1;
+                epoch >= to || read > lost
+            }
+            _ => true,
+        });
+        let next = run.find(|line| {
+            line.device == device && matches!(&line.event, Event::Entered(it) if it.epoch == to)
+        });
+        let event = Event::Gap { from: DEALT_EPOCH, to };
+        run.lines.insert(next, Line { event, ..run.lines[next].clone() });
+        broken(&run.whole())
+    };
+    assert_eq!(gap(1, DEALT_EPOCH + 1), []);
+    assert!(gap(2, DEALT_EPOCH + 1).contains(&EveryMessage));
+    assert!(gap(usize::MAX, DEALT_EPOCH + 10).contains(&Retention));
+}
+
+#[test]
 fn a_costly_commit_in_a_full_tree() {
     let calm = ["churn.join=0", "churn.leave=0", "churn.remove=0", "group.hall.tree=full"];
     let mut run = Run::sound(&calm);

@@ -5,10 +5,12 @@
 
 mod diary;
 mod epochs;
+mod excuses;
 mod files;
 mod ledger;
 mod messages;
 mod progress;
+mod roll;
 mod wishes;
 
 use std::collections::BTreeSet;

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_client::{Wish, WishId};
-use hawser_protocol::wire::record::Body;
+use hawser_client::{Entered, GroupEvent, Via, Wish, WishId};
+use hawser_protocol::wire::{Policy, record::Body};
 use hawser_protocol::{DeviceId, GroupId};
 
-use crate::world::World;
+use crate::world::{World, account};
 
 pub(super) struct Asked {
     pub(super) phone: usize,
@@ -21,6 +21,7 @@ pub(super) struct Moment {
     pub(super) time_ms: u64,
     pub(super) seated: BTreeSet<DeviceId>,
     pub(super) departing: BTreeSet<DeviceId>,
+    policy: Policy,
 }
 
 impl Asked {
@@ -64,7 +65,45 @@ pub(super) fn is_overtaken(
         || (!it.is_removal() && asked.iter().any(calls_off))
 }
 
-pub(super) fn moments(world: &World, group: GroupId) -> Vec<Moment> {
+/// Whether an edit of the policy would undo a later change, or promotes somebody who has since gone.
+pub(super) fn is_edit_overtaken(
+    it: &Asked,
+    moments: &[Moment],
+    owned_by: &dyn Fn(&str) -> Vec<DeviceId>,
+    end_ms: u64,
+) -> bool {
+    let Wish::EditPolicy(edit) = &it.wish else { return false };
+    let rules = |it: &Moment| [it.policy.add(), it.policy.remove(), it.policy.post()];
+    let is_admin = |at: &Moment, person: &str| {
+        at.policy.is_admin(account(person))
+            && owned_by(person).iter().any(|it| at.seated.contains(it))
+    };
+    let stays = |at: &Moment, person: &str| owned_by(person).iter().any(|it| at.stays(it));
+    let undoes = |[before, after]: &[Moment; 2]| {
+        let wished = [edit.add, edit.remove, edit.post].into_iter();
+        let mut rules = wished.zip(rules(before).into_iter().zip(rules(after)));
+        rules.any(|(wished, (old, new))| old != new && wished == Some(old))
+            || edit.promote.iter().any(|it| {
+                is_admin(before, it) && !is_admin(after, it)
+                    || stays(before, it) && !stays(after, it)
+            })
+            || edit.demote.iter().any(|it| !is_admin(before, it) && is_admin(after, it))
+    };
+    let is_meanwhile =
+        |[_, after]: &&[Moment; 2]| (it.at_ms - 3000..=end_ms).contains(&after.time_ms);
+    moments.array_windows().filter(is_meanwhile).any(undoes)
+}
+
+/// `policy` is the group's first.
+pub(super) fn moments(world: &World, group: GroupId, mut policy: Policy) -> Vec<Moment> {
+    let set = |event: &GroupEvent| match event {
+        GroupEvent::Entered(Entered { epoch, via: Via::Commit(change), .. }) => {
+            Some((*epoch, change.policy.clone()?))
+        }
+        _ => None,
+    };
+    let mut policies =
+        BTreeMap::from_iter(world.phones.iter().flat_map(|it| it.events(group)).filter_map(set));
     let (mut seats, mut departing) = (BTreeMap::from([(world.id(0), 0)]), BTreeSet::new());
     let mut moments = Vec::new();
     for record in world.relay.records(group) {
@@ -75,6 +114,7 @@ pub(super) fn moments(world: &World, group: GroupId) -> Vec<Moment> {
                     departing.remove(gone);
                 }
                 seats.extend(commit.added.iter().map(|it| (*it, commit.epoch)));
+                policy = policies.remove(&commit.epoch).unwrap_or(policy);
             }
             Some(Body::Departure(warrants)) => {
                 for it in &warrants.removals {
@@ -95,7 +135,8 @@ pub(super) fn moments(world: &World, group: GroupId) -> Vec<Moment> {
             _ => {}
         }
         let seated = seats.keys().copied().collect();
-        moments.push(Moment { time_ms: record.time_ms, seated, departing: departing.clone() });
+        let (departing, policy) = (departing.clone(), policy.clone());
+        moments.push(Moment { time_ms: record.time_ms, seated, departing, policy });
     }
     moments
 }

@@ -1,0 +1,90 @@
+//! Why a member may lack a message: it had expired, or the member could not have had its keys.
+//!
+//! A gap excuses nothing by itself. Each excuse is found in the log, for one message and one reader.
+
+use hawser_client::{GapCause, GroupEvent};
+use hawser_protocol::wire::{CommitBody, Record, record::Body};
+
+use super::diary::Diary;
+use super::epochs::Epochs;
+
+/// A message that a member of its epoch has not read by the end of the drain.
+pub(super) struct Unread<'a> {
+    pub(super) epochs: &'a Epochs<'a>,
+    pub(super) reader: usize,
+    pub(super) diary: &'a Diary,
+    pub(super) epoch: u64,
+    pub(super) record: u64,
+    pub(super) now_ms: u64,
+}
+
+impl Unread<'_> {
+    pub(super) fn is_excused(&self) -> bool {
+        let Self { epochs, diary, record, now_ms, .. } = *self;
+        if epochs.paths[self.reader].is_in_gap(record) && self.had_expired(record) {
+            return true;
+        }
+        let missed = self.missed_commits();
+        let Some(first) = missed.first() else { return false };
+        epochs.is_forgotten(diary, record, now_ms)
+            || missed.iter().any(|it| self.had_expired(it.number))
+            || diary.restored && missed.iter().any(|it| self.needs_the_originals_key(it))
+            || epochs.ledger.may_be_poisoned(epochs.group, first.number, diary.device)
+    }
+
+    /// The records that began the epochs of its seat that the reader did not enter, without a break
+    /// up to the message's.
+    fn missed_commits(&self) -> Vec<&Record> {
+        let Self { epochs, diary, .. } = *self;
+        let mut missed = Vec::new();
+        for record in epochs.ledger.records(epochs.group, 0) {
+            let (epoch, is_added) = match &record.body {
+                Some(Body::Creation(creation)) => (creation.epoch, true),
+                Some(Body::Commit(it)) => (it.epoch, it.added.contains(&diary.device)),
+                _ => continue,
+            };
+            if epoch > self.epoch {
+                break;
+            }
+            let is_entered = epochs.has(epoch, diary.device);
+            if is_added || is_entered {
+                missed.clear();
+            }
+            missed.extend((!is_entered).then_some(record));
+        }
+        missed
+    }
+
+    /// Whether a record may have expired by the time that the reader first showed a later one.
+    fn had_expired(&self, record: u64) -> bool {
+        let Self { epochs, diary, .. } = *self;
+        let is_past = |event: &GroupEvent| match event {
+            GroupEvent::Entered(it) => it.record > record,
+            GroupEvent::Received(it) => it.record > record,
+            GroupEvent::Gap { from, cause, .. } => {
+                *from > record || *from == record && *cause == GapCause::Restored
+            }
+            GroupEvent::Removed { epoch, .. } => *epoch > self.epoch,
+            _ => false,
+        };
+        let passed = diary.seen_in(epochs.group).find(|(_, event)| is_past(event));
+        let passed_ms = passed.map_or(self.now_ms, |(time_ms, _)| time_ms);
+        epochs.ledger.may_have_expired(epochs.group, record, passed_ms)
+    }
+
+    /// Whether a record gave the reader a leaf that a backup of it may never have had the key of.
+    fn needs_the_originals_key(&self, record: &Record) -> bool {
+        let device = self.diary.device;
+        let rekeys = |commit: &CommitBody| {
+            let change = self.epochs.all.get(&commit.epoch).and_then(|it| it.change);
+            commit.committer == device
+                || commit.added.contains(&device)
+                || !commit.welcome.is_empty()
+                || change.map_or(!commit.proposals.is_empty(), |it| it.updated.contains(&device))
+        };
+        match &record.body {
+            Some(Body::Commit(commit)) => rekeys(commit),
+            _ => true,
+        }
+    }
+}
