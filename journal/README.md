@@ -231,7 +231,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H13: One sender could hold every connection, or keep out every large commit](h13-one-sender-held-every-place.md)
 - [H14: A group that was over let its last member write outside the quota](h14-a-group-that-was-over-wrote-outside-the-quota.md)
 - [H15: Long messages froze the page](h15-long-messages-froze-the-page.md)
-- [H16: A long history stops the web app](h16-a-long-history-stops-the-web-app.md)
+- [H16: A long history stopped the web app](h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)
 - [H18: Members can delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](x1-poison-cost-the-keys-of-earlier-epochs.md)

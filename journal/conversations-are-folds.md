@@ -11,7 +11,7 @@ were made by argument, not measured against each other.
   or deletion counts only from the message's own sender. A hash of the target in each reference would close this.
 - **Erasing rewrites entries in place.** Hiding a deleted message would leave its words on the disk, and removing the
   entry would move positions that readers hold. The fold yields replacements, and the tests check that the rewritten
-  timeline reads the same and holds none of the words.
+  timeline reads the same and holds none of the words. A browser [stores the fold itself](h16-a-long-history-stops-the-web-app.md).
 - **The topic is the name's second line.** We first planned it as a payload, but a newcomer cannot read earlier messages,
   and would never have learned it. The name already travels inside the Welcome, and already obeys the admins. The two
   share 256 bytes.

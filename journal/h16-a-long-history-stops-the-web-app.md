@@ -1,21 +1,24 @@
-# A long history stops the web app
+# A long history stopped the web app
 
 Bug: H16
 
-Open: The web app holds its whole history in memory, so a member of an accepted group who sends enough text can keep it from starting on a phone.
+**How it showed.** With the renderer limited to 1 GiB, the page crashed at every start after one member had sent 260 MB of long messages. One person may send 2 GiB a day.
 
-**How it showed.** With the renderer limited to 1 GiB, the page crashed at every start after one member had sent 260 MB of long messages.
+**Cause.** Each start decrypted the whole timeline and folded it into a `Conversation`, which keeps every text. Each overview then scanned all unread text for mentions.
 
-**Cause.** Each start decrypted the whole timeline at once and copied it into WebAssembly, at about four times its size. There `Conversation` keeps every text, and nothing trims it.
+**Fix.** The browser no longer stores entries. [`History`](../crates/client/src/history.rs) stores each conversation as it now reads, in segments of 128 to 256 KiB, or of one long message more.
+Each segment is a small `Conversation`, so the rules for edits, deletions and expiry are still in one place. A start reads only a summary of each segment: its positions, its records, its unread
+count and its next expiry. The summaries say which segment an edit, a deletion, an expiry or a screen needs, and the worker reads it then. Between turns, 4 MiB of segments stay in memory.
 
-**Fix, in part.** A start now reads four pages of the timeline at a time, so history is in memory only once. The case above starts again. But one person may send 2 GiB a day.
-Keeping only the opening of a long text would not close this, as shorter messages would do the same. Loading only the latest messages would leave older ones unread, and
-unerased when they are deleted or disappear. It needs conversations that are indexed on the disk. Each overview also still scans all unread text for mentions.
+- A batch of entries can name any number of old segments. So a transaction reads at most 32, and saves the entries that it did not reach as a queue. No more frames are taken until that is empty.
+- A search reads 16 segments in a turn, and the page's other calls are served in between.
+- An edit replaces its message's words in the segment, so a flood of edits or reactions stores nothing more.
 
-**Cost.** A start makes one read transaction for each 128 entries.
+Keeping only the opening of each long text would not have done, as short messages would fill memory too. Loading only the latest messages would have left older ones unerased.
 
-**Tests.** In `web/tests/hostile.spec.ts`, "a start does not hold the whole history twice" shows the part that is fixed. "one member's long messages do not keep a phone from starting" is expected
-to fail. It used to limit the renderer to 1 GiB, and would now pass so. In its place it counts the bytes that a start decrypts after 33 MB of messages, and allows 8 MB.
+**Cost.** The browser's store has a new format, and an earlier one is refused. A new message rewrites its group's last segment, and a change to an old message reads and rewrites another. A search decrypts
+the history that it passes, and until it has run again, its earlier results stay on the screen. The summaries still grow with history, but by only about 60 bytes for each 128 KiB.
 
-Checked independently: the new bound is stricter than the old one, and the test fails at its last assertion every time. No test now starts a browser on 260 MB, and the
-test of the part that is fixed sees how much is read at once, not how much is kept.
+**Tests.** In `web/tests/hostile.spec.ts`, "one member's long messages do not keep a phone from starting" and "a start reads no history, and old messages are still found, changed and erased".
+The second replaces "a start does not hold the whole history twice", which allowed one transaction 60% of all that a start decrypted, and means nothing now that a start decrypts no history.
+`a_history_reads_as_a_whole_conversation_does_through_evictions_and_restarts`, `words_leave_the_disk_from_segments_that_are_not_in_memory` and `no_kind_of_flood_makes_a_segment_or_the_memory_grow` try the rest.

@@ -23,6 +23,7 @@ const NEVER_OPTIONAL: &[&str] = &[
 const STORED: &[&str] = &[
     "AccountId",
     "Amendment",
+    "Attachment",
     "Close",
     "Countersignature",
     "Stamp",

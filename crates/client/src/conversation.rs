@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Payload, Text, payload};
+use serde::{Deserialize, Serialize};
 
 use crate::event::Peer;
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
@@ -34,7 +35,7 @@ pub struct Conversation {
 }
 
 /// Something to show.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Item {
     /// The entry that it began as.
     pub position: Position,
@@ -45,7 +46,7 @@ pub struct Item {
 }
 
 /// The kinds of item.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     /// A message.
     Said(Said),
@@ -60,6 +61,25 @@ impl Conversation {
         Self { group, items, by_record, expiries, unsent, erasures }
     }
 
+    /// One that goes on from what [`Self::into_items`] gave, or from any stretch of that.
+    pub(crate) fn from_items(group: GroupId, items: Vec<Item>) -> Self {
+        let mut conversation = Self::new(group);
+        for Item { position, time_ms, body } in items {
+            conversation.add(Source { position, time_ms, ends: None }, body);
+        }
+        conversation
+    }
+
+    /// For a store that keeps these in place of the entries, and so has no edits to erase.
+    pub(crate) fn into_items(mut self) -> Vec<Item> {
+        for item in &mut self.items {
+            if let Body::Said(said) = &mut item.body {
+                said.sources.truncate(2);
+            }
+        }
+        self.items
+    }
+
     /// Takes the group's next entry. Returns the item that it adds, if it adds one.
     pub fn push(&mut self, position: Position, entry: Entry) -> Option<&Item> {
         let source = Source { position, time_ms: entry.time_ms, ends: entry.ends };
@@ -70,18 +90,9 @@ impl Conversation {
                 return None;
             }
             kind if is_bookkeeping(&kind) => return None,
-            mut kind => {
-                let payload = unsent(&mut kind).and_then(|it| Payload::parse(it.as_ref()?));
-                if let Some(payload::Kind::Text(text)) = payload.and_then(|it| it.kind)
-                    && let Some(time_ms) = expiry_ms(source, &text)
-                {
-                    self.expiries.insert((time_ms, position));
-                    self.unsent.insert(position, source);
-                }
-                Body::Notice(kind)
-            }
+            kind => Body::Notice(kind),
         };
-        self.items.push(Item { position, time_ms: entry.time_ms, body });
+        self.add(source, body);
         self.items.last()
     }
 
@@ -164,7 +175,7 @@ impl Conversation {
     fn hear(&mut self, source: Source, message: Message) -> Option<Said> {
         let mut said = Said::unreadable(source, &message);
         match Payload::parse(&message.payload).and_then(|it| it.kind) {
-            None => {}
+            None => said.unknown = Some(message.payload),
             Some(payload::Kind::Text(text)) => {
                 said.expires_ms = expiry_ms(source, &text);
                 said.words = Words::Text(text.body);
@@ -180,9 +191,27 @@ impl Conversation {
                 return None;
             }
         }
-        self.by_record.extend(said.record.map(|record| (record, source.position)));
-        self.expiries.extend(said.expires_ms.map(|time_ms| (time_ms, source.position)));
         Some(said)
+    }
+
+    fn add(&mut self, source: Source, mut body: Body) {
+        let Source { position, time_ms, .. } = source;
+        match &mut body {
+            Body::Said(said) => {
+                self.by_record.extend(said.record.map(|record| (record, position)));
+                self.expiries.extend(said.expires_ms.map(|time_ms| (time_ms, position)));
+            }
+            Body::Notice(kind) => {
+                let payload = unsent(kind).and_then(|it| Payload::parse(it.as_ref()?));
+                if let Some(payload::Kind::Text(text)) = payload.and_then(|it| it.kind)
+                    && let Some(time_ms) = expiry_ms(source, &text)
+                {
+                    self.expiries.insert((time_ms, position));
+                    self.unsent.insert(position, source);
+                }
+            }
+        }
+        self.items.push(Item { position, time_ms, body });
     }
 
     fn amend(&mut self, source: Source, by: &Peer, change: payload::Kind) {
@@ -269,6 +298,28 @@ impl Item {
             Body::Notice(_) => None,
         }
     }
+
+    /// As much of it as a line in a list can show.
+    pub(crate) fn abridged(&self) -> Self {
+        let mut item = self.clone();
+        if let Body::Said(said) = &mut item.body {
+            said.abridge();
+        }
+        item
+    }
+}
+
+/// The record of the message that this entry changes, if it adds no item of its own.
+pub(crate) fn amended_record(entry: &Entry) -> Option<u64> {
+    let Kind::Message(message) = &entry.kind else { return None };
+    match Payload::parse(&message.payload)?.kind? {
+        payload::Kind::Text(_) => None,
+        payload::Kind::Reaction(reaction) => Some(reaction.record),
+        payload::Kind::Edit(edit) => Some(edit.record),
+        payload::Kind::Deletion(it) => {
+            Some(it.record).filter(|it| *it != message.record.unwrap_or(0))
+        }
+    }
 }
 
 /// What stands in for an entry of which nothing is left.
@@ -287,7 +338,7 @@ fn unsent(kind: &mut Kind) -> Option<&mut Option<Bytes>> {
     }
 }
 
-fn is_bookkeeping(kind: &Kind) -> bool {
+pub(crate) fn is_bookkeeping(kind: &Kind) -> bool {
     match kind {
         Kind::Epoch { cause: Cause::Commit { added, removed, policy, .. }, .. } => {
             added.is_empty() && removed.is_empty() && policy.is_none()

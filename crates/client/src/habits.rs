@@ -20,7 +20,7 @@ pub struct Habits {
 }
 
 /// What waits to be read in a group.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unread {
     /// Other people's messages. Reactions and edits do not count.
     pub count: usize,

@@ -8,7 +8,8 @@
 //! Most programs want [`native::Client`], which is such a driver on tokio and SQLite. It is behind
 //! the default feature `native`. What a person is shown of the events is in [`timeline`], and
 //! [`conversation`] applies the edits, reactions and deletions in that. [`habits`] says what is
-//! unread, and what is worth a notification.
+//! unread, and what is worth a notification. [`history`] keeps conversations on a disk, for a driver
+//! that cannot hold them in memory.
 //!
 //! Callers see none of the retries, reconnections, lost races and re-encryption. A message ends
 //! in [`GroupEvent::Saved`] or [`GroupEvent::Failed`], and a [`Wish`] in [`GroupEvent::Ended`].
@@ -29,6 +30,7 @@ mod event;
 mod flight;
 mod group;
 pub mod habits;
+pub mod history;
 mod inbox;
 mod isolation;
 mod label;

@@ -1,6 +1,7 @@
 //! Why a request had no effect.
 
 use hawser_client::CommandError;
+use hawser_client::history::Missing;
 use hawser_protocol::BadId;
 
 #[derive(Debug, thiserror::Error)]
@@ -9,6 +10,8 @@ pub(crate) enum Error {
     Command(#[from] CommandError),
     #[error(transparent)]
     Id(#[from] BadId),
+    #[error(transparent)]
+    Missing(#[from] Missing),
     #[error("with no admin the rules could never change again; make someone else an admin first")]
     LastAdmin,
     #[error("that message has no file")]

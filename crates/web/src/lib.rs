@@ -11,12 +11,14 @@ mod queries;
 mod requests;
 mod rows;
 
+use hawser_client::history::{Missing, SegmentId};
 use hawser_client::{Action, Config, Device, LinkId};
 use hawser_protocol::wire::Invitation;
 use js_sys::{Array, Uint8Array};
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
+use crate::error::Error;
 use crate::notes::Notes;
 use crate::phone::Phone;
 
@@ -46,7 +48,7 @@ impl Core {
         Ok(Self(Phone::new(device, Notes { region, ..Notes::default() }, now_ms as u64)))
     }
 
-    /// The device that was saved so. Give it every entry next.
+    /// The device that was saved so. Give it its history next.
     pub fn load(
         keys: Vec<Uint8Array>,
         values: Vec<Uint8Array>,
@@ -60,14 +62,25 @@ impl Core {
         Ok(Self(Phone::new(device, notes, now_ms as u64)))
     }
 
-    /// Takes back the next of the stored entries, which begin at position 1.
-    pub fn restore(&mut self, entries: Vec<Uint8Array>) -> Result<(), JsError> {
-        Ok(entries.iter().try_for_each(|entry| self.0.restore(&entry.to_vec()))?)
+    /// Takes back all that was saved of the history, but for its segments.
+    pub fn restore(&mut self, head: &[u8], summaries: Vec<Uint8Array>) -> Result<(), JsError> {
+        Ok(self.0.history.restore(head, summaries.iter().map(Uint8Array::to_vec))?)
     }
 
-    /// Answers a query, or carries out a command. Pass the answer on only after saving.
+    /// Takes a segment of the history that was missing.
+    pub fn supply(&mut self, id: SegmentId, segment: &[u8], now_ms: f64) -> Result<(), JsError> {
+        Ok(self.0.history.supply(id, segment, now_ms as u64)?)
+    }
+
+    /// Answers a query, or carries out a command. Pass the answer on only after saving. If it is
+    /// `{ missing }`, supply those segments and call again.
     pub fn call(&mut self, request: &str, now_ms: f64) -> Result<String, JsError> {
-        Ok(requests::serve(&mut self.0, serde_json::from_str(request)?, now_ms as u64)?.to_string())
+        let answer =
+            match requests::serve(&mut self.0, serde_json::from_str(request)?, now_ms as u64) {
+                Err(Error::Missing(Missing(ids))) => json!({ "missing": ids }),
+                answer => answer?,
+            };
+        Ok(answer.to_string())
     }
 
     /// Mixes in a new seed.
@@ -127,20 +140,35 @@ impl Core {
         self.0.poll_timeout().map(|time_ms| time_ms as f64)
     }
 
-    /// `[changes, entries, notes, files]`, to save in one transaction before any other call.
-    pub fn poll_batch(&mut self, now_ms: f64) -> Option<Array> {
-        let batch = self.0.poll_batch(now_ms as u64)?;
-        let changes = batch.changes.iter().map(|(key, value)| {
-            Array::of2(&bytes(key), &value.as_deref().map_or(JsValue::NULL, bytes))
+    /// Whether entries are waiting for segments. Until none are, frames should wait too.
+    pub fn is_behind(&self) -> bool {
+        self.0.history.is_behind()
+    }
+
+    /// Must come before each [`Self::poll_batch`]. Returns the segments with which it could go on.
+    pub fn prepare(&mut self, now_ms: f64) -> Vec<SegmentId> {
+        self.0.prepare(now_ms as u64).err().map_or(Vec::new(), |Missing(ids)| ids)
+    }
+
+    /// `[changes, [head, summaries, segments], notes, files]`, to save in one transaction before any
+    /// other call.
+    pub fn poll_batch(&mut self) -> Option<Array> {
+        let phone::Batch { changes, history, notes, files } = self.0.poll_batch()?;
+        let changes = changes.iter().map(|(key, value)| Array::of2(&bytes(key), &nullable(value)));
+        let [summaries, segments] = [history.summaries, history.segments].map(|list| {
+            Array::from_iter(
+                list.iter().map(|(id, value)| Array::of2(&(*id).into(), &nullable(value))),
+            )
         });
-        let entries = batch.entries.iter().map(|(position, entry)| {
-            Array::of2(&(*position as f64).into(), &bytes(&entry.to_bytes()))
-        });
-        let (changes, entries) = (changes.collect::<Array>(), entries.collect::<Array>());
-        let files = batch.files.iter().map(|(position, file)| {
-            Array::of2(&(*position as f64).into(), &file.as_deref().map_or(JsValue::NULL, bytes))
-        });
-        Some(Array::of4(&changes, &entries, &batch.notes.into(), &files.collect::<Array>()))
+        let history = Array::of3(&nullable(&history.head), &summaries, &segments);
+        let files =
+            files.iter().map(|(at, file)| Array::of2(&(*at as f64).into(), &nullable(file)));
+        Some(Array::of4(
+            &Array::from_iter(changes),
+            &history,
+            &notes.into(),
+            &Array::from_iter(files),
+        ))
     }
 
     /// The last batch is durable.
@@ -172,4 +200,8 @@ fn config(region: u32) -> Config {
 
 fn bytes(bytes: &[u8]) -> JsValue {
     Uint8Array::from(bytes).into()
+}
+
+fn nullable(value: &Option<impl AsRef<[u8]>>) -> JsValue {
+    value.as_ref().map_or(JsValue::NULL, |value| bytes(value.as_ref()))
 }

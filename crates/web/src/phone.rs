@@ -5,9 +5,9 @@ mod files;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_client::conversation::Conversation;
-use hawser_client::timeline::{Entry, Position, Scribe};
-use hawser_client::{CommandError, Device, Event, GroupEvent, LoadError};
+use hawser_client::history::{Changes, History, Missing, Search};
+use hawser_client::timeline::{Position, Scribe};
+use hawser_client::{CommandError, Device, Event, GroupEvent};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
@@ -19,7 +19,9 @@ use crate::rows;
 pub(crate) struct Phone {
     pub(crate) device: Device,
     pub(crate) notes: Notes,
-    pub(crate) conversations: BTreeMap<GroupId, Conversation>,
+    pub(crate) history: History,
+    /// The one search that is under way.
+    pub(crate) search: Option<Search>,
     /// For each group that is catching up: the records done, and how many there were.
     pub(crate) backlogs: BTreeMap<GroupId, (u64, u64)>,
     /// Why the relays will not have this device.
@@ -30,8 +32,11 @@ pub(crate) struct Phone {
     pub(crate) erasures: usize,
     pub(crate) files: Files,
     pub(crate) scribe: Scribe,
-    newest: Position,
+    /// The last position that was applied before the batch that is being gathered.
+    told: Option<Position>,
     saved_notes: String,
+    /// The changes in the device's batch, from when that is taken until they are given out.
+    changes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// Whether the batch that is being saved holds one of the device's.
     saving_device: bool,
     /// Each group's latest message that is worth a notification.
@@ -40,8 +45,7 @@ pub(crate) struct Phone {
 
 pub(crate) struct Batch {
     pub(crate) changes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
-    /// New entries, and then any that replace what is at their position.
-    pub(crate) entries: Vec<(Position, Entry)>,
+    pub(crate) history: Changes,
     pub(crate) notes: String,
     /// Copies of files to keep or drop, in order.
     pub(crate) files: Vec<(Position, Option<Bytes>)>,
@@ -52,24 +56,21 @@ impl Phone {
         device.handle_timeout(now_ms);
         Self {
             scribe: Scribe::new(&device),
+            history: History::new(device.person()),
             device,
             notes,
-            conversations: BTreeMap::new(),
+            search: None,
             backlogs: BTreeMap::new(),
             rejection: None,
             relays_full: false,
             erasures: 0,
             files: Files::default(),
-            newest: 0,
+            told: None,
+            changes: Vec::new(),
             saved_notes: String::new(),
             saving_device: false,
             alerts: BTreeMap::new(),
         }
-    }
-
-    pub(crate) fn restore(&mut self, entry: &[u8]) -> Result<(), LoadError> {
-        self.append(Entry::from_bytes(entry)?);
-        Ok(())
     }
 
     pub(crate) fn send(
@@ -85,11 +86,11 @@ impl Phone {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let expiries = self.conversations.values().filter_map(Conversation::next_expiry_ms);
+        let history = self.history.poll_timeout().into_iter();
         let linking = self.notes.linking.as_ref().map(|linking| linking.wake_ms);
         // A fetch ends between batches, and its copy needs one.
         let copies = (!self.files.copies.is_empty()).then_some(0);
-        expiries.chain(copies).chain(linking).chain(self.device.poll_timeout()).min()
+        history.chain(copies).chain(linking).chain(self.device.poll_timeout()).min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
@@ -97,32 +98,37 @@ impl Phone {
         self.notes.linking.take_if(|linking| !linking.advance(&mut self.device, now_ms));
     }
 
-    pub(crate) fn poll_batch(&mut self, now_ms: u64) -> Option<Batch> {
-        let batch = self.device.poll_batch();
-        self.saving_device = batch.is_some();
-        let batch = batch.unwrap_or_default();
-        let (mut entries, told) = (Vec::new(), self.newest);
-        for entry in self.scribe.write(&self.device, &batch.events, now_ms) {
-            self.append(entry.clone());
-            self.files.note(self.newest, &entry);
-            entries.push((self.newest, entry));
+    /// Gathers the next batch, as far as the segments in memory allow.
+    pub(crate) fn prepare(&mut self, now_ms: u64) -> Result<(), Missing> {
+        self.told.get_or_insert(self.history.applied());
+        if !self.saving_device {
+            let batch = self.device.poll_batch();
+            self.saving_device = batch.is_some();
+            let batch = batch.unwrap_or_default();
+            self.changes = batch.changes;
+            for entry in self.scribe.write(&self.device, &batch.events, now_ms) {
+                let position = self.history.push(entry.clone());
+                self.files.note(position, &entry);
+            }
         }
-        let added = entries.len();
-        for conversation in self.conversations.values_mut() {
-            conversation.expire(now_ms);
-            entries.extend(conversation.take_erasures());
-        }
-        self.erasures += entries.len() - added;
-        self.alert(told);
-        let mut files = std::mem::take(&mut self.files.copies);
-        files.extend(entries[added..].iter().map(|(position, _)| (*position, None)));
+        self.history.advance(now_ms)
+    }
+
+    pub(crate) fn poll_batch(&mut self) -> Option<Batch> {
+        self.alert();
+        let history = self.history.take_changes();
+        self.erasures += history.erased.len();
+        self.search.iter_mut().for_each(|search| search.forget(&history.erased));
+        self.files.forget(&history.erased);
+        let files = std::mem::take(&mut self.files.copies);
         let notes = json!(self.notes).to_string();
         let changed = self.saving_device
-            || !entries.is_empty()
+            || history != Changes::default()
             || !files.is_empty()
             || notes != self.saved_notes;
         self.saved_notes.clone_from(&notes);
-        changed.then_some(Batch { changes: batch.changes, entries, notes, files })
+        let changes = std::mem::take(&mut self.changes);
+        changed.then_some(Batch { changes, history, notes, files })
     }
 
     pub(crate) fn handle_saved(&mut self) {
@@ -145,19 +151,12 @@ impl Phone {
         news
     }
 
-    fn append(&mut self, entry: Entry) {
-        self.newest += 1;
-        let conversation = self.conversations.entry(entry.group);
-        let conversation = conversation.or_insert_with_key(|group| Conversation::new(*group));
-        conversation.push(self.newest, entry);
-    }
-
-    /// Notes each group's latest message after a position that is worth a notification.
-    fn alert(&mut self, after: Position) {
-        for group in self.device.groups() {
-            let (id, me) = (group.id(), self.device.person());
-            let Some(conversation) = self.conversations.get(&id) else { continue };
-            if let Some(alert) = self.notes.habits(id).alerts(conversation, after, me).next_back() {
+    /// Notes each group's latest message in this batch that is worth a notification.
+    fn alert(&mut self) {
+        let (Some(after), me) = (self.told.take(), self.device.person()) else { return };
+        for (id, segment) in self.history.changed() {
+            let alert = self.notes.habits(id).alerts(segment, after, me).next_back();
+            if let Some(alert) = alert.filter(|_| self.device.group(id).is_some()) {
                 let news = json!({
                     "news": "message",
                     "group": id.to_string(),

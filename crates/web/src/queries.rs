@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
 use hawser_client::{Doubt, GroupView, Hold, Task, agreement_code};
 use hawser_protocol::GroupId;
@@ -19,7 +20,7 @@ const HITS: usize = 100;
 pub(crate) fn overview(phone: &Phone) -> Value {
     let device = &phone.device;
     let latest = |group: &GroupView| {
-        let item = phone.conversations.get(&group.id()).and_then(|it| it.items().last());
+        let item = phone.history.latest(group.id());
         Reverse(item.map_or(u64::MAX, |item| item.time_ms))
     };
     let mut groups: Vec<_> = device.groups().collect();
@@ -42,8 +43,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
 
 fn summary(phone: &Phone, group: GroupView) -> Value {
     let (me, habits) = (phone.device.person(), phone.notes.habits(group.id()));
-    let conversation = phone.conversations.get(&group.id());
-    let unread = conversation.map(|it| habits.unread(it, me)).unwrap_or_default();
+    let unread = phone.history.unread(group.id());
     let days = phone.device.retention().target_days();
     json!({
         "id": group.id().to_string(),
@@ -56,7 +56,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "unread": unread.count,
         "mentioned": unread.mentioned,
         "backlog": phone.backlogs.get(&group.id()),
-        "last": conversation.and_then(|it| Some(rows::row(it, it.items().last()?, me))),
+        "last": phone.history.latest(group.id()).map(|item| rows::row(item, None, me)),
     })
 }
 
@@ -79,16 +79,21 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Value {
 }
 
 /// The rows around a position, or else the latest.
-pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) -> Value {
-    let conversation = phone.conversations.get(&group);
-    let items = conversation.map_or(&[][..], |it| it.items());
-    let middle = items.partition_point(|item| item.position < around.unwrap_or(Position::MAX));
-    let end = (middle + WINDOW / 2).max(WINDOW).min(items.len());
-    let (start, me) = (end.saturating_sub(WINDOW), phone.device.person());
-    let shown = items[start..end].iter().filter_map(|item| {
-        let mut row = rows::row(conversation?, item, me);
+pub(crate) fn timeline(
+    phone: &Phone,
+    group: GroupId,
+    around: Option<Position>,
+) -> Result<Value, Missing> {
+    let Stretch { items, earlier, later } = phone.history.stretch(group, around, WINDOW)?;
+    let quoted = items.iter().map(|item| {
+        let record = item.said().and_then(|said| said.reply_to);
+        record.map_or(Ok(None), |record| phone.history.message(group, record))
+    });
+    let quoted = quoted.collect::<Result<Vec<_>, _>>()?;
+    let shown = items.iter().zip(quoted).map(|(item, quoted)| {
+        let mut row = rows::row(item, quoted, phone.device.person());
         row["progress"] = json!(phone.fetch_progress(item.position));
-        Some(row)
+        row
     });
     let unsent = phone.device.group(group).into_iter().flat_map(|view| {
         view.unsent().filter_map(move |(id, bytes)| {
@@ -103,12 +108,12 @@ pub(crate) fn timeline(phone: &Phone, group: GroupId, around: Option<Position>) 
             }))
         })
     });
-    json!({
+    Ok(json!({
         "rows": shown.collect::<Value>(),
-        "earlier": start > 0,
-        "later": end < items.len(),
+        "earlier": earlier,
+        "later": later,
         "unsent": unsent.collect::<Value>(),
-    })
+    }))
 }
 
 /// People, not devices: the admins first, and then by name.
@@ -141,15 +146,14 @@ pub(crate) fn doubt(phone: &Phone, group: GroupId, limit: usize) -> Value {
     json!({ "number": number, "strangers": shown.collect::<Value>(), "total": strangers.len() })
 }
 
-pub(crate) fn search(phone: &Phone, words: &str) -> Value {
-    let mut hits = Vec::new();
-    for (group, conversation) in &phone.conversations {
-        hits.extend(conversation.search(words).take(HITS).map(|item| (group, conversation, item)));
-    }
-    hits.sort_by_key(|(.., item)| Reverse(item.time_ms));
-    let hit = |(group, conversation, item): (&GroupId, _, _)| {
-        let row = rows::row(conversation, item, phone.device.person());
-        json!({ "group": group.to_string(), "row": row })
-    };
-    hits.into_iter().take(HITS).map(hit).collect()
+/// If segments were missing, the same words go on from where they stopped.
+pub(crate) fn search(phone: &mut Phone, words: &str) -> Result<Value, Missing> {
+    phone.search.take_if(|search| search.words() != words);
+    let search = phone.search.get_or_insert_with(|| Search::new(&phone.history, words, HITS));
+    let hits = search.advance(&phone.history)?.iter().map(|(group, item)| {
+        json!({ "group": group.to_string(), "row": rows::row(item, None, phone.device.person()) })
+    });
+    let hits = hits.collect();
+    phone.search = None;
+    Ok(hits)
 }

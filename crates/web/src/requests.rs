@@ -78,12 +78,12 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
     Ok(match request {
         Request::Overview {} => queries::overview(phone),
         Request::Group { group } => queries::group(phone, group.parse()?),
-        Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around),
+        Request::Timeline { group, around } => queries::timeline(phone, group.parse()?, around)?,
         Request::Members { group, filter, limit } => {
             queries::members(phone, group.parse()?, &filter, limit)
         }
         Request::Doubt { group, limit } => queries::doubt(phone, group.parse()?, limit),
-        Request::Search { words } => queries::search(phone, &words),
+        Request::Search { words } => queries::search(phone, &words)?,
         Request::Lacking { device } => {
             linking::lacking(&phone.device, device.parse()?).count().into()
         }
@@ -170,6 +170,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             wish(phone, &group, Wish::EditPolicy(edit))?
         }
         Request::Read { group, position } => {
+            phone.history.mark_read(group.parse()?, position)?;
             let read = &mut phone.notes.habits_mut(group.parse()?).read;
             *read = position.max(*read);
             Value::Null

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
+use hawser_client::conversation::{Body, Item, Said, Words};
 use hawser_client::timeline::{Cause, Kind};
 use hawser_client::{Announcement, Label, Listing, Peer};
 use hawser_protocol::ListedDevice;
@@ -14,9 +14,10 @@ use serde_json::{Value, json};
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
 
-pub(crate) fn row(conversation: &Conversation, item: &Item, me: &str) -> Value {
+/// `quoted` is the message that it answers.
+pub(crate) fn row(item: &Item, quoted: Option<&Item>, me: &str) -> Value {
     let mut row = match &item.body {
-        Body::Said(said) => message(conversation, said, me),
+        Body::Said(said) => message(said, quoted, me),
         Body::Notice(kind) => notice(kind),
     };
     (row["position"], row["timeMs"]) = (item.position.into(), item.time_ms.into());
@@ -55,9 +56,8 @@ pub(crate) fn announcement(announcement: &Announcement) -> Value {
     }
 }
 
-fn message(conversation: &Conversation, said: &Said, me: &str) -> Value {
-    let quote = |record| {
-        let item = conversation.message(record)?;
+fn message(said: &Said, quoted: Option<&Item>, me: &str) -> Value {
+    let quote = |item: &Item| {
         let (position, said) = (item.position, item.said()?);
         Some(json!({ "position": position, "from": said.sender.person, "text": said.excerpt()? }))
     };
@@ -75,7 +75,7 @@ fn message(conversation: &Conversation, said: &Said, me: &str) -> Value {
         "mentionsMe": said.mentions(me),
         "expiresMs": said.expires_ms,
         "isReply": said.reply_to.is_some(),
-        "quote": said.reply_to.and_then(quote),
+        "quote": quoted.and_then(quote),
         "reactions": counts.into_iter().take(12).collect::<Vec<_>>(),
         "myReaction": said.reactions.get(me),
     })

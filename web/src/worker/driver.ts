@@ -11,6 +11,8 @@ import type { Batch, Saved, Store } from "./store";
 
 /** The longest that a run of frames goes unsaved, and so the gap between signs of progress. */
 const ROUND_MS = 150;
+/** How many segments of history a save may wait for. The rest of its work is left to the next. */
+const ROUND_SEGMENTS = 32;
 /** A clock that should not jump, but must count the time for which a phone has slept. */
 let offset = Date.now() - performance.now();
 function now(): number {
@@ -21,6 +23,8 @@ function now(): number {
 const seed = () => crypto.getRandomValues(new Uint8Array(32));
 
 type Call = Extract<Order, { order: "call" }>;
+
+const isSearch = (order: Order) => order.order === "call" && order.name === "search";
 
 export class Driver {
   private core: Core | null = null;
@@ -33,6 +37,8 @@ export class Driver {
   });
   /** The page's tickets, by those that the core gave for answers from the relay. */
   private awaited = new Map<string, string[]>();
+  /** The search that has more to read. */
+  private search: Call | null = null;
   private wake = () => {};
 
   constructor(
@@ -49,7 +55,8 @@ export class Driver {
   async run(saved: Saved | null): Promise<never> {
     if (saved) {
       this.core = Core.load(saved.keys, saved.values, saved.notes, seed(), now());
-      for await (const entries of this.store.entries()) this.core.restore(entries);
+      const outline = await this.store.outline();
+      if (outline) this.core.restore(...outline);
       this.core.set_online(this.online, now());
       saved = null;
     }
@@ -68,7 +75,18 @@ export class Driver {
     const news: News[] = [];
     this.listen();
     await this.save(news);
-    for (const order of this.orders.splice(0)) {
+    const orders = [...(this.search ? [this.search] : []), ...this.orders.splice(0)];
+    const search = orders.findLast(isSearch);
+    this.search = null;
+    for (const order of orders) {
+      if (order.order === "call" && isSearch(order) && order !== search) {
+        news.push({
+          news: "answer",
+          ticket: order.ticket,
+          error: "a later search has replaced it",
+        });
+        continue;
+      }
       if (order.order === "call") news.push(...(await this.call(order)));
       if (order.order === "network") this.core?.set_online((this.online = order.online), now());
       if (order.order === "shown") this.core?.expect_news(now());
@@ -78,8 +96,8 @@ export class Driver {
   }
 
   private listen() {
-    const began = performance.now();
-    while (this.reports.length > 0 && performance.now() - began < ROUND_MS) {
+    const [began, isBehind] = [performance.now(), this.core?.is_behind()];
+    while (!isBehind && this.reports.length > 0 && performance.now() - began < ROUND_MS) {
       const [link, frame] = this.reports.shift()!;
       if (frame === "part") this.core?.handle_activity(link, now());
       else if (frame) this.core?.handle_frame(link, frame, now());
@@ -93,7 +111,15 @@ export class Driver {
     const core = this.core;
     if (!core) return;
     core.reseed(seed());
-    for (let batch; (batch = core.poll_batch(now()));) {
+    for (let allowed = ROUND_SEGMENTS; ;) {
+      const missing = core.prepare(now());
+      if (missing.length > 0 && allowed > 0) {
+        allowed -= missing.length;
+        await this.supply(core, [...missing]);
+        continue;
+      }
+      const batch = core.poll_batch();
+      if (!batch) break;
       await this.store.save(batch as Batch);
       core.handle_saved();
       news.push({ news: "changed" });
@@ -105,13 +131,19 @@ export class Driver {
     }
   }
 
+  private async supply(core: Core, ids: number[]) {
+    const segments = await Promise.all(ids.map((id) => this.store.segment(id)));
+    ids.forEach((id, index) => core.supply(id, segments[index], now()));
+  }
+
   private forward(answer: Answer): Answer[] {
     const tickets = this.awaited.get(answer.ticket) ?? [];
     this.awaited.delete(answer.ticket);
     return tickets.map((ticket) => ({ ...answer, ticket }));
   }
 
-  private async call({ ticket, name, args }: Call): Promise<News[]> {
+  private async call(order: Call): Promise<News[]> {
+    const { ticket, name, args } = order;
     const done: Answer = { news: "answer", ticket };
     if (name === "copy") {
       const { position } = args as Args<"copy">;
@@ -138,7 +170,15 @@ export class Driver {
         this.core.send_file(JSON.stringify(about), content, thumbnail ?? new Uint8Array(), now());
         return [done];
       }
-      const value = JSON.parse(this.core.call(JSON.stringify({ [name]: args }), now()));
+      const core = this.core;
+      const ask = () => JSON.parse(core.call(JSON.stringify({ [name]: args }), now()));
+      let value = ask();
+      while (value?.missing) {
+        await this.supply(core, value.missing);
+        value = ask();
+        // A search may read all of history, so everything else gets turns meanwhile.
+        if (name === "search" && value.missing) return ((this.search = order), []);
+      }
       if (!value?.ticket) return [{ ...done, value }];
       this.awaited.set(value.ticket, [...(this.awaited.get(value.ticket) ?? []), ticket]);
       return [];
@@ -150,7 +190,7 @@ export class Driver {
   }
 
   private async rest() {
-    if (this.orders.length > 0) return;
+    if (this.orders.length > 0 || this.search) return;
     const waitMs = this.reports.length > 0 ? 0 : Math.min(this.slackMs(), 60_000);
     let timer;
     await new Promise<void>((wake) => {

@@ -1,8 +1,8 @@
-// A device's pairs, timeline, notes, drafts and files, as values in the vault.
+// A device's pairs, history, notes, drafts and files, as values in the vault.
 //
 // The vault costs far more for each value than for each byte, and a large group's tree is 16,000
-// pairs. So neighbours share a page: pairs whose keys differ only at the very end, and entries
-// whose positions do.
+// pairs. So neighbours share a page: pairs whose keys differ only at the very end, and the summaries
+// of segments whose ids do. A start reads those summaries, and none of the segments.
 
 import type { Bytes } from "../model";
 import { Displaced } from "./seeds";
@@ -11,14 +11,14 @@ import type { Vault } from "./vault";
 const PAGE_PLACES = 32;
 /** A larger value has a page to itself, or each change of a neighbour would write it again. */
 const SHARED_BYTES = 16 << 10;
-/** A page of the longest messages is 4 MiB. */
-const STEP_PAGES = 4;
-const [PAIRS, LARGE, ENTRIES, NOTES, FILE] = ["pairs/", "large/", "entries/", "notes", "file/"];
-const DRAFT = "draft/";
+const [PAIRS, LARGE, NOTES, FILE, DRAFT] = ["pairs/", "large/", "notes", "file/", "draft/"];
+const [HEAD, SUMMARIES, SEGMENT] = ["head", "summaries/", "segment/"];
+
+type Numbered = [id: number, value: Bytes | null];
 
 export type Batch = [
   changes: [key: Bytes, value: Bytes | null][],
-  entries: [position: number, entry: Bytes][],
+  history: [head: Bytes | null, summaries: Numbered[], segments: Numbered[]],
   notes: string,
   files: [position: number, file: Bytes | null][],
 ];
@@ -57,16 +57,20 @@ export class Store {
     return saved;
   }
 
-  /** The timeline, in order, and only a little of it at a time. */
-  async *entries(): AsyncGenerator<Bytes[]> {
-    for await (const pages of this.vault.listInSteps(ENTRIES, STEP_PAGES)) {
-      // A page keeps the order in which its places were filled.
-      yield pages.flatMap(([, page]) => [...decode(page).values()]);
-    }
+  /** All of the history but its segments, unless it has never had an entry. */
+  async outline(): Promise<[head: Bytes, summaries: Bytes[]] | null> {
+    const [head, pages] = await Promise.all([this.vault.read(HEAD), this.vault.list(SUMMARIES)]);
+    return head && [head, pages.flatMap(([, page]) => [...decode(page).values()])];
   }
 
-  async save([pairs, entries, notes, files]: Batch): Promise<void> {
-    const edits = [...pairs.flatMap((pair) => this.pairEdits(pair)), ...entries.map(entryEdit)];
+  async segment(id: number): Promise<Bytes> {
+    const segment = await this.vault.read(numbered(SEGMENT, id));
+    if (!segment) throw new Error("this device’s saved state is damaged");
+    return segment;
+  }
+
+  async save([pairs, [head, summaries, segments], notes, files]: Batch): Promise<void> {
+    const edits = [...pairs.flatMap((pair) => this.pairEdits(pair)), ...summaries.map(summaryEdit)];
     const real = edits.filter(([name, , value]) => value || this.vault.has(name));
     const names = [...new Set(real.map(([name]) => name))];
     const open = async (name: string) =>
@@ -77,6 +81,8 @@ export class Store {
       else pages.get(name)?.delete(place);
     }
     const changes = new Map(names.map((name) => [name, encode(pages.get(name)!)]));
+    if (head) changes.set(HEAD, head);
+    for (const [id, segment] of segments) changes.set(numbered(SEGMENT, id), segment);
     const copies = [...new Map(files)];
     for (const [position, file] of copies) if (!file) changes.set(numbered(FILE, position), null);
     if (notes !== this.notes) changes.set(NOTES, new TextEncoder().encode(notes));
@@ -134,9 +140,9 @@ export class Store {
 /** Names sort as their numbers do. */
 const numbered = (start: string, number: number) => start + String(number).padStart(12, "0");
 
-function entryEdit([position, entry]: Batch[1][0]): Edit {
-  const place = position % PAGE_PLACES;
-  return [numbered(ENTRIES, position - place), place, entry];
+function summaryEdit([id, summary]: Numbered): Edit {
+  const place = id % PAGE_PLACES;
+  return [numbered(SUMMARIES, id - place), place, summary];
 }
 
 /** Each value follows its place, in one byte, and its length, in four. */

@@ -11,7 +11,7 @@ import { type IDBPDatabase, openDB, unwrap } from "idb";
 import type { Bytes } from "../model";
 import { Displaced, Seeds } from "./seeds";
 
-const VERSION = 3;
+const VERSION = 4;
 /** Sealed values, and their seeds' slots, both by name. */
 const STORES = ["sealed", "slots", "meta"];
 const STRICT = { durability: "strict" } as const;
@@ -65,15 +65,6 @@ export class Vault {
   /** The values whose names begin so, in order of name. */
   list(start: string): Promise<[name: string, value: Bytes][]> {
     return this.within(IDBKeyRange.bound(start, `${start}\uffff`));
-  }
-
-  /** The same, so many at a time. */
-  async *listInSteps(start: string, count: number) {
-    const names = [...this.slots.keys()].filter((name) => name.startsWith(start)).sort();
-    for (let at = 0; at < names.length; at += count) {
-      const step = names.slice(at, at + count);
-      yield await this.within(IDBKeyRange.bound(step[0], step.at(-1)));
-    }
   }
 
   /** `null` deletes. One save must end before the next begins. */

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use hawser_protocol::AccountId;
 use hawser_protocol::wire::Attachment;
+use serde::{Deserialize, Serialize};
 
 use crate::event::Peer;
 use crate::timeline::{Errand, Message, Position};
 
 const EXCERPT_CHARS: usize = 140;
+const ABRIDGED_CHARS: usize = 400;
 
 /// A message with all that has since been done to it.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Said {
     /// Who sent it.
     pub sender: Peer,
@@ -29,12 +32,14 @@ pub struct Said {
     pub reactions: BTreeMap<String, String>,
     /// When it disappears.
     pub expires_ms: Option<u64>,
+    /// Its payload, if that is [unreadable](Words::Unreadable), for a later version to read.
+    pub unknown: Option<Bytes>,
     /// The message itself, and then each edit.
     pub(super) sources: Vec<Source>,
 }
 
 /// What a message says.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Words {
     /// Plain text, never markup.
     Text(String),
@@ -45,7 +50,7 @@ pub enum Words {
 }
 
 /// An entry that holds some of a message's words.
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Source {
     pub(super) position: Position,
     pub(super) time_ms: u64,
@@ -63,6 +68,7 @@ impl Said {
             reply_to: None,
             reactions: BTreeMap::new(),
             expires_ms: None,
+            unknown: None,
             sources: vec![source],
         }
     }
@@ -95,6 +101,18 @@ impl Said {
             ("", Some(file)) => file.safe_name(),
             (text, _) => text.chars().take(EXCERPT_CHARS).collect(),
         })
+    }
+
+    pub(super) fn abridge(&mut self) {
+        if let Words::Text(text) = &mut self.words {
+            *text = text.chars().take(ABRIDGED_CHARS).collect();
+        }
+        if let Some(file) = &mut self.file {
+            let media_type = file.media_type.chars().take(ABRIDGED_CHARS).collect();
+            **file = Attachment { name: file.safe_name(), media_type, ..Attachment::default() };
+        }
+        self.reactions.clear();
+        self.unknown = None;
     }
 
     /// Whether its sender has changed it.

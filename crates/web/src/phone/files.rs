@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use hawser_client::conversation::Item;
 use hawser_client::timeline::{Entry, Errand, Position};
 use hawser_client::{FetchError, FetchId, MessageId, Task};
 use hawser_protocol::GroupId;
@@ -46,6 +47,14 @@ impl Files {
             && entry.file().is_some()
         {
             self.copies.push((position, Some(file)));
+        }
+    }
+
+    /// Drops the copies for these positions, and any that are on their way.
+    pub(crate) fn forget(&mut self, erased: &[Position]) {
+        for position in erased {
+            self.fetches.remove(position);
+            self.copies.push((*position, None));
         }
     }
 }
@@ -90,7 +99,8 @@ impl Phone {
         if let Some((_, id)) = self.files.fetches.get(&position) {
             return Ok(*id);
         }
-        let file = self.file(group, position).ok_or(Error::NoFile)?.clone();
+        let said = self.history.item(group, position)?.and_then(Item::said);
+        let file = said.and_then(|said| said.file.as_deref()).ok_or(Error::NoFile)?.clone();
         let id = self.device.fetch(group, file, now_ms)?;
         self.files.fetches.insert(position, (group, id));
         Ok(id)
@@ -104,10 +114,8 @@ impl Phone {
 
     pub(crate) fn handle_fetched(&mut self, id: FetchId, result: Result<Bytes, FetchError>) {
         let fetched = self.files.fetches.extract_if(.., |_, (_, other)| *other == id).next();
-        let wanted =
-            fetched.filter(|(position, (group, _))| self.file(*group, *position).is_some());
         let result = result.and_then(|file| {
-            let (position, _) = wanted.ok_or(FetchError::Cancelled)?;
+            let (position, _) = fetched.ok_or(FetchError::Cancelled)?;
             self.files.copies.push((position, Some(file)));
             Ok(())
         });
@@ -123,9 +131,5 @@ impl Phone {
     pub(crate) fn progress(&self, group: GroupId, task: Task) -> Option<[u64; 2]> {
         let transfer = self.device.transfers().find(|it| (it.group, it.task) == (group, task))?;
         Some([transfer.done, transfer.total])
-    }
-
-    fn file(&self, group: GroupId, position: Position) -> Option<&Attachment> {
-        self.conversations.get(&group)?.file(position)
     }
 }

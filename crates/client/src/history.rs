@@ -1,0 +1,411 @@
+//! All of a device's conversations, for a driver whose memory must not follow their length.
+//!
+//! Each conversation is stored as it now reads, in *segments* of neighbouring items. Memory holds a
+//! short summary of every segment, and only a few of the segments themselves. Whatever needs another
+//! says that it is [`Missing`], and is tried again once the driver has [supplied](History::supply) it.
+//!
+//! An entry waits in a queue until the segment that it changes is in memory. That queue is saved
+//! with the rest, so no transaction has to hold all the segments that one batch of entries touches.
+
+mod search;
+mod summary;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hawser_protocol::GroupId;
+
+use crate::conversation::{self, Conversation, Item};
+use crate::habits::Unread;
+use crate::store::{LoadError, decode, encode};
+use crate::timeline::{Entry, Kind, Position};
+pub use search::Search;
+use summary::Summary;
+
+/// A segment of more than twice this many bytes is cut into pieces of at least this many.
+const SEGMENT_BYTES: usize = if cfg!(test) { 1 << 10 } else { 128 << 10 };
+/// How much stays in memory after [`History::take_changes`].
+const CACHE_BYTES: usize = 32 * SEGMENT_BYTES;
+
+/// Names a segment in the driver's store.
+pub type SegmentId = u32;
+
+/// The segments that must be supplied before something can be done.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("part of the history is not in memory")]
+pub struct Missing(pub Vec<SegmentId>);
+
+/// Every group's conversation.
+#[derive(Default)]
+pub struct History {
+    /// The device's person, whose own messages are never unread.
+    me: String,
+    summaries: BTreeMap<SegmentId, Summary>,
+    /// Each group's segments, oldest first.
+    groups: BTreeMap<GroupId, Vec<SegmentId>>,
+    next_id: SegmentId,
+    resident: BTreeMap<SegmentId, Conversation>,
+    /// The resident segments that are saved as they are, with their sizes, in order of eviction.
+    clean: VecDeque<(SegmentId, usize)>,
+    /// The summaries that are to be saved or deleted.
+    revised: BTreeSet<SegmentId>,
+    /// The segments that are.
+    dirty: BTreeSet<SegmentId>,
+    newest: Position,
+    queue: VecDeque<(Position, Entry)>,
+    is_queue_dirty: bool,
+    erased: Vec<Position>,
+    /// The time of the last [`Self::advance`].
+    now_ms: u64,
+}
+
+/// What to save in one transaction. `None` deletes.
+#[derive(Debug, Default, PartialEq)]
+pub struct Changes {
+    /// The first argument of [`History::restore`], if that has changed.
+    pub head: Option<Vec<u8>>,
+    /// The rest of what that takes.
+    pub summaries: Vec<(SegmentId, Option<Vec<u8>>)>,
+    /// What [`History::supply`] takes. One that is replaced should really leave the disk.
+    pub segments: Vec<(SegmentId, Option<Vec<u8>>)>,
+    /// Where words have been erased. Any copy of a file that is kept for one of these must go too.
+    pub erased: Vec<Position>,
+}
+
+/// Some neighbouring items of a conversation.
+#[derive(Debug)]
+pub struct Stretch<'a> {
+    /// Oldest first.
+    pub items: Vec<&'a Item>,
+    /// Whether any come before them.
+    pub earlier: bool,
+    /// Whether any come after.
+    pub later: bool,
+}
+
+impl History {
+    /// An empty one, for this person's device.
+    pub fn new(me: &str) -> Self {
+        Self { me: me.into(), ..Self::default() }
+    }
+
+    /// Takes back what was saved, but for the segments.
+    pub fn restore(
+        &mut self,
+        head: &[u8],
+        summaries: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<(), LoadError> {
+        (self.newest, self.next_id, self.queue) = decode(head)?;
+        for bytes in summaries {
+            let (id, summary): (_, Summary) = decode(bytes.as_ref())?;
+            self.groups.entry(summary.group).or_default().push(id);
+            self.summaries.insert(id, summary);
+        }
+        self.groups.values_mut().for_each(|ids| ids.sort_by_key(|id| self.summaries[id].first));
+        Ok(())
+    }
+
+    /// Takes a segment that was missing.
+    pub fn supply(&mut self, id: SegmentId, bytes: &[u8], now_ms: u64) -> Result<(), LoadError> {
+        let group = self.summaries.get(&id).ok_or(LoadError::Damaged)?.group;
+        self.resident.insert(id, Conversation::from_items(group, decode(bytes)?));
+        self.clean.push_back((id, bytes.len()));
+        self.expire(id, now_ms);
+        Ok(())
+    }
+
+    /// Queues the next entry, and returns its position.
+    pub fn push(&mut self, entry: Entry) -> Position {
+        self.newest += 1;
+        self.queue.push_back((self.newest, entry));
+        self.is_queue_dirty = true;
+        self.newest
+    }
+
+    /// The position up to which entries have left the queue.
+    pub fn applied(&self) -> Position {
+        self.queue.front().map_or(self.newest, |(position, _)| position - 1)
+    }
+
+    /// Whether entries are waiting. Until none are, the driver should take no more from the network.
+    pub fn is_behind(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Applies the queue, and erases what has expired, as far as the segments in memory allow.
+    /// The driver may save at any point, and go on later.
+    pub fn advance(&mut self, now_ms: u64) -> Result<(), Missing> {
+        self.now_ms = now_ms;
+        let mut touched = BTreeSet::new();
+        let mut result = Ok(());
+        while let Some((position, entry)) = self.queue.pop_front() {
+            result = self.apply(position, &entry, &mut touched);
+            if result.is_err() {
+                self.queue.push_front((position, entry));
+                break;
+            }
+            self.is_queue_dirty = true;
+        }
+        touched.into_iter().for_each(|id| self.settle(id));
+        Vec::from_iter(self.resident.keys().copied())
+            .iter()
+            .for_each(|id| self.expire(*id, now_ms));
+        result?;
+        // Last segments come first, as the list of groups shows them.
+        for id in Vec::from_iter(self.groups.values().filter_map(|ids| ids.last().copied())) {
+            let summary = &self.summaries[&id];
+            if summary.latest.is_none() || summary.is_due(now_ms) {
+                self.require([id])?;
+                self.summarise(id);
+            }
+        }
+        let due = self.summaries.iter().find(|(_, summary)| summary.is_due(now_ms));
+        self.require(due.map(|(id, _)| *id))
+    }
+
+    /// When [`Self::advance`] next has something to do.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let mut lasts = self.groups.values().filter_map(|ids| ids.last());
+        let is_late = self.is_behind()
+            || !self.dirty.is_empty()
+            || lasts.any(|id| self.summaries[id].latest.is_none());
+        let expiries = self.summaries.values().filter_map(|summary| summary.expiry_ms);
+        expiries.chain(is_late.then_some(0)).min()
+    }
+
+    /// The segments that have changed since they were saved, each group's oldest first.
+    pub fn changed(&self) -> impl Iterator<Item = (GroupId, &Conversation)> {
+        let mut ids = Vec::from_iter(self.dirty.iter().filter(|id| self.resident.contains_key(id)));
+        ids.sort_by_key(|id| self.summaries[id].first);
+        ids.into_iter().map(|id| (self.summaries[id].group, &self.resident[id]))
+    }
+
+    /// What must be saved before any segment is next supplied, as this also evicts some.
+    pub fn take_changes(&mut self) -> Changes {
+        let mut changes = Changes { erased: std::mem::take(&mut self.erased), ..<_>::default() };
+        self.clean.retain(|(id, _)| !self.dirty.contains(id));
+        for id in std::mem::take(&mut self.dirty) {
+            let bytes = self.resident.get(&id).map(|segment| encode(&segment.items()));
+            self.clean.extend(bytes.as_ref().map(|bytes| (id, bytes.len())));
+            changes.segments.push((id, bytes));
+        }
+        for id in std::mem::take(&mut self.revised) {
+            changes.summaries.push((id, self.summaries.get(&id).map(|it| encode(&(id, it)))));
+        }
+        if std::mem::take(&mut self.is_queue_dirty) {
+            changes.head = Some(encode(&(self.newest, self.next_id, &self.queue)));
+        }
+        let mut held: usize = self.clean.iter().map(|(_, bytes)| bytes).sum();
+        while held > CACHE_BYTES
+            && let Some((id, bytes)) = self.clean.pop_front()
+        {
+            self.resident.remove(&id);
+            held -= bytes;
+        }
+        changes
+    }
+
+    /// Notes that a group has been read up to a position.
+    pub fn mark_read(&mut self, group: GroupId, position: Position) -> Result<(), Missing> {
+        let summaries = self.ids(group).iter().map(|id| (*id, &self.summaries[id]));
+        let read =
+            summaries.filter(|(_, it)| it.first <= position && it.read < position.min(it.last));
+        let read = Vec::from_iter(read.map(|(id, it)| (id, position < it.last)));
+        self.require(read.iter().filter(|(_, in_part)| *in_part).map(|(id, _)| *id))?;
+        for (id, in_part) in read {
+            let summary = self.summaries.get_mut(&id).expect("it was just listed");
+            (summary.read, summary.unread) = (position.min(summary.last), Unread::default());
+            self.revised.insert(id);
+            if in_part {
+                self.summarise(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// What waits to be read in a group.
+    pub fn unread(&self, group: GroupId) -> Unread {
+        let parts = || self.ids(group).iter().map(|id| self.summaries[id].unread);
+        Unread {
+            count: parts().map(|it| it.count).sum(),
+            mentioned: parts().any(|it| it.mentioned),
+        }
+    }
+
+    /// A group's latest item, with only the opening of its words.
+    pub fn latest(&self, group: GroupId) -> Option<&Item> {
+        let summary = &self.summaries[self.ids(group).last()?];
+        summary.latest.as_deref().filter(|_| !summary.is_due(self.now_ms))
+    }
+
+    /// Up to `count` items around a position, or else the latest.
+    pub fn stretch(
+        &self,
+        group: GroupId,
+        around: Option<Position>,
+        count: usize,
+    ) -> Result<Stretch<'_>, Missing> {
+        let (ids, around) = (self.ids(group), around.unwrap_or(Position::MAX));
+        let length = |ids: &[SegmentId]| ids.iter().map(|id| self.summaries[id].items).sum();
+        let (before, after) = ids.split_at(self.place(group, around));
+        let (mut middle, total): (usize, usize) = (length(before), length(ids));
+        if let Some(id) = after.first() {
+            middle += self.segment(*id)?.items().partition_point(|it| it.position < around);
+        }
+        let end = (middle + count / 2).max(count).min(total);
+        let (start, mut at, mut parts) = (end.saturating_sub(count), 0, Vec::new());
+        for id in ids {
+            let next = at + self.summaries[id].items;
+            if at < end && start < next {
+                parts.push((*id, start.max(at) - at..end.min(next) - at));
+            }
+            at = next;
+        }
+        self.require(parts.iter().map(|(id, _)| *id))?;
+        let items = parts.into_iter().flat_map(|(id, range)| &self.resident[&id].items()[range]);
+        Ok(Stretch { items: items.collect(), earlier: start > 0, later: end < total })
+    }
+
+    /// The item at a position, unless that is gone.
+    pub fn item(&self, group: GroupId, position: Position) -> Result<Option<&Item>, Missing> {
+        let Some(id) = self.ids(group).get(self.place(group, position)) else { return Ok(None) };
+        Ok(self.segment(*id)?.items().iter().find(|item| item.position == position))
+    }
+
+    /// See [`Conversation::message`].
+    pub fn message(&self, group: GroupId, record: u64) -> Result<Option<&Item>, Missing> {
+        Ok(self.holder(group, record)?.and_then(|id| self.resident[&id].message(record)))
+    }
+
+    /// If this fails, doing it again later has the effect of doing it once.
+    fn apply(
+        &mut self,
+        position: Position,
+        entry: &Entry,
+        touched: &mut BTreeSet<SegmentId>,
+    ) -> Result<(), Missing> {
+        let group = entry.group;
+        if conversation::is_bookkeeping(&entry.kind) {
+            return Ok(());
+        }
+        if let Kind::Declined { .. } = entry.kind {
+            // It erases backwards, until it meets something to keep.
+            while let Some(&id) = self.ids(group).last() {
+                self.segment_mut(id)?.push(position, entry.clone());
+                touched.remove(&id);
+                let is_kept = !self.resident[&id].items().is_empty();
+                self.settle(id);
+                if is_kept {
+                    break;
+                }
+            }
+            return Ok(());
+        }
+        let id = match (conversation::amended_record(entry), self.ids(group).last()) {
+            (Some(record), _) => self.holder(group, record)?,
+            (None, Some(last)) => Some(*last),
+            (None, None) => Some(self.insert(group, 0, 0, Vec::new())),
+        };
+        if let Some(id) = id {
+            let item = self.segment_mut(id)?.push(position, entry.clone());
+            // A later entry in the queue may be looking for this one.
+            let record = item.and_then(|item| item.said()?.record);
+            self.summaries.entry(id).and_modify(|it| it.cover(record));
+            touched.insert(id);
+        }
+        Ok(())
+    }
+
+    fn expire(&mut self, id: SegmentId, now_ms: u64) {
+        if self.summaries[&id].is_due(now_ms) {
+            self.resident.entry(id).and_modify(|segment| segment.expire(now_ms));
+            self.settle(id);
+        }
+    }
+
+    /// Follows each change to a segment, which may have left it empty or too large.
+    fn settle(&mut self, id: SegmentId) {
+        let mut segment = self.resident.remove(&id).expect("only a resident segment changes");
+        self.erased.extend(segment.take_erasures().into_iter().map(|(position, _)| position));
+        let Summary { group, read, .. } = self.summaries[&id];
+        let place = self.ids(group).iter().rposition(|it| *it == id).expect("each is in its group");
+        let mut pieces = cut(segment.into_items()).into_iter();
+        self.dirty.insert(id);
+        let Some(first) = pieces.next() else {
+            self.summaries.remove(&id);
+            self.revised.insert(id);
+            self.groups.entry(group).or_default().remove(place);
+            return;
+        };
+        self.resident.insert(id, Conversation::from_items(group, first));
+        let rest = (place + 1..).zip(pieces).map(|(at, items)| self.insert(group, at, read, items));
+        Vec::from_iter(rest).into_iter().chain([id]).for_each(|id| self.summarise(id));
+    }
+
+    /// Makes a segment, at a place among its group's.
+    fn insert(&mut self, group: GroupId, at: usize, read: Position, items: Vec<Item>) -> SegmentId {
+        let id = self.next_id;
+        self.next_id += 1;
+        self.is_queue_dirty = true;
+        self.groups.entry(group).or_default().insert(at, id);
+        self.summaries.insert(id, Summary { group, read, ..Summary::default() });
+        self.resident.insert(id, Conversation::from_items(group, items));
+        self.dirty.insert(id);
+        id
+    }
+
+    fn summarise(&mut self, id: SegmentId) {
+        let Summary { group, read, .. } = self.summaries[&id];
+        let is_last = self.ids(group).last() == Some(&id);
+        self.summaries.insert(id, Summary::of(group, &self.resident[&id], read, &self.me, is_last));
+        self.revised.insert(id);
+    }
+
+    /// The segment with the message in this record.
+    fn holder(&self, group: GroupId, record: u64) -> Result<Option<SegmentId>, Missing> {
+        let ids = self.ids(group).iter().rev().filter(|id| self.summaries[id].covers(record));
+        self.require(ids.clone().copied())?;
+        Ok(ids.copied().find(|id| self.resident[id].message(record).is_some()))
+    }
+
+    /// How many of a group's segments end before a position.
+    fn place(&self, group: GroupId, position: Position) -> usize {
+        self.ids(group).partition_point(|id| self.summaries[id].last < position)
+    }
+
+    fn ids(&self, group: GroupId) -> &[SegmentId] {
+        self.groups.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    fn segment(&self, id: SegmentId) -> Result<&Conversation, Missing> {
+        self.resident.get(&id).ok_or_else(|| Missing(vec![id]))
+    }
+
+    fn segment_mut(&mut self, id: SegmentId) -> Result<&mut Conversation, Missing> {
+        self.resident.get_mut(&id).ok_or_else(|| Missing(vec![id]))
+    }
+
+    fn require(&self, ids: impl IntoIterator<Item = SegmentId>) -> Result<(), Missing> {
+        let absent = Vec::from_iter(ids.into_iter().filter(|id| !self.resident.contains_key(id)));
+        if absent.is_empty() { Ok(()) } else { Err(Missing(absent)) }
+    }
+}
+
+/// Items, in pieces of a segment's size. No piece is empty.
+fn cut(items: Vec<Item>) -> Vec<Vec<Item>> {
+    let sizes = Vec::from_iter(items.iter().map(|item| encode(item).len()));
+    let is_large = sizes.iter().sum::<usize>() > 2 * SEGMENT_BYTES;
+    let (mut pieces, mut filled) = (Vec::<Vec<Item>>::new(), 0);
+    for (item, size) in items.into_iter().zip(sizes) {
+        match pieces.last_mut().filter(|_| !is_large || filled < SEGMENT_BYTES) {
+            Some(piece) => piece.push(item),
+            None => {
+                pieces.push(vec![item]);
+                filled = 0;
+            }
+        }
+        filled += size;
+    }
+    pieces
+}

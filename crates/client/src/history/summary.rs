@@ -1,0 +1,68 @@
+//! What is known of a segment that is not in memory.
+
+use hawser_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::conversation::{Conversation, Item};
+use crate::habits::{Habits, Unread};
+use crate::timeline::Position;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub(super) group: GroupId,
+    pub(super) items: usize,
+    pub(super) first: Position,
+    pub(super) last: Position,
+    /// The lowest and the highest of its messages' records.
+    pub(super) records: Option<(u64, u64)>,
+    /// When something in it next disappears.
+    pub(super) expiry_ms: Option<u64>,
+    /// Its items up to here have been read.
+    pub(super) read: Position,
+    pub(super) unread: Unread,
+    /// Its last item, abridged, if it is its group's last segment.
+    pub(super) latest: Option<Box<Item>>,
+}
+
+impl Summary {
+    /// The segment must not be empty.
+    pub(super) fn of(
+        group: GroupId,
+        segment: &Conversation,
+        read: Position,
+        me: &str,
+        is_last: bool,
+    ) -> Self {
+        let items = segment.items();
+        let last = &items[items.len() - 1];
+        let mut summary = Self {
+            group,
+            items: items.len(),
+            first: items[0].position,
+            last: last.position,
+            records: None,
+            expiry_ms: segment.next_expiry_ms(),
+            read,
+            unread: Habits { read, ..Habits::default() }.unread(segment, me),
+            latest: is_last.then(|| Box::new(last.abridged())),
+        };
+        items.iter().filter_map(Item::said).for_each(|said| summary.cover(said.record));
+        summary
+    }
+
+    pub(super) fn cover(&mut self, record: Option<u64>) {
+        if let Some(record) = record {
+            let (low, high) = self.records.unwrap_or((record, record));
+            self.records = Some((low.min(record), high.max(record)));
+        }
+    }
+
+    /// Whether it may hold the message in this record.
+    pub(super) fn covers(&self, record: u64) -> bool {
+        self.records.is_some_and(|(low, high)| (low..=high).contains(&record))
+    }
+
+    pub(super) fn is_due(&self, now_ms: u64) -> bool {
+        self.expiry_ms.is_some_and(|time_ms| time_ms <= now_ms)
+    }
+}

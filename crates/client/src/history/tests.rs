@@ -1,0 +1,231 @@
+//! A history against one conversation that is held whole, and what it keeps in memory.
+
+use hawser_protocol::wire::{Payload, Text};
+use hawser_protocol::{AccountId, DeviceId};
+
+use super::*;
+use crate::chance::Chance;
+use crate::event::Peer;
+use crate::habits::Habits;
+use crate::timeline::Message;
+
+const GROUPS: [GroupId; 2] = [GroupId::from_bytes([1; 16]), GroupId::from_bytes([2; 16])];
+const ME: &str = "ada";
+
+/// A driver, with its disk.
+#[derive(Default)]
+struct Driver {
+    history: History,
+    head: Option<Vec<u8>>,
+    summaries: BTreeMap<SegmentId, Vec<u8>>,
+    segments: BTreeMap<SegmentId, Vec<u8>>,
+    now_ms: u64,
+    /// The most segments that were ever in memory.
+    peak: usize,
+}
+
+impl Driver {
+    fn restart(&mut self) {
+        self.history = History::new(ME);
+        self.head.iter().for_each(|it| self.history.restore(it, self.summaries.values()).unwrap());
+    }
+
+    fn supply(&mut self, Missing(ids): Missing) {
+        for id in ids {
+            self.history.supply(id, &self.segments[&id], self.now_ms).unwrap();
+        }
+        self.peak = self.peak.max(self.history.resident.len());
+    }
+
+    /// One transaction, for which only a few segments are read.
+    fn save(&mut self) {
+        for _ in 0..3 {
+            self.history.advance(self.now_ms).unwrap_or_else(|missing| self.supply(missing));
+        }
+        let _ = self.history.advance(self.now_ms);
+        let Changes { head, summaries, segments, .. } = self.history.take_changes();
+        self.head = head.or(self.head.take());
+        for (disk, changes) in [(&mut self.summaries, summaries), (&mut self.segments, segments)] {
+            for (id, value) in changes {
+                disk.remove(&id);
+                disk.extend(value.map(|value| (id, value)));
+            }
+        }
+    }
+
+    fn finish(&mut self) {
+        self.save();
+        while self.history.poll_timeout().is_some_and(|time_ms| time_ms <= self.now_ms) {
+            self.save();
+        }
+    }
+
+    fn ask<T>(&mut self, mut question: impl FnMut(&mut History) -> Result<T, Missing>) -> T {
+        loop {
+            match question(&mut self.history) {
+                Ok(answer) => return answer,
+                Err(missing) => self.supply(missing),
+            }
+        }
+    }
+
+    /// It saves between steps, which evicts.
+    fn search(&mut self, words: &str, limit: usize) -> Vec<Position> {
+        let mut search = Search::new(&self.history, words, limit);
+        loop {
+            let step = search.advance(&self.history).err();
+            step.into_iter().for_each(|missing| self.supply(missing));
+            if let Ok(hits) = search.advance(&self.history) {
+                return hits.iter().map(|(_, item)| item.position).collect();
+            }
+            self.save();
+        }
+    }
+
+    fn holds(&self, words: &str) -> bool {
+        let mut disk =
+            self.head.iter().chain(self.summaries.values()).chain(self.segments.values());
+        disk.any(|bytes| String::from_utf8_lossy(bytes).contains(words))
+    }
+}
+
+fn message(person: &str, record: u64, payload: Payload) -> Kind {
+    let account = AccountId::from_seed(person, &[]);
+    let sender = Peer { device: DeviceId::default(), account, person: person.into() };
+    let (record, payload) = (Some(record), payload.to_bytes());
+    Kind::Message(Message { sender, record, epoch: Some(0), payload })
+}
+
+fn text(body: String, lifetime_s: u32) -> Payload {
+    Text { body, lifetime_s, ..Text::default() }.into()
+}
+
+fn entry(group: GroupId, time_ms: u64, kind: Kind) -> Entry {
+    Entry { group, time_ms, ends: None, kind }
+}
+
+fn random_kind(chance: &mut Chance, record: u64) -> Kind {
+    let (person, earlier) = ([ME, "eve", "eve"][chance.below(3) as usize], chance.below(record));
+    let mention = if chance.below(60) == 0 { "@ada" } else { "" };
+    let padding = "x".repeat([0, 0, 0, 100, 3000][chance.below(5) as usize]);
+    let body = format!("box{} {mention} {padding}", chance.below(10));
+    let payload = match chance.below(400) {
+        0 => return Kind::Declined { kept: chance.below(3).checked_sub(1) },
+        1..10 => return Kind::Removed { epoch: chance.below(2) },
+        10..20 => return Kind::Done { epoch: None },
+        20..30 => {
+            return Kind::Failed {
+                reason: String::new(),
+                payload: Some(text(body, 50).to_bytes()),
+            };
+        }
+        30..70 => Payload::edit(earlier, body),
+        70..110 => Payload::deletion(earlier),
+        110..150 => Payload::reaction(earlier, "+"),
+        150..210 => text(body, 1 + chance.below(200) as u32),
+        _ => text(body, 0),
+    };
+    message(person, record, payload)
+}
+
+#[test]
+fn a_history_reads_as_a_whole_conversation_does_through_evictions_and_restarts() {
+    for seed in 0..30 {
+        let (mut chance, mut driver) = (Chance::new([seed; 32]), Driver::default());
+        let mut wholes = GROUPS.map(|group| (group, Conversation::new(group), Habits::default()));
+        driver.restart();
+        for position in 1..=1000 {
+            let (group, whole, _) = &mut wholes[chance.below(2) as usize];
+            let entry = entry(*group, 1000 * position, random_kind(&mut chance, position));
+            whole.push(position, entry.clone());
+            assert_eq!(driver.history.push(entry), position);
+            match chance.below(40) {
+                0 => (driver.save(), driver.restart()).0,
+                1..4 => driver.save(),
+                4 => compare(&mut driver, &mut wholes, &mut chance),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn compare(
+    driver: &mut Driver,
+    wholes: &mut [(GroupId, Conversation, Habits)],
+    chance: &mut Chance,
+) {
+    // What a late deletion leaves depends on when expiry is done, so both do it at the same point.
+    driver.finish();
+    driver.now_ms = 1000 * driver.history.newest;
+    driver.finish();
+    let (words, mut hits) = (format!("BOX{}", chance.below(10)), Vec::new());
+    for (group, whole, habits) in wholes {
+        whole.expire(driver.now_ms);
+        let items = Conversation::from_items(*group, whole.items().to_vec()).into_items();
+        assert_eq!(driver.history.latest(*group), items.last().map(Item::abridged).as_ref());
+        let around = chance.below(driver.history.newest + 1);
+        let end = (items.partition_point(|it| it.position < around) + 10).max(20).min(items.len());
+        let start = end.saturating_sub(20);
+        driver.ask(|history| {
+            let stretch = history.stretch(*group, Some(around), 20)?;
+            assert_eq!(stretch.items, Vec::from_iter(&items[start..end]));
+            assert_eq!((stretch.earlier, stretch.later), (start > 0, end < items.len()));
+            assert_eq!(history.stretch(*group, None, 2000)?.items, Vec::from_iter(&items));
+            Ok(())
+        });
+        assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
+        driver.save();
+        habits.read = habits.read.max(around);
+        driver.ask(|history| history.mark_read(*group, around));
+        assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
+        hits.extend(whole.search(&words).map(|item| item.position));
+    }
+    hits.sort_by(|one, two| two.cmp(one));
+    hits.truncate(15);
+    assert_eq!(driver.search(&words, 15), hits);
+}
+
+#[test]
+fn words_leave_the_disk_from_segments_that_are_not_in_memory() {
+    let mut driver = Driver::default();
+    let push = |driver: &mut Driver, record, payload| {
+        driver.history.push(entry(GROUPS[0], 0, message("eve", record, payload)));
+    };
+    push(&mut driver, 1, text("deleted".into(), 0));
+    push(&mut driver, 2, text("edited".into(), 0));
+    (3..500).for_each(|record| push(&mut driver, record, text("filler".into(), 0)));
+    push(&mut driver, 500, text("expired".into(), 60));
+    driver.finish();
+    assert!(["deleted", "edited", "expired"].iter().all(|words| driver.holds(words)));
+    driver.restart();
+    driver.now_ms = 60_000;
+    push(&mut driver, 501, Payload::deletion(1));
+    push(&mut driver, 502, Payload::edit(2, "new"));
+    driver.finish();
+    assert!(!["deleted", "edited", "expired"].iter().any(|words| driver.holds(words)));
+}
+
+#[test]
+fn no_kind_of_flood_makes_a_segment_or_the_memory_grow() {
+    let floods: [fn(u64) -> Payload; 5] = [
+        |_| text("a".into(), 0),
+        |_| text("a".repeat(SEGMENT_BYTES), 0),
+        |_| Payload::edit(1, "a"),
+        |record| Payload::edit(record * 37 % 4000, "a".repeat(SEGMENT_BYTES)),
+        |record| Payload::reaction(record * 37 % 4000, "+"),
+    ];
+    for flood in floods {
+        let mut driver = Driver::default();
+        for record in 1..8000 {
+            let payload = if record < 4000 { text("a".into(), 0) } else { flood(record) };
+            driver.history.push(entry(GROUPS[0], 0, message("eve", record, payload)));
+            if record % 20 == 0 {
+                driver.finish();
+            }
+        }
+        assert!(driver.search("absent", 1).is_empty());
+        assert!(driver.segments.len() > 100);
+        assert!(driver.segments.values().all(|bytes| bytes.len() < 3 * SEGMENT_BYTES));
+        assert!(driver.peak < 80, "{} segments were in memory", driver.peak);
+    }
+}
