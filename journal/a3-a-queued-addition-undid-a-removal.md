@@ -21,20 +21,27 @@ back. After a gap or a restore one request took effect twice, and an addition th
 The time is an interval ([`asked.rs`](../crates/client/src/group/asked.rs)), from the device's idea of the relays' clock when it asked and when it
 reads the record. In doubt the removal wins. Either refusal is reported, and asking again works.
 
-**Cost.** The saved form of a wish has changed. A device whose clock is slow by some minutes may refuse an addition that follows a removal which it
-had not read by less than that.
+A clock that was ahead and has been put right makes a wish seem later than it was. So an addition or a change of policy goes by the clock only if the device was connected, or connects within a minute, and
+has not been restarted. Otherwise it yields to every change that the device had not read when it was asked for, and the refusal says so.
 
-**Limit.** An offline device has only its own clock. If that was ahead when the wish was made, and was set back before the device next connected, a
-removal within that error is taken to be the earlier of the two. Nothing that the device holds could tell it otherwise: it sees just what it would if its clock were
-right and the addition were the later, and then the addition must be made. Only refusing every queued addition that meets an unread removal would close this. Likewise a clock that was
-behind makes a removal yield to an earlier addition, which is reported. The expected failures are `an_addition_that_was_queued_by_a_clock_that_was_ahead_undoes_no_removal`
-and `a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_addition`.
+**Cost.** The saved form of a wish has changed. An addition or a change of policy that waited offline is refused if it meets an unread change that it would undo, even one that came first, or if commits have
+expired unread. The user must ask again. A device whose clock is slow by some minutes may refuse a prompt addition likewise.
 
-Open: If a device's clock is wrong when a change is queued offline, and is put right before it connects, a queued addition can bring back somebody who was removed within the clock's error, and a queued removal can be refused for somebody who was added within it.
+**Limit.** An offline device has only its own clock, and in two cases it sees exactly what it would if the order were the other one.
+
+- It sleeps just after an addition is asked for, and its clock is set back meanwhile by about as long, so that no time seems to have passed. Only refusing every addition that meets an unread removal would close this, and
+  that would refuse the first `hawser add` of anybody who had ever been removed while the device was not running. See `an_addition_undoes_no_removal_although_the_clock_shows_none_of_its_wait`.
+- Its clock was behind when a removal was asked for, so the removal yields to an earlier addition, which is reported. Never yielding would fail `a_queued_removal_does_not_undo_a_later_addition`.
+  See `a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_addition`.
+
+Both tests are expected to fail.
+
+Open: If a device's clock is behind when a removal is queued offline, the removal can be refused for somebody who was added within the clock's error; and if a device sleeps within a minute of queuing an addition while its clock is set back by as long, the addition can bring back somebody who was removed meanwhile.
 
 **Tests.** `an_addition_that_was_queued_before_a_removal_does_not_undo_it`, `an_addition_is_not_made_a_second_time_after_a_gap`,
 `an_addition_is_not_made_a_second_time_by_a_restored_device`, `a_queued_addition_of_a_device_does_not_bring_back_its_owner`,
-`a_queued_removal_does_not_undo_a_later_addition` and `a_request_that_may_have_been_made_inside_a_gap_ends_as_unknown`.
+`a_queued_removal_does_not_undo_a_later_addition` and `a_request_that_may_have_been_made_inside_a_gap_ends_as_unknown`. For wrong clocks, `an_addition_that_was_queued_by_a_clock_that_was_ahead_undoes_no_removal`,
+`an_addition_that_waited_undoes_no_removal_although_the_clock_stood_still` and `an_addition_that_connects_at_once_follows_a_removal_that_had_not_been_read`.
 
 **Changed tests.** `a_person_who_is_added_and_removed_at_once_is_either_in_or_out` demanded that the addition be done at every timing, which only
 undoing the later removal could satisfy. It now demands that she ends with no device in the group, and that the addition is called done just when the

@@ -11,12 +11,15 @@ if its target may have brought somebody in, and since [N28](n28-a-queued-removal
 **Fix.** A device that may be a copy looks for its own work in the log: a commit of its own or a Removal that it signed, which takes out one of the request's targets, may be later than the
 request, and is explained by nothing that this copy has sent. The request then counts as begun, so the log strikes it out, and it ends as done.
 
-**Cost.** None.
+If those records have expired, the device looks at its own leaf. It notes its leaf key before the gap. If the leaf has another afterwards, by a commit or an Update that this copy never made, then
+another copy has run since, and has dealt with the request. It ends as already so or as unknown.
 
-**Limit.** If those records have expired, the device cannot tell a restore from a reboot, after which the removal must go on (N28). Ending every such removal as unknown would bring N28 back
-for each browser and each rebooted device. A change of the device's own leaf inside the gap would show most restores, but not one whose removal another member committed. That has not been built.
-The expected failure is `a_removal_is_not_made_a_second_time_by_a_device_that_is_restored_after_a_gap`.
+**Cost.** The saved form of a wish has changed. If the other copy changed its key and stopped before it sent the removal, the user is told that the outcome is unknown, and must ask again.
 
-Open: If a device is put back from a backup in which a removal was still queued, and the relays no longer keep the records of that removal, somebody who has since been added again is removed a second time.
+**Limit.** Another member may have committed the removal, and the original may never have changed its key again, which it does every week that it is online. The restored device then holds and is told exactly
+what it would be after a reboot, with a removal that was never sent, and that one must go on (N28). Only records kept beyond the retention period could tell the two apart.
+The expected failure is `a_removal_is_not_made_a_second_time_after_a_gap_in_which_the_original_kept_its_key`.
 
-**Test.** `a_removal_is_not_made_a_second_time_by_a_restored_device`.
+Open: If a device is put back from a backup in which a removal was still queued, the relays no longer keep the records of that removal, and the original changed no key after the backup, somebody who has since been added again is removed a second time.
+
+**Tests.** `a_removal_is_not_made_a_second_time_by_a_restored_device` and `a_removal_is_not_made_a_second_time_by_a_device_that_is_restored_after_a_gap`.

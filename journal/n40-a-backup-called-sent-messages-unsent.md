@@ -9,11 +9,8 @@ removed. Months later the backup was put back, and reported that those messages 
 
 **Fix.** Messages and requests that another copy may have sent end as unknown there, as they do when a seat ends inside any other gap.
 
-**Cost.** A device that has only been rebooted cannot tell the difference, so it too says unknown.
+That holds too if the device has been added again since. At first the queued messages went on to the new seat, and so were sent twice. The offer of the earlier seat is saved with them, so the device knows of it.
 
-**Limit.** If the device has been added again, the relay offers only the new seat, and the queued messages are sent in that. Offers are not saved, so nothing tells the device that there was an earlier seat.
-Saving the seat that each message was written for would close this. That has not been built. The expected failure is `a_backup_from_before_a_forgotten_seat_was_entered_repeats_no_message_in_a_new_seat`.
+**Cost.** A device that has only been rebooted cannot tell the difference, so it too says unknown, and its user must send those messages again.
 
-Open: If a device is put back from a backup that holds messages for a group that it had yet to enter, and it has since been removed for longer than the relays keep records and then added again, those messages are sent a second time.
-
-**Test.** `a_backup_from_before_a_forgotten_seat_was_entered_does_not_call_its_messages_unsent`.
+**Tests.** `a_backup_from_before_a_forgotten_seat_was_entered_does_not_call_its_messages_unsent` and `a_backup_from_before_a_forgotten_seat_was_entered_repeats_no_message_in_a_new_seat`.

@@ -7,8 +7,9 @@ Bug: N41
 **Cause.** A departure had expired unread, so the phone did not know that the next one ended the group. The relay logs the end again for a member that asks, but a month passed first. The phone's Follow was
 then answered just before the relay forgot the group. Only a refused Follow or Enter ends a seat, and the phone sends no more of those on that connection.
 
-**Not fixed.** Following again after repeated refusals of an Ask would end the seat. But the device was up to date a moment ago, so it would also accuse an honest relay of an early gap. That rule has to change first.
+**Fix.** A device whose Asks keep being refused for want of a seat follows the group again, if an honest relay could have forgotten it. That is so if its own departure is in the log. It is also so if the
+last record that it read is old enough to have expired, and it knows of a departure or has skipped records. A refused Follow then ends the seat in the usual way, and raises no alarm.
 
-Open: A device that connects just as the relays forget a group whose end it has missed goes on waiting in that group for as long as the connection lasts.
+**Cost.** In just those states, a lying relay can end a connected device's seat without an alarm. It could already do that to one that had been away.
 
-**Test.** The expected failure is `a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_departure`. It supplies the refusals that the simulated relay gave.
+**Test.** `a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_departure`. It supplies the refusals that the simulated relay gave, and now also demands that no alarm is raised.

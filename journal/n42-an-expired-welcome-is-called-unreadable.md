@@ -7,8 +7,9 @@ Bug: N42
 **Cause.** The Welcome was 31 days old, and the phone had rightly erased its key package's secret. It then moved to a node whose time lagged by a month. That node still served the Welcome, and by its time the Welcome
 had not expired.
 
-**Not fixed.** Judging by the device's own clock as well would have a device whose clock is fast excuse a poisoned Welcome. The device would have to save how far it has erased.
+**Fix.** The device saves the latest time at which any package that it has erased for its age could have been used. A Welcome from no later than that, which does not open, is called expired.
+A secret is erased only when both the relay's clock and the device's allow it, so a fast clock excuses no poisoned Welcome.
 
-Open: A device that is given an expired Welcome by a relay whose time lags reports the gap as unreadable rather than as expired.
+**Cost.** The device's store has a new format.
 
-**Test.** The expected failure is `a_welcome_that_has_outlived_its_package_is_called_expired_although_the_relays_time_lags`.
+**Test.** `a_welcome_that_has_outlived_its_package_is_called_expired_although_the_relays_time_lags`.

@@ -72,6 +72,8 @@ pub(crate) struct Ledger {
     packages_made: u64,
     /// Another copy of the device may have the packages up to this one.
     copied_through: u64,
+    /// A Welcome from before this time may be for a package that has been erased for its age.
+    pub(crate) expired_ms: u64,
 }
 
 /// What is to be said against a leaf key.
@@ -222,7 +224,10 @@ impl Shelf {
     fn make_stock(&mut self, one_time: u32, renew: bool, cx: &mut Context) -> Stock {
         let (now_ms, log_ms, retention) = (cx.now_ms, cx.log_ms(), cx.retention.clone());
         let horizon_ms = |it: &Package| retention.horizon_ms(log_ms.min(it.own_ms(now_ms)));
-        self.erase(|package| package.usable_until_ms < horizon_ms(package), cx);
+        let is_old = |package: &Package| package.usable_until_ms < horizon_ms(package);
+        let ends = self.packages.values().filter(|it| is_old(it)).map(|it| it.usable_until_ms + 1);
+        self.ledger.expired_ms = ends.fold(self.ledger.expired_ms, u64::max);
+        self.erase(is_old, cx);
         // A node that is behind shows an old batch, and the relay ignores a number that it has had.
         self.ledger.batch = self.stocked.batch.max(self.ledger.batch).saturating_add(1);
         if renew {

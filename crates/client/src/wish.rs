@@ -11,6 +11,8 @@ pub type WishId = u64;
 /// A wish is carried out at most once, and is refused rather than undo a change that came after it
 /// was made. That includes changes which have expired unread, except that a removal which was never
 /// sent goes on. Nor does a removal yield to an addition that its own targets could have asked for.
+/// An addition or a change of policy that has waited offline for a minute, or through a restart,
+/// takes every change that the device had not read as the later one.
 ///
 /// Wishes run side by side, except where their order matters: two that name the same device, or
 /// any two of which one is to leave or to set the policy. A removal waits for nothing, and calls

@@ -3,6 +3,9 @@
 //! A wish that is made offline has only the device's clock to go by, and that clock may be off, or
 //! may stand still while the device sleeps. So the time is an interval: from the earlier to the later
 //! of what the relays' clock was thought to be then, and what it is now thought to have been.
+//!
+//! That misses a clock that was wrong and has been put right. So a wish that could give access goes
+//! by the clock only if it comes before a relay promptly, and without a restart.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,16 +13,26 @@ use crate::context::Scope;
 
 /// Allows for the time that the relays' clock takes to reach the device.
 const MARGIN_MS: u64 = 2000;
+/// Long enough to find a relay when several are down.
+const PROMPT_MS: u64 = 60_000;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Asked {
     device_ms: u64,
     log_ms: u64,
+    /// Within one run the device's clock never goes back.
+    #[serde(skip)]
+    is_of_this_run: bool,
 }
 
 impl Asked {
     pub(super) fn now(cx: &Scope) -> Self {
-        Self { device_ms: cx.device.now_ms, log_ms: cx.device.log_ms() }
+        Self { device_ms: cx.device.now_ms, log_ms: cx.device.log_ms(), is_of_this_run: true }
+    }
+
+    /// Whether the present connection was made before the wish, or soon after it.
+    pub(super) fn is_prompt(self, cx: &Scope) -> bool {
+        self.is_of_this_run && cx.device.hello_ms <= self.device_ms.saturating_add(PROMPT_MS)
     }
 
     /// No record will count as surely later, whatever the clocks say.

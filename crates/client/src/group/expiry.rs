@@ -7,7 +7,7 @@
 
 use hawser_protocol::wire::{Entry, Gap, Reason};
 
-use super::{Group, Standing};
+use super::{CURRENT_EPOCH, Group, Standing};
 use crate::context::Scope;
 use crate::event::{GapCause, GroupEvent, Lie};
 use crate::roster::Roster;
@@ -82,16 +82,10 @@ impl Group {
     /// Learns from the current epoch's Entry whether a commit was skipped. If one was, returns the
     /// Entry's roster.
     pub(super) fn compare_epochs(&mut self, entry: &Entry, cx: &mut Scope) -> Option<Roster> {
-        // The answer to a founder's request for epoch 0 looks like one about the current epoch. If it
-        // was taken for that, the true answer shows a commit that has been skipped.
-        let is_misled = self.is_blind()
-            && self.reader.is_none()
-            && self.roster().is_some_and(|it| it.epoch() == 0 && entry.epoch > 0);
-        if is_misled && entry.asked == 0 && entry.record < self.feed.cursor {
-            self.skipped = Some(self.feed.cursor);
-        }
         // A commit that is still to be read will tell, and messages may come before it.
-        let tells = self.skipped.is_some() && entry.asked == 0 && entry.record < self.feed.cursor;
+        let tells = self.skipped.is_some()
+            && entry.asked == CURRENT_EPOCH
+            && entry.record < self.feed.cursor;
         let roster = self.roster().filter(|_| tells && !self.is_reading_ahead())?;
         if roster.is_of(entry) {
             (self.skipped, self.knocked) = (None, false);
@@ -115,13 +109,15 @@ impl Group {
         }
     }
 
-    fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
+    pub(super) fn stand_lost(&mut self, epoch: u64, cursor: u64, cx: &mut Scope) {
+        let me = self.roster().and_then(|it| it.member(cx.device.id)).cloned();
+        let me = me.filter(|_| self.offers.is_empty());
+        self.wishes.suspend(me.as_ref().map(|it| it.encryption_key()), cx);
         self.remember(cx);
         self.delving = false;
         self.stand(Standing::Lost { epoch }, cx);
         self.offers.clear(cx);
         self.departing.clear();
-        self.wishes.suspend(cx);
         self.restart_at(cursor);
     }
 }

@@ -141,6 +141,16 @@ impl Group {
                 let carried = Agenda::new(cx.device.id, &self.wishes, &self.claims, false).removals;
                 self.strike(&carried, &denial, cx);
             }
+            // The seat may have been forgotten since it was followed, which only a Follow shows.
+            (Subject::Ask, _)
+                if denial.reason == Reason::NotAMember
+                    && self.may_have_read_the_end(cx)
+                    && self.feed.is_caught_up()
+                    && self.turns.repeat.tries() >= DENIALS =>
+            {
+                self.feed.restart();
+                self.turns.next_epoch();
+            }
             // A Turn or a commit is on its way.
             _ if matches!(denial.reason, Reason::Queued | Reason::WrongEpoch) => {}
             (Subject::Ask, _) if self.is_over() => {
@@ -148,6 +158,14 @@ impl Group {
             }
             _ => cx.device.put_off(refusal, &mut self.turns.repeat),
         }
+    }
+
+    /// Whether an honest relay could forget the seat although the device has read all that is kept.
+    /// A device that has missed one departure cannot tell that another has ended the group.
+    fn may_have_read_the_end(&self, cx: &Scope) -> bool {
+        let is_old = cx.device.may_have_expired(self.read_ms);
+        self.departing.contains(&cx.device.id)
+            || (is_old && (self.is_blind() || !self.departing.is_empty()))
     }
 
     /// Rejoins to be told its next number. That also shuts out every copy under the old ones.
@@ -189,8 +207,14 @@ impl Group {
                 let forgotten = self.has_errands().then_some((self.feed.cursor, 0));
                 let offered = self.seats.pop_first().or(forgotten);
                 self.knocked = false;
-                // The seat has ended and been forgotten since it was offered.
-                if let Some((from, epoch)) = offered.filter(|_| self.seats.is_empty()) {
+                // The seat has ended and been forgotten since it was offered. What is queued goes on
+                // to a later one only if no other copy of the device can have sent it in this one.
+                let is_copied = self.outbox.is_copied() || self.wishes.may_be_sent();
+                if let Some((from, epoch)) = offered.filter(|_| self.seats.is_empty() || is_copied)
+                {
+                    if !self.seats.is_empty() {
+                        self.wishes.carry_leaves();
+                    }
                     cx.event(GroupEvent::Gap {
                         from,
                         cause: GapCause::Expired,
@@ -208,6 +232,12 @@ impl Group {
             }
             (Subject::Follow, _) if denial.reason == Reason::RolledBack => {
                 self.feed.handle_rollback(cx)
+            }
+            (Subject::Follow, _)
+                if denied && self.was_current(cx) && self.may_have_read_the_end(cx) =>
+            {
+                let epoch = self.roster().map_or(0, Roster::epoch);
+                self.stand_lost(epoch, self.feed.cursor, cx);
             }
             // A seat is forgotten along with the records that ended it. The relay's time may lag, so
             // the device's own clock can also show that it has been away for long enough.

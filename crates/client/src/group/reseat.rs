@@ -155,7 +155,13 @@ impl Group {
                 self.evidence = Some(Evidence::new(roster.epoch(), cx));
                 authors.extend(roster.peer(verdict.change.committer));
             }
-            return self.watch(roster, record.number, unopened(record.time_ms, cx), authors, cx);
+            return self.watch(
+                roster,
+                record.number,
+                unopened(record.time_ms, shelf, cx),
+                authors,
+                cx,
+            );
         };
         member.announce(record.number, record.time_ms, Via::Commit(verdict.change.clone()), cx);
         if self.name.label().name.is_empty() {

@@ -8,12 +8,13 @@
 //! yields to a removal that *may* be later. A removal yields only to an addition that *surely* is,
 //! and that surely is not the work of those to be removed, so it can undo an honest addition. One
 //! that has not begun also outlasts a gap. A restored device takes a removal as begun where the log
-//! shows that its original sent it, which a gap can hide.
+//! shows that its original sent it. After a gap, only a change of its own leaf key can show that.
 
 mod records;
 
 use std::collections::BTreeSet;
 
+use hawser_mls::wire::LeafSource;
 use hawser_protocol::wire::{Policy, Reason};
 use hawser_protocol::{Denial, DeviceId};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub(super) struct Pending {
     may_be_sent: bool,
     /// Whether commits that may be later than it have expired unread.
     is_blind: bool,
+    /// The device's leaf key before those commits, if no offer of its own could have replaced it.
+    leaf_key: Option<Vec<u8>>,
     #[serde(skip)]
     strikes: u8,
     /// For a change of policy, what it comes to in this epoch.
@@ -135,6 +138,7 @@ impl Wishes {
             snag: None,
             may_be_sent: false,
             is_blind: false,
+            leaf_key: None,
             strikes: 0,
             draft: None,
             is_awaited: cx.device.config.awaits_wishes,
@@ -162,6 +166,11 @@ impl Wishes {
 
     pub(super) fn has_leave(&self) -> bool {
         self.pending.iter().any(|wish| matches!(wish.aim, Aim::Leave))
+    }
+
+    /// Whether this device, or another copy of it, may have sent anything for any of them.
+    pub(super) fn may_be_sent(&self) -> bool {
+        self.pending.iter().any(|wish| wish.may_be_sent)
     }
 
     pub(super) fn is_adding(&self, person: &str) -> bool {
@@ -458,8 +467,11 @@ impl Pending {
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
         self.begun = Some(keyed_epoch);
-        // A gap hides the order of events, so a removal that was not sent before it wins.
-        self.is_blind &= !matches!(&self.aim, Aim::Remove(it) if !it.is_resolved());
+        // A gap hides the order of events, so a removal that was not sent before it wins, unless
+        // another copy of the device has been at work since and so has dealt with it.
+        let is_new = matches!(&self.aim, Aim::Remove(it) if !it.is_resolved());
+        let leaf_key = self.leaf_key.take().filter(|_| self.may_be_sent);
+        self.is_blind &= !is_new || leaf_key.is_some_and(|key| has_rekeyed(&key, roster, cx));
         self.may_be_sent |= !self.is_blind;
         cx.touch(Part::Wish(self.id));
         // What it did before a gap may not be all, and the rest may have been done inside it.
@@ -553,7 +565,16 @@ impl Pending {
     }
 }
 
+/// Whether this device's leaf has another key by its own act. A reseat takes one from a package.
+fn has_rekeyed(old_key: &[u8], roster: &Roster, cx: &Scope) -> bool {
+    roster.member(cx.device.id).is_some_and(|me| {
+        me.encryption_key() != old_key
+            && !matches!(me.node().fields().source, LeafSource::KeyPackage(_))
+    })
+}
+
 /// Why a wish yields to a later change.
 pub(super) fn overtaken() -> Denial {
-    Reason::WrongEpoch.because("it would undo a change that came after it was asked for")
+    Reason::WrongEpoch
+        .because("it would undo a change that this device had not seen when it was asked for")
 }

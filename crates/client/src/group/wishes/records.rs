@@ -243,8 +243,11 @@ impl Wishes {
     }
 
     /// Commits have been missed, so each wish must be judged against the roster again.
-    pub(in crate::group) fn suspend(&mut self, cx: &mut Scope) {
+    pub(in crate::group) fn suspend(&mut self, leaf_key: Option<&[u8]>, cx: &mut Scope) {
         for wish in &mut self.pending {
+            if wish.copied_removal().is_some() && wish.leaf_key.is_none() {
+                wish.leaf_key = leaf_key.map(Vec::from);
+            }
             (wish.begun, wish.draft) = (None, None);
             cx.touch(Part::Wish(wish.id));
         }
@@ -255,7 +258,7 @@ impl Wishes {
     pub(in crate::group) fn note_unread(&mut self, time_ms: u64, cx: &mut Scope) {
         for wish in &mut self.pending {
             let is_copy = matches!(wish.aim, Aim::Policy(Edit::Whole(_)));
-            wish.is_blind |= is_copy || wish.asked.may_precede(time_ms, cx);
+            wish.is_blind |= is_copy || wish.was_perhaps_asked_by(time_ms, cx);
             if let Aim::Remove(leavers) = &mut wish.aim {
                 leavers.may_have_accomplice |= wish.is_blind;
             }
@@ -320,7 +323,12 @@ impl Pending {
 
     /// Whether a record of this time, which has just been read, may be later than the wish.
     fn may_precede(&self, time_ms: u64, cx: &Scope) -> bool {
-        self.begun.is_some() || self.asked.may_precede(time_ms, cx)
+        self.begun.is_some() || self.was_perhaps_asked_by(time_ms, cx)
+    }
+
+    fn was_perhaps_asked_by(&self, time_ms: u64, cx: &Scope) -> bool {
+        let may_give_access = matches!(self.aim, Aim::Add(_) | Aim::Policy(_));
+        (may_give_access && !self.asked.is_prompt(cx)) || self.asked.may_precede(time_ms, cx)
     }
 }
 

@@ -104,16 +104,56 @@ fn a_removal_is_not_made_a_second_time_by_a_restored_device() {
     }
 }
 
+#[test]
+fn a_removal_is_not_made_a_second_time_by_a_device_that_is_restored_after_a_gap() {
+    let (outcome, stays) = remove_from_backup(false, 70);
+    assert!(stays, "one request removed p3 twice");
+    assert_eq!(outcome, Outcome::Unknown);
+}
+
 /// The device cannot tell this from a reboot, after which the removal must go on.
 #[test]
 #[should_panic(expected = "one request removed p3 twice")]
-fn a_removal_is_not_made_a_second_time_by_a_device_that_is_restored_after_a_gap() {
-    assert!(remove_from_backup(false, 70).1, "one request removed p3 twice");
+fn a_removal_is_not_made_a_second_time_after_a_gap_in_which_the_original_kept_its_key() {
+    assert!(remove_from_backup(true, 70).1, "one request removed p3 twice");
 }
 
-/// The device sees just what it would if its clock were right and it had asked after the removal.
+/// Phone 1 queues an addition by a clock that is an hour ahead, and then stands still for that long.
+fn add_while_clock_stands_still(offline_ms: u64) {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    let wish = world.phones[1].device.wish(group, add("p3"), world.now_ms + 3_600_000).unwrap();
+    world.run(10_000);
+    world.grant(0, group, remove("p3"));
+    world.run(offline_ms);
+    come_back(&mut world, group, wish);
+    assert!(!is_in(&world, group, 3), "the addition undid a later removal");
+}
+
+#[test]
+fn an_addition_that_waited_undoes_no_removal_although_the_clock_stood_still() {
+    add_while_clock_stands_still(3_700_000);
+}
+
+/// The device sees just what it would if it had asked a moment ago, after the removal.
 #[test]
 #[should_panic(expected = "the addition undid a later removal")]
+fn an_addition_undoes_no_removal_although_the_clock_shows_none_of_its_wait() {
+    add_while_clock_stands_still(3_600_000);
+}
+
+#[test]
+fn an_addition_that_connects_at_once_follows_a_removal_that_had_not_been_read() {
+    let (mut world, group) = scene();
+    world.go_offline(1);
+    world.grant(0, group, remove("p3"));
+    world.run(120_000);
+    world.crash(1);
+    let wish = world.wish(1, group, add("p3"));
+    assert!(is_done(&come_back(&mut world, group, wish)) && is_in(&world, group, 3));
+}
+
+#[test]
 fn an_addition_that_was_queued_by_a_clock_that_was_ahead_undoes_no_removal() {
     let (mut world, group) = scene();
     world.go_offline(1);
@@ -317,13 +357,11 @@ fn a_restored_founder_rejoins_though_a_late_entry_for_the_first_epoch_passed_for
 }
 
 #[test]
-#[should_panic(expected = "it never rejoins")]
 fn a_restored_founder_rejoins_though_the_current_entry_is_lost_after_a_late_one() {
     restore_founder(true);
 }
 
 #[test]
-#[should_panic(expected = "the leave never ended")]
 fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_departure() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(0);
@@ -356,6 +394,7 @@ fn a_connected_device_learns_that_its_group_is_forgotten_though_it_missed_a_depa
     });
     world.run(600_000);
     assert!(world.phones[0].outcome(group, wish).is_some(), "the leave never ended");
+    assert!(!world.phones[0].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
 }
 
 /// Phone 4 queues a message while its seat is on offer, and sends it. It is removed, and much later
@@ -390,7 +429,6 @@ fn a_backup_from_before_a_forgotten_seat_was_entered_does_not_call_its_messages_
 }
 
 #[test]
-#[should_panic(expected = "the message was sent twice")]
 fn a_backup_from_before_a_forgotten_seat_was_entered_repeats_no_message_in_a_new_seat() {
     assert_eq!(send_from_forgotten_seat(true).1, 1, "the message was sent twice");
 }
