@@ -32,7 +32,7 @@ the readings, so the allowance is not applied again at each review. The floor is
 reports zero, and never its own clock. Gateways are given the node's time four times a second.
 
 So a longer leap of a monotonic clock adds nothing, and a shorter one less than half a second, whatever the node is doing and with no check to forget.
-Cutting the age off, rather than capping it, is what lets the simulator demand that no node's time is ahead by even a millisecond.
+Cutting the age off, rather than capping it, is what lets the simulator demand that no node's time is ahead by even a millisecond. That did not hold of small leaps, which added up until [R7](r7-small-leaps-added-up.md) was fixed.
 
 The cost is that time stands still when no majority of clocks can be found. Leaders count that
 as doubt, so what they acknowledge meanwhile is [kept for thirty days from when time moves again](thirty-days-from-the-acknowledgement.md). As for any
