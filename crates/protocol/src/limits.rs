@@ -6,6 +6,10 @@ pub(crate) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 /// [`Retention`](crate::wire::Retention).
 pub const DEFAULT_RETENTION_MS: u64 = 30 * DAY_MS;
 
+/// No group reaches this epoch, so an Enter that names it rejoins at the current one. So would 0,
+/// but a founder also asks for its seat by that, and could not tell the two answers apart.
+pub const CURRENT_EPOCH: u64 = u64::MAX - 1;
+
 /// The largest frame, either way. A tree of [`TREE_BYTES`] fits in one.
 pub const FRAME_BYTES: usize = 15 << 20;
 

@@ -5,9 +5,10 @@
 //! epoch's Entry does if there is none. Until then the device signs nothing, since its roster may be
 //! stale. Either way it rejoins before it sends, as it has lost count of its own messages.
 
+use hawser_protocol::limits::CURRENT_EPOCH;
 use hawser_protocol::wire::{Entry, Gap, Reason};
 
-use super::{CURRENT_EPOCH, Group, Standing};
+use super::{Group, Standing};
 use crate::context::Scope;
 use crate::event::{GapCause, GroupEvent, Lie};
 use crate::roster::Roster;

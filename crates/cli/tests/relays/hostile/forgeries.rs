@@ -2,7 +2,7 @@
 
 use hawser_client::{GapCause, GroupEvent, Lie, Outcome, Status, Wish};
 use hawser_mls::{CommitRequest, Group, KeyPackage, Proposal};
-use hawser_protocol::limits::DEFAULT_RETENTION_MS;
+use hawser_protocol::limits::{CURRENT_EPOCH, DEFAULT_RETENTION_MS};
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::{
     Entry, Gap, Head, Reason, Refusal, Seat, Subject, notice::Kind, request,
@@ -192,6 +192,7 @@ fn a_device_is_not_led_back_to_a_real_tree_that_holds_a_member_since_removed() {
         epoch: keys.epoch().0,
         tree: keys.public().export_tree().into(),
         group_info: keys.group_info().to_bytes().into(),
+        asked: CURRENT_EPOCH,
         ..Entry::default()
     };
     for at in [2, 1] {
