@@ -283,3 +283,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N42: An expired Welcome is called unreadable if the relay's time lags](n42-an-expired-welcome-is-called-unreadable.md)
 - [N43: A device that dialled as it expired was told that it had been revoked](n43-an-expired-device-was-told-it-was-revoked.md)
 - [A24: The default policy let any member remove any other](a24-the-default-policy-let-anyone-remove.md)
+- [N49: A leave waited for ever among members that connect briefly](n49-a-leave-waited-for-a-long-visit.md)

@@ -25,7 +25,7 @@ use crate::lag::Lag;
 use crate::past::{self, Round};
 use crate::phone::{
     Clock, Counters, Directory, Errand, Handle, Input, News, Order, Phone, Poison, Pool, Siege,
-    Surroundings, Switchboard, drive_attacker, exempt,
+    Surroundings, Switchboard, drive_attacker,
 };
 use crate::script::Zero;
 
@@ -147,7 +147,6 @@ impl Crowd {
             directory: Directory::new(&keys.federation)?,
             counters: Counters::new(&plan),
             shift: casting.shift.map(|size| size.div_ceil(switchboards)),
-            exempt: exempt(&plan),
             measured: OnceLock::new(),
             lag: Lag::new(),
             news: News::new(),

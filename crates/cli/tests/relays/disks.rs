@@ -145,11 +145,8 @@ fn a_full_cluster_refuses_files_then_messages_still_removes_and_resumes_when_his
     assert_eq!(fleet.hawser(&["admin", "status"]).status.code(), Some(9));
 
     ada.ok(&["remove", "Quay", "chidi"]);
-    // Some member must stay online, to be asked for the commit.
-    let online = bram.spawn(&["read", "Quay", "--follow"]);
     fleet.admin(&["revoke", text(&dana.ok(&["status"])[0]["device"])]);
     bram.sees("Quay", "devices", 2);
-    drop(online);
     let first = bram.timeline("Quay").into_iter().find(|it| it["file"].is_object()).unwrap();
     let folder = fleet.dir.path().to_str().unwrap();
     let saved = bram.ok(&["save", "Quay", &first["record"].to_string(), folder]);

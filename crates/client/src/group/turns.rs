@@ -96,7 +96,12 @@ impl Group {
         let (collect, turn) = self.turns.invitations(epoch);
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.footing.copied && self.outbox.first().is_some());
-        let awaits_departure = (self.outbox.first().is_some() && !self.departing.is_empty())
+        // Nobody has committed a departure from before this connection, and the relay may not look
+        // for somebody again before it ends.
+        let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
+        let is_stale = self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
+        let awaits_departure = ((self.outbox.first().is_some() || is_stale)
+            && !self.departing.is_empty())
             || self.wishes.await_departure(&member.roster, &self.departing, cx);
         // A commit of its own shows whether the relay counts those departures.
         let due = due || (awaits_departure && self.doubts_departure);

@@ -61,3 +61,18 @@ fn a_stream_of_rejoins_does_not_starve_senders() {
         assert_eq!(world.phones[5].heard(group).len(), 25);
     }
 }
+
+/// The leader looks for a committer ever more rarely, and a command connects for only a moment.
+#[test]
+fn a_member_that_connects_briefly_commits_a_leave_that_nobody_was_there_for() {
+    let (mut world, group) = World::with_group(2);
+    world.go_offline(0);
+    let wish = world.wish(1, group, Wish::Leave);
+    world.run(630_000);
+    assert_eq!(world.phones[1].outcome(group, wish), None);
+    world.go_online(0);
+    world.run(1000);
+    world.go_offline(0);
+    world.run(1000);
+    assert!(world.phones[1].outcome(group, wish).is_some(), "the leave is still waiting");
+}

@@ -20,7 +20,6 @@ pub(crate) use input::{Errand, Input};
 pub(crate) use link::Directory;
 pub(crate) use poison::Poison;
 pub(crate) use pool::Pool;
-pub(crate) use shifts::exempt;
 pub(crate) use siege::Siege;
 pub(crate) use surroundings::{Clock, Counters, News, Surroundings};
 pub(crate) use switchboard::{Handle, Order, Switchboard};

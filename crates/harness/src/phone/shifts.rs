@@ -4,10 +4,8 @@
 //! to the back of the queue. Turns go round until the run ends, because a group's last record may
 //! come after a member's first visit. Whatever is still missing then, the checker counts as owed.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-
-use hawser_workload::{Change, DeviceId, Plan};
 
 /// How often [`Shifts::change`] should be called.
 pub(super) const LOOK: Duration = Duration::from_millis(100);
@@ -19,18 +17,6 @@ const SETTLED_LOOKS: u32 = 3;
 const DIALLING_LOOKS: u32 = 5;
 /// as long as all that are present would fill no more than this many shifts.
 const MOST_SHIFTS: usize = 4;
-
-/// The devices that take no turns, but connect as the plan says. Someone has left their group when
-/// nobody else was there to commit that, and a brief visit would not be asked to.
-pub(crate) fn exempt(plan: &Plan) -> HashSet<DeviceId> {
-    let leaves = plan.requests().iter().filter(|request| request.change == Change::Leave);
-    let unseen = leaves.filter(|leave| {
-        let until = leave.at + 6 * Plan::STEADY;
-        let mut others = plan.seats(leave.group).iter().filter(|seat| until < seat.until);
-        !others.any(|seat| seat.from < leave.at && plan.online(seat.device, leave.at, until))
-    });
-    unseen.flat_map(|leave| plan.seats(leave.group)).map(|seat| seat.device).collect()
-}
 
 /// How a visit is going.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,6 +1,5 @@
 //! What all the phones of one process have around them.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,8 +27,6 @@ pub(crate) struct Surroundings {
     pub(crate) distant: AtomicBool,
     /// How many phones that the plan has offline each switchboard connects at once, if not all.
     pub(crate) shift: Option<usize>,
-    /// Those that it connects all the same.
-    pub(crate) exempt: HashSet<DeviceId>,
     /// From time 0 to the end of traffic.
     pub(crate) measured: OnceLock<Range<Instant>>,
     pub(crate) lag: Lag,

@@ -278,10 +278,7 @@ impl Switchboard {
         }
         let errand = |group, errand| Input::Errand(group, errand, 0);
         match action.kind {
-            ActionKind::Connect => {
-                let draining = action.at >= self.around.plan.end();
-                self.connect(place, draining && !self.around.exempt.contains(&action.device));
-            }
+            ActionKind::Connect => self.connect(place, action.at >= self.around.plan.end()),
             ActionKind::Disconnect => self.hang_up(place),
             ActionKind::Stall | ActionKind::Resume => {}
             ActionKind::Send { group, n } => {
@@ -295,9 +292,9 @@ impl Switchboard {
     }
 
     /// In a drain by shifts, a phone with something left to say does not wait for its turn.
-    fn connect(&mut self, place: usize, in_turn: bool) {
+    fn connect(&mut self, place: usize, draining: bool) {
         let quiet = self.stations[place].phone.as_ref().is_some_and(|phone| !phone.has_errands());
-        let first = self.shifts.as_mut().filter(|_| in_turn && quiet).map(|it| it.enlist(place));
+        let first = self.shifts.as_mut().filter(|_| draining && quiet).map(|it| it.enlist(place));
         self.stations[place].on_shift = first.is_some();
         match first {
             Some(true) => self.change_shifts(),
