@@ -87,6 +87,14 @@ pub const REQUEST_FIELDS: usize = 2 * GROUP_MEMBERS;
 /// How many of its keys a sender may pass over between two messages of one epoch.
 pub const GENERATION_GAP: u32 = 1000;
 
+/// How many it may pass over in one epoch, as a token bucket that each of its messages refills by
+/// [`MESSAGE_GENERATIONS`].
+pub const EPOCH_GENERATIONS: u32 = 2 * GENERATION_GAP;
+
+/// An honest sender passes over at most two keys of an epoch for each message: those of a copy that
+/// was not logged, and of a blank for it.
+pub const MESSAGE_GENERATIONS: u32 = 4;
+
 /// The most admins in a policy.
 pub const ADMINS: usize = 256;
 

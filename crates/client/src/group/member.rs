@@ -1,10 +1,10 @@
 //! A group's keys, for as long as the device holds them without a break.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_mls::{Limits, Padding};
-use hawser_protocol::limits::GENERATION_GAP;
-use hawser_protocol::wire::{Create, Reason};
+use hawser_protocol::limits::{EPOCH_GENERATIONS, GENERATION_GAP, MESSAGE_GENERATIONS};
+use hawser_protocol::wire::{Create, MessageBody, Reason};
 use hawser_protocol::{DeviceId, GroupId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub(super) struct Member {
     pub(super) revoked: RevokedMembers,
     /// The senders, each with an epoch, that have had their allowance for skipped records.
     allowed: BTreeSet<(DeviceId, u64)>,
+    /// How much of its budget for skipped keys each sender has spent in each epoch, if any.
+    skips: BTreeMap<(u64, DeviceId), u32>,
 }
 
 /// What is saved of a member beside its keys.
@@ -105,6 +107,7 @@ impl Member {
             memory,
             revoked: RevokedMembers::default(),
             allowed: BTreeSet::new(),
+            skips: BTreeMap::new(),
         };
         member.rotated(member.footing.rotated_ms, cx);
         member
@@ -117,12 +120,26 @@ impl Member {
         self.allowed.clear();
     }
 
-    /// How many keys a sender's next message may skip. Its first after expired records may also
-    /// skip two for each of those, as a message may have been encrypted twice.
-    pub(super) fn generation_gap(&mut self, sender: DeviceId, epoch: u64) -> u32 {
+    /// How many keys a message may skip. Those that it does skip are charged to its sender's budget
+    /// for the epoch, whether or not it then proves authentic. A sender's first message after expired
+    /// records may also skip two for each of those, as a message may have been encrypted twice.
+    pub(super) fn generation_gap(&mut self, message: &MessageBody) -> u32 {
+        let MessageBody { sender, epoch, .. } = *message;
         let is_first = |(last, _): &_| epoch <= *last && self.allowed.insert((sender, epoch));
         let records = self.footing.skipped.filter(is_first).map_or(0, |(_, records)| records);
-        GENERATION_GAP + records.saturating_mul(2).min(EXPIRED_GENERATIONS) as u32
+        let free = records.saturating_mul(2).min(EXPIRED_GENERATIONS) as u32;
+
+        let oldest = self.footing.window.epoch().saturating_sub(Window::EPOCHS as u64);
+        while self.skips.first_key_value().is_some_and(|((epoch, _), _)| *epoch < oldest) {
+            self.skips.pop_first();
+        }
+        let spent = self.skips.remove(&(epoch, sender)).unwrap_or(0);
+        let spent = spent.saturating_sub(MESSAGE_GENERATIONS);
+        let gap = free + GENERATION_GAP.min(EPOCH_GENERATIONS - spent);
+        let skipped = self.keys.generations_skipped_by(&message.ciphertext).filter(|it| *it <= gap);
+        let spent = spent + skipped.unwrap_or(0).saturating_sub(free);
+        self.skips.extend((spent > 0).then_some(((epoch, sender), spent)));
+        gap
     }
 
     /// Says that the current epoch has been entered.

@@ -223,6 +223,8 @@ impl Ratchet {
         target: u32,
         keep: u32,
     ) -> (AeadKey, Self) {
+        #[cfg(feature = "dealer")]
+        crate::dealer::SKIPPED.with(|count| count.set(count.get() + u64::from(target - start)));
         let mut skipped = WipedMap::new();
         for generation in start..target {
             let (expander, context) = (secret.expander(), generation.to_be_bytes());
