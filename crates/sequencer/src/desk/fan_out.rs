@@ -2,6 +2,8 @@
 //!
 //! The gateways limit the bytes that a device uploads. In a group of 8,000 each of those bytes is
 //! sent 8,000 times, so one person could otherwise saturate the relays and every member's link.
+//! In a small group the danger is to a reader that has fallen behind, and fetches one page of history
+//! at a time. So the people who send much to a group also share one rate, which is below that reader's.
 
 use std::time::{Duration, Instant};
 
@@ -13,26 +15,33 @@ const BYTES_PER_S: u64 = 32 << 20;
 const BURST: Duration = Duration::from_secs(16);
 /// What a delivery costs besides its ciphertext.
 const OVERHEAD_BYTES: usize = 256;
-/// Up to this size a group multiplies so little that the gateways' limit is the lower.
-const SMALL_GROUP: usize = 16;
+/// The rate that a group's heavy senders share. A person is one while in debt by a quarter of a burst.
+const READER_BYTES_PER_S: u64 = 256 << 10;
+/// The most heavy senders that are counted.
+const HEAVY: usize = 64;
 
 #[derive(Default)]
-pub(crate) struct FanOut(Buckets);
+pub(crate) struct FanOut {
+    people: Buckets,
+    heavy: Vec<Owner>,
+}
 
 impl FanOut {
-    /// Whether a group of this size is limited. Most messages go to groups that are not.
-    pub(crate) fn applies(members: usize) -> bool {
-        members > SMALL_GROUP
-    }
-
     /// How long a person must wait before posting, if at all.
     pub(crate) fn wait(&self, owner: Owner, now: Instant) -> Option<Duration> {
-        self.0.wait(owner, BURST, now)
+        self.people.wait(owner, BURST, now)
     }
 
     pub(crate) fn charge(&mut self, owner: Owner, bytes: usize, members: usize, now: Instant) {
-        let total = (bytes + OVERHEAD_BYTES) as u64 * members as u64;
-        let cost = Duration::from_micros(total * 1_000_000 / BYTES_PER_S);
-        self.0.charge(owner, cost, BURST + cost, now);
+        let is_heavy = |it: &Owner| self.people.wait(*it, BURST / 4, now).is_some();
+        self.heavy.retain(|it| *it != owner && is_heavy(it));
+        let sharers = self.heavy.len() as u64 + 1;
+        if is_heavy(&owner) && self.heavy.len() < HEAVY {
+            self.heavy.push(owner);
+        }
+        let time = |bytes: u64, rate: u64| Duration::from_micros(bytes * 1_000_000 / rate);
+        let to_deliver = time((bytes + OVERHEAD_BYTES) as u64 * members as u64, BYTES_PER_S);
+        let cost = to_deliver.max(time(bytes as u64 * sharers, READER_BYTES_PER_S));
+        self.people.charge(owner, cost, BURST + cost, now);
     }
 }

@@ -6,6 +6,7 @@ mod bench;
 mod bucket;
 mod fan_out;
 mod holds;
+mod latecomers;
 mod moves;
 mod pacing;
 mod queue;
@@ -30,7 +31,8 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 use self::additions::Additions;
 use self::attempts::Tried;
 pub(crate) use self::bucket::Buckets;
-pub(crate) use self::fan_out::FanOut;
+use self::fan_out::FanOut;
+use self::latecomers::Latecomers;
 pub(crate) use self::moves::{Move, Task};
 use self::pacing::{Pacing, are_owned_by};
 use self::queue::CROWD;
@@ -72,6 +74,7 @@ pub(crate) struct Desk {
     /// Set while the current tree cannot be loaded.
     pub(crate) tree_search: Option<TreeSearch>,
     pub(crate) fan_out: FanOut,
+    pub(crate) latecomers: Latecomers,
     /// Since the group halted.
     pub(crate) turned_away: TurnedAway,
     pacing: Pacing,
@@ -110,6 +113,7 @@ impl Desk {
             repair,
             tree_search: None,
             fan_out: FanOut::default(),
+            latecomers: Latecomers::default(),
             turned_away: TurnedAway::default(),
             pacing: Pacing::new(now),
             standby: None,
@@ -134,6 +138,12 @@ impl Desk {
             Some(until) if now >= until => None,
             until => Some(wait.waking_by(until)),
         }
+    }
+
+    /// Until when the removals' turn waits for senders that a stream of removals is starving.
+    pub(crate) fn stretch_gap(&mut self, now: Instant) -> Option<Instant> {
+        let is_due = !self.removals.is_empty() && !self.tip.is_halted() && self.turns.is_due(now);
+        is_due.then(|| self.latecomers.stretch(now))?
     }
 
     /// What to start, when nothing is under way: removals first, then other changes, then abandoned
@@ -535,7 +545,8 @@ impl Desk {
         }
         // A removal that a rejoin or a policy has overtaken has already waited once.
         if change.is_some_and(|change| change.closes_window) && !self.overtaken {
-            self.turns.space(now);
+            let in_stream = self.turns.space(now);
+            self.latecomers.note_closing(in_stream, now);
         }
         match repair_bytes {
             Some(bytes) => self.repair.charge(bytes, tree.public.member_count(), now),

@@ -11,7 +11,8 @@
 //! | Each person's | What that person asks for | The person can have others removed, and nothing else |
 //!
 //! The first two hold however many members collude. The third keeps one person from using up the
-//! first. A removal is never refused, and never waits for a token.
+//! first. A removal is never refused, and never waits for a token. For a sender that needs more than
+//! 600 ms, a gap is [stretched](super::latecomers) now and then.
 
 use std::time::{Duration, Instant};
 
@@ -125,13 +126,15 @@ impl Spacing {
         Self { until: now, firm: false, stream: Bucket::full(now) }
     }
 
-    /// Starts a gap, after a commit whose turn began at `leased_at`.
-    pub(super) fn start(&mut self, leased_at: Instant, now: Instant) {
+    /// Starts a gap, after a commit whose turn began at `leased_at`. Returns whether it is in a
+    /// long stream.
+    pub(super) fn start(&mut self, leased_at: Instant, now: Instant) -> bool {
         self.stream.charge(SENDER_TIME, STREAM_BURST + SENDER_TIME, now);
         let in_stream = self.stream.empty_until(STREAM_BURST, now).is_some();
         // Two gaps in a row are never skipped.
         self.firm = in_stream || leased_at < self.until;
         self.until = now + if in_stream { STREAM_SPACING } else { SPACING };
+        in_stream
     }
 
     /// Until when a removal must wait, if it must.

@@ -415,8 +415,14 @@ impl Turns {
     }
 
     /// A commit has just shut out the messages in flight. Leaves time to send them again.
-    pub(super) fn space(&mut self, now: Instant) {
-        self.spacing.start(self.leased_at, now);
+    /// Returns whether it is one of a long stream.
+    pub(super) fn space(&mut self, now: Instant) -> bool {
+        self.spacing.start(self.leased_at, now)
+    }
+
+    /// Whether that time is over, and this epoch's removals have had no turn yet.
+    pub(super) fn is_due(&self, now: Instant) -> bool {
+        self.spacing.until(false, now).is_none() && self.attempts.count() == 0
     }
 
     /// Opens the epoch again, unless it has moved on without waiting for this commit's verdict.

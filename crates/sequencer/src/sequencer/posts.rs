@@ -9,7 +9,6 @@ use hawser_protocol::wire::{
 use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, names_another};
 
 use super::Sequencer;
-use crate::desk::FanOut;
 use crate::entry::{Action, Transition};
 use crate::origin::Origin;
 use crate::owner::{Candidate, Owner};
@@ -36,8 +35,7 @@ impl Sequencer {
         let (now, group) =
             (self.now.instant, (about.subject == Subject::Post).then_some(about.group)?);
         let (desk, state) = self.desk_and_state(group).ok()?;
-        let is_limited = FanOut::applies(desk.tip.member_count());
-        is_limited.then(|| desk.fan_out.wait(Owner::of(state, device), now))?
+        desk.fan_out.wait(Owner::of(state, device), now)
     }
 
     pub(super) fn post_by(&mut self, origin: Origin, dated: DatedPost) -> Result<(), Denial> {
@@ -80,11 +78,19 @@ impl Sequencer {
         let (sequence, epoch) = (header.sequence, header.epoch);
         let bytes = post.ciphertext.len();
         let message = MessageBody { sender, sequence, epoch, ciphertext: post.ciphertext };
-        self.append(group, Body::Message(message), None)?;
+        if !self.desk(group)?.latecomers.admits(sender, sequence, now.instant) {
+            return Err(Reason::Halted.because("a removal must be committed first"));
+        }
+        let taken = self.append(group, Body::Message(message), None);
         let (desk, state) = self.desk_and_state(group)?;
+        if taken.as_ref().is_err_and(|denial| denial.reason == Reason::WrongEpoch) {
+            desk.latecomers.note_refused(sender, sequence, now.instant);
+        }
+        taken?;
         let members = desk.tip.member_count();
-        if FanOut::applies(members) {
-            desk.fan_out.charge(Owner::of(state, sender), bytes, members, now.instant);
+        desk.fan_out.charge(Owner::of(state, sender), bytes, members, now.instant);
+        if desk.latecomers.note_taken(sender, sequence, now.instant) {
+            self.schedule(group);
         }
         Ok(())
     }

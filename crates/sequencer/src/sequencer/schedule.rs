@@ -191,6 +191,10 @@ impl Sequencer {
         if epoch != tree.epoch() || desk.under_way(now).is_some() {
             return Ok(());
         }
+        if let Some(until) = desk.stretch_gap(now) {
+            self.set_alarm(group, Some(until));
+            return Ok(());
+        }
         self.log_overdue_removals(group);
         self.adopt_additions(group, tree)?;
         self.prepare_reseat(group, tree)?;

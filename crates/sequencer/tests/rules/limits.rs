@@ -93,13 +93,13 @@ fn a_person_who_has_stored_a_days_quota_must_wait_and_nobody_else() {
 
 #[test]
 fn one_person_can_make_a_large_group_download_only_so_much_whatever_their_devices() {
-    let mut dock = Dock::open(3);
-    dock.add_siblings(2..3, 60);
+    let mut dock = Dock::open(6);
+    dock.add_siblings(2..6, 62);
     let twin = dock.add_siblings(1..2, 1).start;
     dock.join(twin);
-    // With 64 members, each of these costs a quarter of a second's allowance, of which 16 s are held.
+    // With 255 members, each of these costs almost a second's allowance, of which 16 s are held.
     let (taken, wait) = post_until_refused(&mut dock, 1, 127 << 10);
-    assert!(taken == 65 && wait < Duration::from_millis(250), "{taken}, {wait:?}");
+    assert!(taken == 17 && wait < Duration::from_secs(1), "{taken}, {wait:?}");
     assert_eq!([dock.post(twin, 1), dock.post(2, 1)], [Some(Reason::Overloaded), None]);
     dock.node.wait(wait);
     assert_eq!(dock.post(twin, 1), None);

@@ -258,11 +258,9 @@ fn a_reported_commits_author_waits_for_each_victims_rejoin_but_only_once_for_eac
     assert!(!is_held_after_rejoin(1, first + 1));
 }
 
-/// Bug H18.
 #[test]
-#[should_panic(expected = "no message was taken in 30 s")]
 fn a_stream_of_removals_does_not_starve_a_slow_sender() {
-    let mut dock = Dock::new(80, Who::Admins);
+    let mut dock = Dock::open(80);
     let (mut in_flight, mut targets) = (VecDeque::new(), 2..80);
     dock.ask_to_remove(0, targets.next().unwrap());
     for now in 0..600 {
@@ -280,19 +278,57 @@ fn a_stream_of_removals_does_not_starve_a_slow_sender() {
     assert!(!dock.messages().is_empty(), "no message was taken in 30 s");
 }
 
-/// Bug H18. A reader that has fallen behind may fetch history at as little as 650 kB a second.
+/// The slow sender never gets its message in, so each gap that may be stretched is, to its end.
 #[test]
-#[should_panic(expected = "bytes a second")]
-fn one_member_cannot_fill_a_small_groups_log_faster_than_a_reader_catches_up() {
-    let mut dock = Dock::open(3);
-    let (seconds, mut bytes) = (30, 0);
+fn a_stretched_gap_lets_in_nothing_that_was_written_after_its_removal_was_due() {
+    let mut dock = Dock::open(80);
+    let (stale, mut targets) = (dock.phones[SENDER].post(1), 3..80);
+    let (mut sequence, mut waited, mut stretched) = (1, 0, 0);
+    dock.ask_to_remove(0, targets.next().unwrap());
+    for _ in 0..600 {
+        if let Some(turn) = dock.turns().pop() {
+            dock.take(turn);
+            dock.ask_to_remove(0, targets.next().unwrap());
+            (waited, stretched) = (0, stretched + u32::from(waited > 13));
+        }
+        dock.node.request(dock.id(SENDER), stale.clone());
+        let is_taken = dock.post(2, sequence).is_none();
+        sequence += u64::from(is_taken);
+        assert_eq!(is_taken, waited < 12, "{:?} after the removal was asked for", waited * STEP);
+        assert!(waited * STEP <= Duration::from_millis(1500), "the commit is too late");
+        dock.node.wait(STEP);
+        waited += 1;
+    }
+    assert!((2..=8).contains(&stretched), "{stretched} gaps were stretched");
+}
+
+/// The bytes a second that a small group takes from these phones, each of which offers 2 MB.
+fn flood(senders: Range<usize>, seconds: usize) -> usize {
+    let mut dock = Dock::open(senders.end + 1);
+    let mut taken = vec![0; senders.end];
     for _ in 0..seconds * 20 {
-        let data = sequence_data(dock.messages().len() as u64 + 1);
-        let Phone { group, rng, .. } = &mut dock.phones[SENDER];
-        let sealed = group.as_mut().unwrap().encrypt(&[0; 97_000], &data, Padding::None, rng);
-        let post = Post { group: GROUP, ciphertext: sealed.unwrap().into() };
-        bytes += if dock.refusal(SENDER, post).is_none() { 97_000 } else { 0 };
+        for sender in senders.clone() {
+            let data = sequence_data(taken[sender] as u64 + 1);
+            let Phone { group, rng, .. } = &mut dock.phones[sender];
+            let sealed = group.as_mut().unwrap().encrypt(&[0; 97_000], &data, Padding::None, rng);
+            let post = Post { group: GROUP, ciphertext: sealed.unwrap().into() };
+            taken[sender] += usize::from(dock.refusal(sender, post).is_none());
+        }
         dock.node.wait(STEP);
     }
-    assert!(bytes / seconds <= 650_000, "{} bytes a second", bytes / seconds);
+    assert_eq!(dock.post(0, 1), None, "a bystander was refused");
+    taken.iter().sum::<usize>() * 97_000 / seconds
+}
+
+/// A reader that has fallen behind may fetch history at as little as 650 kB a second.
+#[test]
+fn one_member_cannot_fill_a_small_groups_log_faster_than_a_reader_catches_up() {
+    let rate = flood(SENDER..SENDER + 1, 30);
+    assert!(rate <= 650_000, "{rate} bytes a second");
+}
+
+#[test]
+fn nor_can_four_members_together() {
+    let rate = flood(SENDER..SENDER + 4, 30);
+    assert!(rate <= 650_000, "{rate} bytes a second");
 }
