@@ -233,7 +233,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H15: Long messages froze the page](h15-long-messages-froze-the-page.md)
 - [H16: A long history stopped the web app](h16-a-long-history-stops-the-web-app.md)
 - [H17: The web app stopped or went blank](h17-the-web-app-stopped-or-went-blank.md)
-- [H18: Members can delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
+- [H18: Members could delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](x2-a-partial-reseat-switched-recovery-off.md)
 - [X3: The messages of a poisoned epoch are lost to its victims](x3-a-poisoned-epoch-cannot-be-read.md)

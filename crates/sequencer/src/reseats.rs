@@ -13,6 +13,8 @@ pub(crate) struct Reseats {
     /// People who have led one, and devices that are suspended, each until when.
     pub(crate) led: BTreeMap<AccountId, u64>,
     pub(crate) suspended: BTreeMap<DeviceId, u64>,
+    /// The suspensions that an operator has ordered, which rule out proposals too.
+    pub(crate) barred: BTreeMap<DeviceId, u64>,
 }
 
 impl Reseats {
@@ -22,9 +24,11 @@ impl Reseats {
         *end_ms = until_ms.max(*end_ms);
     }
 
-    /// Sets when each of these devices' suspensions ends, and forgets those that have ended.
+    /// An operator sets when each of these devices' suspensions ends. Those that have ended are forgotten.
     pub(crate) fn suspend(&mut self, until: &[(DeviceId, u64)], time_ms: u64) {
-        self.suspended.extend(until.iter().copied());
-        self.suspended.retain(|_, until_ms| time_ms < *until_ms);
+        for ends in [&mut self.suspended, &mut self.barred] {
+            ends.extend(until.iter().copied());
+            ends.retain(|_, until_ms| time_ms < *until_ms);
+        }
     }
 }

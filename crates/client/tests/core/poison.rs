@@ -319,19 +319,31 @@ fn a_group_recovers_in_a_few_commits_and_the_offline_follow() {
     }
 }
 
+fn commits_by(world: &World, phone: usize, group: GroupId) -> usize {
+    commits(world, group).iter().filter(|it| it.committer == world.id(phone)).count()
+}
+
+/// A suspended person's rotation is committed by another member. With nobody else online, it waits.
+fn leave_alone(world: &mut World, phone: usize) {
+    (0..8).filter(|other| *other != phone).for_each(|other| world.go_offline(other));
+}
+
 #[test]
 fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
     let (mut world, group) = World::with_group(8);
     poison(&mut world, 7, group);
     world.run(5_000);
-    let recovered = commits(&world, group).len();
+    let recovered = commits_by(&world, 7, group);
     world.wish(7, group, Wish::Rotate);
     world.send(7, group, "sorry");
-    world.run(30_000);
-    assert_eq!(commits(&world, group).len(), recovered);
+    world.run(15_000);
     assert_eq!(world.phones[0].heard(group), ["sorry"]);
+    leave_alone(&mut world, 7);
+    world.wish(7, group, Wish::Rotate);
+    world.run(15_000);
+    assert_eq!(commits_by(&world, 7, group), recovered);
     world.run(3_600_000);
-    assert!(commits(&world, group).len() > recovered);
+    assert!(commits_by(&world, 7, group) > recovered);
 }
 
 /// Phone 0 commits, and these phones report that sound commit as unreadable.
@@ -441,9 +453,9 @@ fn a_suspended_person_commits_nothing_from_any_device_even_with_a_removal_waitin
     world.run(1_000);
     world.wish(7, group, Wish::Remove(vec![world.id(6)]));
     world.run(30_000);
-    let [commit] = &commits(&world, group)[recovered..] else { panic!("not one commit") };
-    assert_eq!((&commit.removed[..], &commit.added[..]), (&[world.id(6)][..], &[][..]));
-    assert!(![world.id(7), world.id(sibling)].contains(&commit.committer));
+    let since = &commits(&world, group)[recovered..];
+    assert!(since.iter().any(|commit| commit.removed == [world.id(6)]));
+    assert!(since.iter().all(|it| ![world.id(7), world.id(sibling)].contains(&it.committer)));
 }
 
 #[test]
@@ -500,6 +512,7 @@ fn a_culprit_cannot_put_the_quorum_out_of_reach_with_devices_of_its_own() {
     world.run(30_000);
     poison(&mut world, 7, group);
     world.run(30_000);
+    leave_alone(&mut world, 7);
     let wish = world.wish(7, group, Wish::Rotate);
     world.run(30_000);
     assert_eq!((reseats(&world, group), world.phones[7].outcome(group, wish)), (1, None));
@@ -559,6 +572,7 @@ fn a_change_of_leader_does_not_end_a_suspension() {
     poison(&mut world, 7, group);
     world.run(5_000);
     world.relay.fail_over();
+    leave_alone(&mut world, 7);
     let recovered = commits(&world, group).len();
     world.wish(7, group, Wish::Rotate);
     world.run(30_000);

@@ -1,17 +1,56 @@
 //! What false reports of poison can do to an honest person.
 
-use hawser_client::Wish;
+use hawser_client::{Outcome, Wish};
+use hawser_protocol::wire::{Policy, Who, notice};
 
 use crate::poison::accuse;
-use crate::world::World;
+use crate::world::{World, account};
 
-/// Bug H18.
 #[test]
-#[should_panic(expected = "the honest person is still suspended")]
 fn false_reports_by_many_people_delay_an_honest_persons_changes_by_seconds() {
     let (mut world, group) = World::with_group(12);
     accuse(&mut world, 1..9, group);
     let wish = world.wish(0, group, Wish::Rotate);
     world.run(8_000);
     assert!(world.phones[0].outcome(group, wish).is_some(), "the honest person is still suspended");
+}
+
+#[test]
+fn a_falsely_accused_person_adds_somebody_although_the_liars_leave_that_out_of_their_commits() {
+    let (mut world, group) = World::with_group(12);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    accuse(&mut world, 4..12, group);
+    world.tamper = Box::new(|phone, mut notice| {
+        if let (4..12, Some(notice::Kind::Turn(turn))) = (phone, &mut notice.kind) {
+            (turn.proposals, turn.repair) = (Vec::new(), true);
+        }
+        vec![notice]
+    });
+    let wish = world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.run(8_000);
+    assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Done { .. })));
+}
+
+#[test]
+fn a_person_whom_an_operator_has_suspended_has_nothing_committed_by_others() {
+    let (mut world, group) = World::with_group(4);
+    let (device, host) = (world.id(0), &mut world.relay.host);
+    host.sequencer.suspend(host.now, group, device, host.now.wall_ms + 60_000).unwrap();
+    let wish = world.wish(0, group, Wish::Rotate);
+    world.run(30_000);
+    assert_eq!(world.phones[0].outcome(group, wish), None);
+}
+
+/// Bug H18. Only an admin's own commit can change the policy.
+#[test]
+#[should_panic(expected = "the honest admin is still suspended")]
+fn false_reports_by_many_people_delay_an_honest_admins_policy_by_seconds() {
+    let mut world = World::new(1);
+    let policy = Policy { admins: vec![account("p0")], ..Policy::default() };
+    let group = world.form_group(12, policy.clone());
+    accuse(&mut world, 1..9, group);
+    let wish = world.wish(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..policy }));
+    world.run(8_000);
+    assert!(world.phones[0].outcome(group, wish).is_some(), "the honest admin is still suspended");
 }

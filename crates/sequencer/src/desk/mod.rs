@@ -1,5 +1,6 @@
 //! A leader's own state for one group. None of it is replicated: losing it costs a retry.
 
+mod accused;
 mod additions;
 mod attempts;
 mod bench;
@@ -28,6 +29,7 @@ use hawser_protocol::rules::Change;
 use hawser_protocol::wire::{Addition, Certificate, Message, Reason, Removal, Turn};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
+use self::accused::Accused;
 use self::additions::Additions;
 use self::attempts::Tried;
 pub(crate) use self::bucket::Buckets;
@@ -69,6 +71,7 @@ pub(crate) struct Desk {
     pub(crate) turns: Turns,
     pub(crate) removals: Removals,
     pub(crate) additions: Additions,
+    pub(crate) accused: Accused,
     pub(crate) repair: Repair,
     pub(crate) recovery: Recovery,
     /// Set while the current tree cannot be loaded.
@@ -110,6 +113,7 @@ impl Desk {
             turns,
             removals,
             additions: Additions::default(),
+            accused: Accused::default(),
             repair,
             tree_search: None,
             fan_out: FanOut::default(),
@@ -200,7 +204,11 @@ impl Desk {
                 && self.pacing.wait(owner, now).is_none()
         };
         let able = |device, it: &Addition| can_add(device, it, &self.tip, tree) && reliable(device);
-        match self.additions.next(able, now) {
+        let until = match self.accused.next(|it| reliable(it.device), now) {
+            Move::Wait(until) => until,
+            next => return next,
+        };
+        match self.additions.next(able, now).waking_by(until) {
             Move::Wait(until) => self.repair.next(tree, reliable, now).waking_by(until),
             next => next,
         }
@@ -233,6 +241,7 @@ impl Desk {
     /// A device that is to be removed does not hold that up with a turn of its own.
     pub(crate) fn dismiss_the_going(&mut self) {
         self.turns.dismiss(|member| self.removals.is_going(member.device(), &self.tip));
+        self.accused.retain(|member| !self.removals.is_going(member.device(), &self.tip));
     }
 
     /// Notes that a member is online, and could commit a removal.
@@ -282,6 +291,7 @@ impl Desk {
                             self.additions.hand(task, suit, room);
                         turn.proposals = proposals;
                         grant.foreign_adds.extend(proposed);
+                        self.accused.hand(task, room, &mut turn, &mut grant);
                     }
                 }
             }
@@ -359,11 +369,43 @@ impl Desk {
         self.tip.suspend(until, time_ms);
         self.recovery.suspend(until, time_ms);
         self.turns.dismiss(|member| member.owner == owner);
+        self.accused.retain(|member| member.owner != owner);
     }
 
     /// The people who may not commit at this time. There are rarely any.
     fn suspended(&self, state: &State, time_ms: u64) -> Vec<Owner> {
         self.recovery.suspended(time_ms).map(|device| Owner::of(state, device)).collect()
+    }
+
+    /// Whether a member is suspended only on others' word, and may now have proposals committed.
+    pub(crate) fn may_only_propose(&self, member: Candidate, state: &State, now: Now) -> bool {
+        let is_own = |device: DeviceId| Owner::of(state, device) == member.owner;
+        self.recovery.suspended(now.wall_ms).any(is_own)
+            && !self.recovery.barred(now.wall_ms).any(is_own)
+            && self.pacing.wait(member.owner, now.instant).is_none()
+            && !self.removals.is_going(member.device(), &self.tip)
+    }
+
+    /// Keeps a member's valid proposals for the current epoch, or says why not.
+    pub(crate) fn propose(
+        &mut self,
+        author: Candidate,
+        proposals: Vec<Bytes>,
+        adds: Vec<ForeignAdd>,
+        state: &State,
+        now: Now,
+    ) -> Result<(), Denial> {
+        if !self.suspended(state, now.wall_ms).contains(&author.owner) {
+            return self.turns.propose(author, proposals, adds, now.instant);
+        }
+        if self.may_only_propose(author, state, now)
+            && self.accused.keep(author, proposals, adds, now.instant)
+        {
+            // It costs another member a turn, even if that one has to leave it out.
+            self.pacing.charge_person(author.owner, false, now.instant);
+            return Ok(());
+        }
+        self.check_may_commit(author.owner, state, now)
     }
 
     /// Refuses a person who is suspended, or over the rate limit.
@@ -418,6 +460,7 @@ impl Desk {
         for culprit in culprits {
             self.turns.blame(*culprit, Owner::of(state, *culprit), now.instant);
             self.additions.forget_asker(*culprit);
+            self.accused.retain(|member| member.device() != *culprit);
         }
         let is_news = |device| grant.remove.binary_search(device).is_err();
         let by_the_going = |add: &ForeignAdd| self.removals.is_going(add.author, &self.tip);
@@ -520,6 +563,7 @@ impl Desk {
             self.overtaken = change.removed.is_empty() && self.is_removing();
         }
         let served = change.as_ref().map_or(&[][..], |change| &change.served);
+        self.accused.end_epoch(served);
         let suspended = self.suspended(state, wall_ms);
         // Those who may not commit lose their places, and are told why when they ask again.
         let still_waits = |member: Candidate| {

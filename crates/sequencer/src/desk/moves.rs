@@ -30,7 +30,8 @@ impl Move {
 pub(crate) enum Task {
     /// Whatever the holder and the others have asked for.
     Change,
-    /// The same, for a holder that has asked for nothing, and is wanted only for additions.
+    /// The same, for a holder that has asked for nothing, and is wanted only for others' additions
+    /// or proposals.
     Add,
     /// Only removals and what the holder itself has asked for, as it can afford no more.
     Own,

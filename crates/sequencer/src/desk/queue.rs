@@ -18,9 +18,9 @@ pub(super) const CROWD: usize = 6;
 /// A removal may have to wait for a whole fold, so one takes a third of a crowd, within these
 /// bounds. That is of the crowd at its largest, or the folds would shrink as their paths grow dearer.
 const FOLDED_DEVICES: RangeInclusive<usize> = 100..=400;
-const FOLDED_BYTES: usize = 2 << 20;
+pub(super) const FOLDED_BYTES: usize = 2 << 20;
 /// One person's share of that. A device that wants more commits it in a turn of its own.
-const PERSON_BYTES: usize = FOLDED_BYTES / 8;
+pub(super) const PERSON_BYTES: usize = FOLDED_BYTES / 8;
 /// Each fold costs every member a dear path, so a crowd is left to gather for this long, or until
 /// nobody has joined it for a moment.
 const GATHERING: Duration = Duration::from_millis(1000);

@@ -132,6 +132,12 @@ impl Recovery {
         current.map(|(device, _)| *device)
     }
 
+    /// Those of them that an operator has suspended.
+    pub(super) fn barred(&self, time_ms: u64) -> impl Iterator<Item = DeviceId> {
+        let current = self.reseats.barred.iter().filter(move |(_, until)| time_ms < **until);
+        current.map(|(device, _)| *device)
+    }
+
     pub(super) fn suspend(&mut self, until: &[(DeviceId, u64)], time_ms: u64) {
         self.reseats.suspend(until, time_ms);
     }

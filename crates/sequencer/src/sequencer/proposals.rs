@@ -30,8 +30,10 @@ impl Sequencer {
         let (desk, state) = self.desk_and_state(group)?;
         let author = Candidate::new(state, origin);
         desk.tip.seat(origin.device)?;
-        desk.check_may_commit(author.owner, state, now)?;
         let is_current = epoch == desk.tip.epoch() && desk.proposed.is_none();
+        if !(is_current && desk.may_only_propose(author, state, now)) {
+            desk.check_may_commit(author.owner, state, now)?;
+        }
         match (is_current, propose.proposals.is_empty()) {
             (true, false) => {
                 let debt = self.lend(origin.device, propose.encoded_len());
@@ -59,7 +61,7 @@ impl Sequencer {
             let until_ms = time_ms + ForeignAdd::MARGIN_MS;
             adds.iter().try_for_each(|add| self.check_foreign_add(add, until_ms)).map(|()| adds)
         });
-        let now = self.now.instant;
+        let now = self.now;
         let Ok((desk, state)) = self.desk_and_state(group) else { return };
         // If the epoch has ended meanwhile, the author asks again when it reads that.
         if epoch != desk.tip.epoch() {
@@ -67,9 +69,9 @@ impl Sequencer {
         }
         let author = Candidate::new(state, origin);
         let queued = match verdict {
-            Ok(adds) => desk.turns.propose(author, proposals, adds, now),
+            Ok(adds) => desk.propose(author, proposals, adds, state, now),
             Err(denial) => {
-                desk.turns.blame(origin.device, author.owner, now);
+                desk.turns.blame(origin.device, author.owner, now.instant);
                 Err(denial)
             }
         };

@@ -32,6 +32,7 @@ impl Sequencer {
         if let Ok((desk, state)) = self.desk_and_state(group) {
             desk.note_present(present, state, now);
             desk.additions.note_present(&helpers);
+            desk.accused.note_present(helpers.iter().map(|it| Candidate::new(state, *it)));
             self.ask_for_tree(group, &helpers);
             self.schedule(group);
         }
@@ -64,7 +65,9 @@ impl Sequencer {
         }
         let (need, volunteers) =
             if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
-        // A person who may not commit can still have others removed.
+        // A person who may not commit can still have others removed, and perhaps propose.
+        let collect = (need == Need::Proposal && desk.may_only_propose(member, state, time))
+            .then(|| Collect { group, epoch: desk.tip.epoch() });
         let wants_more = need != Need::Nothing || !ask.additions.is_empty();
         let mut outcome =
             if wants_more { desk.check_may_commit(member.owner, state, time) } else { Ok(()) };
@@ -86,6 +89,10 @@ impl Sequencer {
             |it: &Addition| it.asker == origin.device && it.signature.len() == SIGNATURE_BYTES;
         for addition in ask.additions.into_iter().filter(own).filter(|_| outcome.is_ok()) {
             desk.additions.add(addition, now);
+        }
+        if let Some(collect) = collect {
+            self.notify(origin, collect);
+            outcome = Ok(());
         }
         // A stale removal must not hold up the rest. A forged one ends the work on them.
         for removal in ask.removals {
