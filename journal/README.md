@@ -284,3 +284,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N43: A device that dialled as it expired was told that it had been revoked](n43-an-expired-device-was-told-it-was-revoked.md)
 - [A24: The default policy let any member remove any other](a24-the-default-policy-let-anyone-remove.md)
 - [N49: A leave waited for ever among members that connect briefly](n49-a-leave-waited-for-a-long-visit.md)
+- [N47: Asks started replays of trees without limit](n47-asks-started-replays-without-limit.md)

@@ -76,6 +76,10 @@ impl Trees {
         Some(tree.clone())
     }
 
+    pub(crate) fn has(&self, group: GroupId, epoch: u64) -> bool {
+        self.cached.contains_key(&(group, epoch))
+    }
+
     pub(crate) fn keep(&mut self, group: GroupId, tree: Arc<Tree>, now: Instant) {
         self.cached.insert((group, tree.epoch()), (tree, now));
         let epochs = self.cached.range((group, 0)..=(group, u64::MAX));

@@ -17,6 +17,8 @@ use crate::trees::Tree;
 /// could wait and then start at once.
 pub(super) enum Errand {
     Schedule,
+    /// Only to charge the load to the device whose request had the group scheduled.
+    Charge(Debt),
     Judge(Box<Offer>, Debt),
     Proposals(Box<Proposals>, Debt),
     Enter {
@@ -61,8 +63,11 @@ impl Sequencer {
             return self.run_errand(group, errand, Err(denial));
         };
         let cached = cached.filter(|tree| tree.epoch() >= mark.epoch);
+        let asker = self.asker.filter(|_| matches!(errand, Errand::Schedule));
+        let bytes = self.state.group(group).map_or(0, |it| it.checkpoints.tree_bytes() as usize);
+        let charge = asker.map(|device| Errand::Charge(self.lend(device, bytes)));
         let load = Load {
-            errands: vec![errand],
+            errands: charge.into_iter().chain([errand]).collect(),
             checkpoint: mark.number,
             reached: cached.as_ref().map_or(mark.epoch, |tree| tree.epoch()),
             base: cached.map(Base::Tree),
@@ -70,6 +75,12 @@ impl Sequencer {
         };
         self.loads.insert((group, epoch), load);
         self.load_on(group, epoch);
+    }
+
+    /// Whether scheduling a group would start a load.
+    pub(super) fn lacks_tree(&self, group: GroupId) -> bool {
+        let epoch = self.state.group(group).map(|it| it.epoch());
+        epoch.is_some_and(|it| !self.trees.has(group, it) && !self.loads.contains_key(&(group, it)))
     }
 
     /// Reads what the load still lacks, or replays it.
@@ -126,8 +137,10 @@ impl Sequencer {
     }
 
     fn run_errand(&mut self, group: GroupId, errand: Errand, tree: Result<Arc<Tree>, Denial>) {
-        if let Errand::Enter { debt, .. } | Errand::Judge(_, debt) | Errand::Proposals(_, debt) =
-            errand
+        if let Errand::Enter { debt, .. }
+        | Errand::Judge(_, debt)
+        | Errand::Proposals(_, debt)
+        | Errand::Charge(debt) = errand
         {
             self.rations.repay(debt);
         }
@@ -148,7 +161,7 @@ impl Sequencer {
             (Errand::Checkpoint, Ok(tree)) => self.start(Work::Export(group, tree)),
             // The next sweep will find it still stale.
             (Errand::Checkpoint, Err(_)) => self.refresh_failed(group),
-            (Errand::Inspect, _) => {}
+            (Errand::Inspect | Errand::Charge(_), _) => {}
         }
     }
 }

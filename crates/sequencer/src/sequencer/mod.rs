@@ -100,6 +100,8 @@ pub struct Sequencer {
     alarms: BTreeSet<(Instant, GroupId)>,
     upkeep_at: Instant,
     rations: Rations,
+    /// The device whose request is being handled. It pays for any tree that this has loaded.
+    asker: Option<DeviceId>,
     quota: Quota,
     revokers: Revokers,
     shut_out: ShutOutChecks,
@@ -123,6 +125,7 @@ impl Sequencer {
             alarms: BTreeSet::new(),
             upkeep_at: now.instant,
             rations: Rations::default(),
+            asker: None,
             quota: Quota::new(),
             revokers: Revokers::default(),
             shut_out: ShutOutChecks::default(),
@@ -151,7 +154,7 @@ impl Sequencer {
     pub fn handle_request(&mut self, now: Now, origin: Origin, request: Request) {
         self.now = now;
         let about = request.about();
-        if self.is_over_ration(origin.device, &request) {
+        if self.is_over_ration(origin.device, about.group, &request) {
             let denial = Reason::Overloaded.because("earlier requests are still being checked");
             let retry_after_ms = rations::RETRY.as_millis() as u32;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
@@ -164,18 +167,28 @@ impl Sequencer {
                 Reason::Overloaded.because("this person is sending too much to this group");
             let retry_after_ms = wait.as_millis() as u32 + 1;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });
-        } else if let Err(denial) = self.dispatch(origin, about, request) {
-            self.refuse(origin, about, denial);
+        } else {
+            self.asker = Some(origin.device);
+            if let Err(denial) = self.dispatch(origin, about, request) {
+                self.refuse(origin, about, denial);
+            }
+            self.asker = None;
         }
     }
 
-    /// Each device may always have one Amendment checked, or a thief could use up the share of the
-    /// phone's owner.
-    fn is_over_ration(&self, device: DeviceId, request: &Request) -> bool {
-        use Kind::{Amend, Commit, Create, Enter, Propose, Register, Stock};
+    /// Each device may always have one Amendment checked or one tree loaded, or a thief could use up
+    /// the share of the phone's owner.
+    fn is_over_ration(&self, device: DeviceId, group: GroupId, request: &Request) -> bool {
+        use Kind::{Amend, Ask, Commit, Create, DatedPost, Enter, Post, Propose, Register, Stock};
         let is_rationed = match request.kind {
             Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
             Some(Amend(_)) => self.rations.has_job(device),
+            Some(Ask(_)) => self.rations.has_job(device) && self.lacks_tree(group),
+            Some(Post(_) | DatedPost(_)) => {
+                self.rations.has_job(device)
+                    && self.state.group(group).is_some_and(|it| it.is_halted())
+                    && self.lacks_tree(group)
+            }
             _ => false,
         };
         let is_spent = |person| self.rations.is_spent(Payer::Person(person));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_protocol::limits::{FOUND_ACCOUNTS, PERSON_DEVICES, PERSON_GROUPS};
 use hawser_protocol::wire::{
-    Certificate, Close, CommitBody, Grant, Lookup, Offers, Record, amendment::Action, notice,
+    Ask, Certificate, Close, CommitBody, Grant, Lookup, Offers, Record, amendment::Action, notice,
     record::Body,
 };
 use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
@@ -258,4 +258,32 @@ fn offers_are_chosen_in_slices_that_miss_nothing_behind_a_strangers_groups() {
     let by = |adder| seats.iter().filter(|it| it.adder == adder && it.group != GROUP).count();
     assert_eq!([stranger, victim, friend].map(by), [16, 300, 1]);
     assert!(seats.iter().all(|seat| seat.more));
+}
+
+/// Takes the sequencer's outputs and answers none. Returns how many were reads of history.
+fn reads(dock: &mut Dock) -> usize {
+    let outputs = std::iter::from_fn(|| dock.node.host.sequencer.poll());
+    outputs.filter(|output| matches!(output, Output::Read { .. })).count()
+}
+
+#[test]
+fn asks_across_many_groups_start_only_one_persons_share_of_loads() {
+    let mut dock = Dock::open(3);
+    let sibling = dock.sponsor(1);
+    let members = [1, 2, sibling].map(|phone| dock.id(phone));
+    for low in 0..GROUPS {
+        let entry = log(&dock).create(GroupId { high: 0, low }, members.to_vec());
+        follow(&mut dock, entry);
+    }
+    dock.node.fail_over();
+    let mut ask = |device, low| {
+        let (origin, host) =
+            (Origin { node: 0, session: 0, device, near: true }, &mut dock.node.host);
+        let ask = Ask { group: GroupId { high: 0, low }, ..Ask::default() };
+        host.sequencer.handle_request(host.now, origin, ask.into());
+        reads(&mut dock)
+    };
+    let started: usize = (2..GROUPS).map(|low| ask(members[0], low)).sum();
+    assert!(started <= 64, "{started} loads were started");
+    assert_eq!([ask(members[1], 0), ask(members[2], 1)], [1, 1], "another device had to wait");
 }

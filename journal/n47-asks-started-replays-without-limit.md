@@ -1,0 +1,15 @@
+# Asks started replays of trees without limit
+
+Bug: N47
+
+**How it showed.** After a change of leader, one device sent an empty Ask to each of 1,500 groups, and the leader began to read and replay the tree of every one. Replays go ahead of other jobs,
+and a node refuses everybody's commits once it has 2,048 jobs.
+
+**Cause.** An Ask has its group scheduled, which needs the tree. That load was charged to nobody. A Post to a halted group did the same.
+
+**Fix.** A load that a request starts is charged to its sender's ration of the workers, by the size of the tree. Once that is spent, a request that would start another is put off for 200 ms.
+Each device may always have one load, so a thief cannot keep the owner from removing anybody.
+
+**Cost.** A device that asks for changes in many groups at once, whose trees the leader does not hold, has them loaded a few dozen at a time, or one at a time if they are large. That includes removals.
+
+**Test.** `asks_across_many_groups_start_only_one_persons_share_of_loads`.
