@@ -6,12 +6,15 @@
 //! backlog then waits on the phones, and whatever is let in, or never kept out, meets short queues.
 //!
 //! A full window refuses only devices that have a backlog. Others are refused when twice as many
-//! devices are waiting for records as the window has room for. The messages of the person who has
-//! most in flight fill it for that person alone, as repeats are never answered and cost nothing to send.
+//! devices are waiting for records as the window has room for.
+//!
+//! Repeats are never answered, and they and messages that will be refused cost nothing to send. So
+//! some people are *set apart*: whoever has most in flight, or more than one device can, or has lately
+//! had many come to nothing. Their messages fill the window only for each other.
 
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::limits::Limits;
@@ -31,6 +34,10 @@ const WAIT_EACH: Duration = Duration::from_millis(4);
 const WAIT: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(5)];
 /// A device that has been refused for this long is treated as having no backlog, so none starves.
 const STARVED: Duration = Duration::from_secs(5);
+/// A message that comes to nothing is made up for by this many that are logged, as it may have been in
+/// flight for that much longer. It is forgotten this long after its sender's last.
+const WASTE: usize = 8;
+const WASTE_MEMORY: Duration = Duration::from_secs(10);
 
 /// A message, by its sender's numbering.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,8 +60,11 @@ pub(super) struct Admission {
     /// Each device's owner, and what it has in flight since when. None is empty.
     flights: HashMap<DeviceId, (AccountId, Vec<(Letter, Instant)>)>,
     in_flight: usize,
-    /// The person who had most of that at the last review, and how many they have now.
-    heaviest: (AccountId, usize),
+    /// The people who were set apart at the last review, and how many of those they have now.
+    apart: HashSet<AccountId>,
+    apart_in_flight: usize,
+    /// What each person has yet to make up for, and when that last grew.
+    waste: HashMap<AccountId, (usize, Instant)>,
     refused: HashMap<DeviceId, Refused>,
     /// Messages that have come back since `reviewed`, and a second on average before that.
     returned: usize,
@@ -70,7 +80,9 @@ impl Admission {
             flight_time: Duration::from_millis(limits.flight_ms.into()),
             flights: HashMap::default(),
             in_flight: 0,
-            heaviest: Default::default(),
+            apart: HashSet::default(),
+            apart_in_flight: 0,
+            waste: HashMap::default(),
             refused: HashMap::default(),
             returned: 0,
             rate: 0.0,
@@ -105,9 +117,9 @@ impl Admission {
             return Ok(());
         }
         let light = flight.len() < LIGHT && refused.is_none_or(|it| it.since + STARVED <= now);
-        let (window, is_heaviest) = (self.window(), person == self.heaviest.0);
+        let (window, is_apart) = (self.window(), self.apart.contains(&person));
         if self.is_enforced(now)
-            && self.in_flight >= window + if is_heaviest { 0 } else { self.heaviest.1 }
+            && self.in_flight >= window + if is_apart { 0 } else { self.apart_in_flight }
             && !(light && self.flights.len() < 2 * window)
         {
             let wait = (WAIT_EACH * self.refused.len() as u32).clamp(WAIT[0], WAIT[1]);
@@ -117,7 +129,7 @@ impl Admission {
         }
         if flight.len() < MOST_COUNTED {
             self.flights.entry(device).or_insert((person, Vec::new())).1.push((letter, now));
-            self.heaviest.1 += usize::from(is_heaviest);
+            self.apart_in_flight += usize::from(is_apart);
             self.in_flight += 1;
         }
         if refused.is_some() {
@@ -129,12 +141,17 @@ impl Admission {
     /// A message is in the log, and so are its sender's earlier ones in that group.
     pub(super) fn note_record(&mut self, sender: DeviceId, letter: Letter) {
         let covered = |it: Letter| it.group == letter.group && it.sequence <= letter.sequence;
-        self.returned += self.forget(sender, covered).min(1);
+        if let Some(person) = self.forget(sender, covered) {
+            self.returned += 1;
+            self.waste.entry(person).and_modify(|(waste, _)| *waste = waste.saturating_sub(1));
+        }
     }
 
     /// The leader would not have a message.
     pub(super) fn note_refusal(&mut self, sender: DeviceId, letter: Letter) {
-        self.forget(sender, |it| it == letter);
+        if let Some(person) = self.forget(sender, |it| it == letter) {
+            note_waste(&mut self.waste, person, 1, self.reviewed);
+        }
     }
 
     /// Brings the window up to date. Call it several times in each [`GRACE`].
@@ -146,12 +163,20 @@ impl Admission {
 
         let mut people = HashMap::<AccountId, usize>::default();
         self.flights.retain(|_, (person, flight)| {
-            flight.retain(|(_, since)| now < *since + LOST);
+            let lost = flight.extract_if(.., |(_, since)| *since + LOST <= now).count();
+            if lost > 0 {
+                note_waste(&mut self.waste, *person, lost, now);
+            }
             *people.entry(*person).or_default() += flight.len();
             !flight.is_empty()
         });
         self.in_flight = people.values().sum();
-        self.heaviest = people.into_iter().max_by_key(|it| (it.1, it.0)).unwrap_or_default();
+        self.waste.retain(|_, (waste, at)| *waste > 0 && now < *at + WASTE_MEMORY);
+        let heaviest = people.iter().max_by_key(|it| (it.1, it.0));
+        let heavy = people.iter().filter(|it| *it.1 > MOST_COUNTED).chain(heaviest);
+        let wasteful = self.waste.iter().filter(|(_, (waste, _))| *waste > WASTE * LIGHT);
+        self.apart = heavy.map(|it| *it.0).chain(wasteful.map(|it| *it.0)).collect();
+        self.apart_in_flight = self.apart.iter().filter_map(|it| people.get(it)).sum();
         // A device comes back up to half as late again as it was told to.
         self.refused.retain(|_, refused| now < refused.until + WAIT[1]);
         let waiting = self.refused.values().any(|refused| now < refused.until);
@@ -163,18 +188,29 @@ impl Admission {
         self.least_window.max((self.rate * self.flight_time.as_secs_f64()) as usize)
     }
 
-    fn forget(&mut self, sender: DeviceId, over: impl Fn(Letter) -> bool) -> usize {
-        let Some((person, flight)) = self.flights.get_mut(&sender) else { return 0 };
-        let count = flight.extract_if(.., |(letter, _)| over(*letter)).count();
-        if *person == self.heaviest.0 {
-            self.heaviest.1 -= count;
+    /// Returns the sender's owner, if any of its messages was over.
+    fn forget(&mut self, sender: DeviceId, over: impl Fn(Letter) -> bool) -> Option<AccountId> {
+        let (person, flight) = self.flights.get_mut(&sender)?;
+        let (person, count) = (*person, flight.extract_if(.., |(it, _)| over(*it)).count());
+        if self.apart.contains(&person) {
+            self.apart_in_flight -= count;
         }
         if flight.is_empty() {
             self.flights.remove(&sender);
         }
         self.in_flight -= count;
-        count
+        (count > 0).then_some(person)
     }
+}
+
+fn note_waste(
+    all: &mut HashMap<AccountId, (usize, Instant)>,
+    person: AccountId,
+    messages: usize,
+    now: Instant,
+) {
+    let (waste, at) = all.entry(person).or_insert((0, now));
+    (*waste, *at) = (*waste + WASTE * messages, now);
 }
 
 #[cfg(test)]

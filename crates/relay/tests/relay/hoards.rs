@@ -325,7 +325,6 @@ fn one_persons_unanswered_messages_have_nobody_elses_refused() {
 
 /// Only the messages of the one person who has most in flight are set apart.
 #[test]
-#[should_panic(expected = "so many messages were refused")]
 fn two_peoples_unanswered_messages_have_nobody_elses_refused() {
     let mut rig = Rig::new(Limits::default(), 1);
     let ana = rig.identity();
@@ -342,6 +341,33 @@ fn two_peoples_unanswered_messages_have_nobody_elses_refused() {
     }
     rig.wait(std::time::Duration::from_secs(1));
     assert_eq!(post(&mut rig, ana, 128), 0, "so many messages were refused");
+}
+
+/// None of them has more in flight than an honest device may. Their messages are repeats, which are
+/// never answered, or else the leader refuses each after a while.
+#[test]
+fn many_peoples_futile_messages_have_nobody_elses_refused() {
+    for is_refused in [false, true] {
+        let mut rig = Rig::new(Limits::default(), 1);
+        let people = Vec::from_iter((0..13).map(|it| rig.device_of(&format!("docker {it}"))));
+        let callers = Vec::from_iter(people.iter().map(|it| greeted(&mut rig, it)));
+        let post = |rig: &mut Rig, from: Caller, high, count| {
+            (0..count).for_each(|low| {
+                rig.send(from.session, Post { group: GroupId { high, low }, ..Post::default() })
+            });
+            rig.refusals(from.session).len()
+        };
+        for round in 0..12 {
+            for command in std::mem::take(&mut rig.passed_on).into_iter().filter(|_| is_refused) {
+                let Command::Request(caller, post) = command else { panic!("{command:?}") };
+                let refusal = post.about().refuse(Unavailable.because("never"));
+                rig.gateway.handle_update(rig.now, Update::Notify(caller, Box::new(refusal)));
+            }
+            callers[1..].iter().for_each(|it| _ = post(&mut rig, *it, round, 30));
+            rig.wait(std::time::Duration::from_millis(500));
+        }
+        assert_eq!(post(&mut rig, callers[0], 0, 128), 0, "so many messages were refused");
+    }
 }
 
 /// With a large tree to read, the owner's device holds more than any one of the thief's.
