@@ -11,11 +11,11 @@ The leader answers most such Hellos with "not now", so each stays for 20 s.
 **Fix.** A session whose Hello the node has put off goes first. An enrolled device's Hello is answered at once, and so is never among those. Otherwise the session that goes is the oldest of the device
 that holds most, so that a device which has dialled again also loses its dead connection, and not the new one.
 
-**Cost.** None. A thief with all 63 other devices can still make the owner's the one that holds most, if it holds more than 1 MiB.
+That still ended the owner's connection while it was fetching a large tree. Trees and Welcomes are refused once a person holds 48 MiB, so they cannot be piled up, and they no longer count towards
+ending a session. The rest of the budget is 1 MiB for each of 64 devices, which is more than a connection holds that follows 4,096 groups and has read nothing.
 
-**Tests.** `a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_one` and `a_thiefs_many_connections_do_not_end_the_one_that_would_revoke_them`.
+**Cost.** A person may hold up to 126 MiB in a gateway thread, where it was 64. A thief who has not been revoked can still have the owner's trees put off, and could as well revoke the owner's device.
+
+**Tests.** `a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_one`, `a_thiefs_many_connections_do_not_end_the_one_that_would_revoke_them`,
+`a_thiefs_many_devices_do_not_end_a_connection_that_is_fetching_a_tree` and `a_thiefs_many_devices_do_not_end_a_connection_that_follows_the_most_groups`.
 The first has a form for a real relay, an ignored benchmark in `hostile/floods.rs`.
-
-`a_thiefs_many_devices_do_not_end_a_connection_that_is_fetching_a_tree` shows what is left, and is an expected failure. Until one is revoked, nothing tells the thief's devices from the owner's.
-
-Open: A thief who has linked dozens of devices to an account can have the owner's connection ended while it fetches a large group, which delays the owner until those devices are revoked; an operator can always revoke them.

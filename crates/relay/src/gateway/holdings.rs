@@ -2,7 +2,7 @@
 //!
 //! Each session is bounded, but one person may have hundreds. So a person has a budget, and the
 //! gateway has one for everybody. Over either, the largest holder loses a session.
-//! Records do not count, as their readers share them, and each session takes only so many.
+//! Records have [a budget of their own](super::pins), as their readers share them.
 
 use std::collections::BTreeMap;
 
@@ -13,14 +13,15 @@ use crate::link::SessionId;
 
 /// A session that holds no more than this is not counted.
 const FREE_BYTES: usize = 16 << 10;
-/// A person who holds this much is given no more large answers, and with that much loses a session.
+/// A person who holds this much is given no more large answers, and with that much besides trees and
+/// Welcomes loses a session. Those are large answers, so they cannot be piled up.
 const ANSWERED_BYTES: usize = 48 << 20;
 const PERSON_BYTES: usize = 64 << 20;
 /// The most that everybody may hold of what is [`Held::unread`].
 const GATEWAY_BYTES: usize = 256 << 20;
 
 /// Whom a session counts against.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Holder {
     Stranger,
     /// It has a certificate of this account, as a revoked phone does too.
@@ -32,13 +33,19 @@ pub(super) enum Holder {
 pub(super) struct Held {
     /// Notices that the device has not read, and a Hello that the node has not.
     pub(super) unread: usize,
-    /// Those, and what a whole crowd may honestly hold at once: subscriptions, trees and Welcomes.
-    pub(super) total: usize,
+    /// Those, and subscriptions, which a whole crowd may honestly hold at once.
+    pub(super) own: usize,
+    /// Trees and Welcomes.
+    pub(super) entries: usize,
 }
 
 impl Held {
     pub(super) fn is_counted(self) -> bool {
-        self.total > FREE_BYTES
+        self.total() > FREE_BYTES
+    }
+
+    fn total(self) -> usize {
+        self.own + self.entries
     }
 }
 
@@ -57,7 +64,9 @@ pub(super) struct Holdings {
 impl Holdings {
     pub(super) fn insert(&mut self, holder: Holder, id: SessionId, held: Held) {
         let Holding { sum, sessions } = self.holders.entry(holder).or_default();
-        *sum = Held { unread: sum.unread + held.unread, total: sum.total + held.total };
+        sum.unread += held.unread;
+        sum.own += held.own;
+        sum.entries += held.entries;
         self.unread += held.unread;
         sessions.insert(id, held);
     }
@@ -65,7 +74,9 @@ impl Holdings {
     pub(super) fn remove(&mut self, holder: Holder, id: SessionId) {
         let Some(Holding { sum, sessions }) = self.holders.get_mut(&holder) else { return };
         let held = sessions.remove(&id).unwrap_or_default();
-        *sum = Held { unread: sum.unread - held.unread, total: sum.total - held.total };
+        sum.unread -= held.unread;
+        sum.own -= held.own;
+        sum.entries -= held.entries;
         self.unread -= held.unread;
         if sessions.is_empty() {
             self.holders.remove(&holder);
@@ -73,7 +84,7 @@ impl Holdings {
     }
 
     pub(super) fn takes_large_answers(&self, holder: Holder) -> bool {
-        self.holders.get(&holder).is_none_or(|it| it.sum.total < ANSWERED_BYTES)
+        self.holders.get(&holder).is_none_or(|it| it.sum.total() < ANSWERED_BYTES)
     }
 
     /// The session that must go, if any must now that this holder has more. `describe` gives a
@@ -88,7 +99,7 @@ impl Holdings {
         mut describe: impl FnMut(SessionId) -> (Option<DeviceId>, bool),
     ) -> Option<SessionId> {
         let (holding, measure): (_, fn(&Held) -> usize) = match self.holders.get(&holder) {
-            Some(it) if it.sum.total > PERSON_BYTES => (it, |held| held.total),
+            Some(it) if it.sum.own > PERSON_BYTES => (it, |held| held.own),
             _ if self.unread > GATEWAY_BYTES => {
                 (self.holders.values().max_by_key(|it| it.sum.unread)?, |held| held.unread)
             }

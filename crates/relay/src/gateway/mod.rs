@@ -8,6 +8,7 @@ mod lanes;
 mod limits;
 mod outbox;
 mod pages;
+mod pins;
 mod requests;
 mod seats;
 mod service;
@@ -305,6 +306,10 @@ impl Gateway {
         self.hello_meters.retain(|_, meter| !meter.is_rested(now.instant));
         self.shares.forget_idle();
         self.abandoned.clear();
+        for id in pins::review(&mut self.sessions) {
+            self.refuse(now, id, Reason::Overloaded.because("too many records are unread"));
+            self.abandon(id);
+        }
         self.admission.review(now.instant);
         self.meters.retain(|_, meter| !meter.is_rested(now.instant));
         let share = (self.ticks..self.sessions.slots()).step_by(TICKS_A_SWEEP);

@@ -16,6 +16,9 @@ pub const FRAGMENT_BYTES: usize = (16 << 10) - 4;
 /// More than any prefix that makes a record into a frame.
 const PREFIX_BYTES: usize = 12;
 
+/// A record of more than this is large.
+const SMALL_BYTES: usize = 16 << 10;
+
 /// Some bytes of a RelayFrame. A frame is split only if it is a single large notice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Fragment {
@@ -43,7 +46,8 @@ enum Kind {
     Notice,
     /// A tree or a Welcome, which those who join together share.
     Entry,
-    Record,
+    SmallRecord,
+    LargeRecord,
 }
 
 #[derive(Debug, Default)]
@@ -51,7 +55,7 @@ pub(super) struct Outbox {
     pieces: VecDeque<Piece>,
     bytes: usize,
     /// The pieces' memory, by [`Kind`].
-    held: [usize; 3],
+    held: [usize; 4],
     mid_frame: bool,
 }
 
@@ -80,10 +84,27 @@ impl Outbox {
         self.held[Kind::Entry as usize]
     }
 
+    pub(super) fn small_record_bytes(&self) -> usize {
+        self.held[Kind::SmallRecord as usize]
+    }
+
+    /// The memory of the large records, the trees and the Welcomes.
+    pub(super) fn large_bytes(&self) -> usize {
+        self.held[Kind::LargeRecord as usize] + self.entry_bytes()
+    }
+
+    /// Each of those, as the address of its end, which is the same for all who share it, and its memory.
+    pub(super) fn large_pieces(&self) -> impl Iterator<Item = (usize, usize)> {
+        let is_large = |it: &&Piece| matches!(it.kind, Kind::LargeRecord | Kind::Entry);
+        let end = |it: &Piece| it.bytes.as_ptr_range().end.addr();
+        self.pieces.iter().filter(is_large).map(move |it| (end(it), it.held as usize))
+    }
+
     /// Queues an encoded Record, and returns its size in a frame.
     pub(super) fn push_record(&mut self, record: Bytes) -> usize {
         let notice_len = 1 + prost::length_delimiter_len(record.len()) + record.len();
-        self.push(record, Kind::Record, false);
+        let kind = if record.len() > SMALL_BYTES { Kind::LargeRecord } else { Kind::SmallRecord };
+        self.push(record, kind, false);
         1 + prost::length_delimiter_len(notice_len) + notice_len
     }
 
@@ -123,7 +144,7 @@ impl Outbox {
         let held = (bytes.len() + 2 * size_of::<Piece>()) as u32;
         self.bytes += bytes.len();
         self.held[kind as usize] += held as usize;
-        let bare = matches!(kind, Kind::Record);
+        let bare = matches!(kind, Kind::SmallRecord | Kind::LargeRecord);
         self.pieces.push_back(Piece { bytes, bare, continued, kind, held });
     }
 
@@ -220,7 +241,7 @@ mod tests {
             }
         }
         assert_eq!(drain(&mut outbox, Vec::new()), (expected, charged));
-        assert_eq!((outbox.weight(), outbox.held), (0, [0; 3]));
+        assert_eq!((outbox.weight(), outbox.held), (0, [0; 4]));
     }
 
     #[test]

@@ -82,6 +82,8 @@ pub(super) struct Session {
     pub(super) is_queued: bool,
     /// The node has answered its Hello with "not now".
     pub(super) is_put_off: bool,
+    /// Too many records wait in the gateway, so it takes live ones only as it does history.
+    pub(super) is_rationed: bool,
     /// The transport is writing to it, or waiting until it can.
     pub(super) held: bool,
     /// In order of group.
@@ -114,6 +116,7 @@ impl Session {
             outbox: Outbox::default(),
             is_queued: false,
             is_put_off: false,
+            is_rationed: false,
             held: false,
             subscriptions: Vec::new(),
             behind: VecDeque::new(),
@@ -142,7 +145,7 @@ impl Session {
         };
         let unread = self.outbox.notice_bytes() + cursors * size_of::<Follow>();
         let following = self.subscriptions.len() * SUBSCRIPTION_BYTES;
-        let held = Held { unread, total: unread + following + self.outbox.entry_bytes() };
+        let held = Held { unread, own: unread + following, entries: self.outbox.entry_bytes() };
         let counted = held.is_counted().then_some((self.holder, held));
         if counted == self.counted {
             return false;
@@ -186,7 +189,8 @@ impl Session {
     }
 
     pub(super) fn takes_live(&self) -> bool {
-        self.credit > 0 && self.outbox.weight() < BACKED_UP_BYTES
+        let most = if self.is_rationed { HISTORY_BYTES } else { BACKED_UP_BYTES };
+        self.credit > 0 && self.outbox.weight() < most
     }
 
     pub(super) fn takes_history(&self) -> bool {
@@ -277,6 +281,10 @@ impl Sessions {
             self.slots[id.slot()] = None;
             self.free.push(id.slot());
         }
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.slots.iter_mut().flatten()
     }
 
     pub(super) fn at(&mut self, slot: usize) -> Option<&mut Session> {

@@ -323,7 +323,6 @@ fn one_persons_unanswered_messages_have_nobody_elses_refused() {
     assert_eq!(post(&mut rig, ana, 128), 0, "so many messages were refused");
 }
 
-/// Only the messages of the one person who has most in flight are set apart.
 #[test]
 fn two_peoples_unanswered_messages_have_nobody_elses_refused() {
     let mut rig = Rig::new(Limits::default(), 1);
@@ -372,7 +371,6 @@ fn many_peoples_futile_messages_have_nobody_elses_refused() {
 
 /// With a large tree to read, the owner's device holds more than any one of the thief's.
 #[test]
-#[should_panic(expected = "the owner's connection was ended")]
 fn a_thiefs_many_devices_do_not_end_a_connection_that_is_fetching_a_tree() {
     let mut rig = Rig::new(Limits::default(), 1);
     let devices = household(&mut rig, "ana");
@@ -385,4 +383,63 @@ fn a_thiefs_many_devices_do_not_end_a_connection_that_is_fetching_a_tree() {
     let pings = frame(Ping {}, 2000);
     thief.iter().for_each(|it| rig.gateway.handle_frame(rig.now, it.session, &pings));
     assert!(rig.gateway.is_open(owner.session), "the owner's connection was ended");
+}
+
+/// The owner follows as many groups as it may, and has yet to read where each of them stands.
+#[test]
+fn a_thiefs_many_devices_do_not_end_a_connection_that_follows_the_most_groups() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let devices = household(&mut rig, "ana");
+    let thief = Vec::from_iter(devices[1..].iter().map(|it| greeted(&mut rig, it)));
+    let owner = rig.dial(&devices[0], cursors(4096, 4096), PLENTY);
+    for _ in 0..2 {
+        rig.serve();
+        rig.deliver(usize::MAX);
+    }
+    // They grow evenly, so that none holds more than it must.
+    let pings = frame(Ping {}, 100);
+    while rig.gateway.stats().dismissals == 0 {
+        thief.iter().for_each(|it| rig.gateway.handle_frame(rig.now, it.session, &pings));
+    }
+    assert!(rig.gateway.is_open(owner), "the owner's connection was ended");
+}
+
+/// A session for each of so many people, which follows a group and reads nothing.
+fn deaf_readers(rig: &mut Rig, groups: &[GroupId]) -> Vec<SessionId> {
+    let dial = |(place, group): (usize, &GroupId)| {
+        let who = rig.device_of(&format!("docker {place}"));
+        let log = rig.logs.entry(*group).or_default();
+        log.seats.insert(who.device(), (0, None));
+        let id = rig.dial(&who, vec![Follow { group: *group, ..Follow::default() }], PLENTY);
+        assert_eq!(rig.refusals(id), []);
+        id
+    };
+    groups.iter().enumerate().map(dial).collect()
+}
+
+#[test]
+fn many_people_together_pin_no_more_records_than_a_gateways_budget() {
+    for (people, records, bytes) in [(100, 1, 4 * MIB), (400, 100, 10 << 10)] {
+        let mut rig = Rig::new(Limits::default(), 1);
+        let groups = Vec::from_iter(cursors(people, people).iter().map(|it| it.group));
+        let sessions = deaf_readers(&mut rig, &groups);
+        for _ in 0..records {
+            groups.iter().for_each(|group| rig.publish(*group, bytes, &[], &[]));
+            rig.deliver(usize::MAX);
+            rig.logs.values_mut().for_each(|log| log.records.fill(<_>::default()));
+            rig.wait(std::time::Duration::from_millis(125));
+        }
+        let pinned = unread_bytes(&mut rig, sessions);
+        assert!((MIB..=256 * MIB).contains(&pinned), "{pinned} bytes of records were pinned");
+    }
+}
+
+#[test]
+fn a_crowd_that_shares_one_large_record_keeps_its_connections() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let sessions = deaf_readers(&mut rig, &[GROUP; 100]);
+    rig.chatter(1, 6 * MIB);
+    rig.deliver(usize::MAX);
+    rig.wait(std::time::Duration::from_secs(1));
+    assert!(sessions.iter().all(|id| rig.gateway.is_open(*id)));
 }
