@@ -17,11 +17,14 @@ Bug: H13
 3. A caller that has not finished its request makes way: one from the address that has most, a silent one first, and the oldest.
 4. An address with fewer than eight places takes the oldest of the address that has most. An address that has more takes none, so a flood cannot do this to a
    port whose phones all come back together, unless it has thousands of addresses.
+5. A flood from the operator's own address could still make the operator's connection give way, as nothing told the two apart before the handshake was over. The operator's commands now begin
+   with a [pass](../crates/relay/src/admin/pass.rs): the operator's certificate, in the clear, of which no relay has a copy. Callers with a pass have 16 places of their own. A command dials again, up to
+   eight times, if the relay hangs up before the handshake is over, as it may if the pass has not arrived.
 
 ## The cost
 
-A device with more than eight refusals unread loses the oldest. A flood from the operator's own address that sends a byte on each connection can still make
-the operator's connection give way, so the guide's advice to guard that port with a firewall stands.
+A device with more than eight refusals unread loses the oldest. The administrative protocol has changed, so an older relay does not answer a newer command.
+The pass grants only a place. Somebody who can read the operator's traffic can copy it, and then flood the port as before, so guard that port with a firewall all the same.
 
 ## Tests
 
@@ -33,6 +36,5 @@ The first two in their timed forms, now ignored benchmarks in `hostile/floods.rs
 So did `ports.py`: the operator was answered ten times of ten, and a new address got a place.
 
 The two replaced tests were checked independently. Each makes the original attack on one gateway thread, and fails when its own part of the fix is taken out.
-`a_flood_from_the_operators_own_address_does_not_displace_the_operator` is an expected failure: until a handshake is over, nothing tells the operator's connection from the flood's.
-
-Open: A flood of the administrative port from the operator's own address, or through the same NAT, can make the operator's commands fail for as long as it lasts.
+`a_flood_from_the_operators_own_address_does_not_displace_the_operator` shows the fifth part. Its operator now shows the pass. Without one, that caller did exactly what the flood's did,
+so no rule could have preferred it.

@@ -5,6 +5,7 @@
 //! can be repeated safely, and none waits for its effect: the caller watches for that.
 
 mod operator;
+pub(crate) mod pass;
 mod status;
 
 pub use hawser_archive::{DiskSpace, Forecast, Obstacle, Readability, SpaceLevel};

@@ -10,19 +10,22 @@ use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
-use super::{Order, PATH};
+use super::{Order, PATH, pass};
 use crate::credentials::{Credentials, roots};
 use crate::federation::{Directory, Member, OPERATOR};
 use crate::file::FileError;
 
 /// How long to wait for a connection, and then for each read.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+/// How often to dial a node that hangs up before the handshake is over.
+const ATTEMPTS: usize = 8;
 const ANSWER_BYTES: u64 = 16 << 20;
 
 /// Someone who may give a federation's nodes orders.
 #[derive(Debug)]
 pub struct Operator {
     tls: Arc<ClientConfig>,
+    pass: Vec<u8>,
     expires_s: u64,
 }
 
@@ -43,12 +46,13 @@ impl Operator {
         let (federation, [certificate, key]) = (&directory.federation, directory.operator_files());
         let Credentials { certified, expires_s, .. } =
             Credentials::load(federation, OPERATOR, &certificate, &key)?;
+        let pass = pass::encode(&certified.cert[0]);
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_root_certificates(roots(federation))
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified)));
-        Ok(Self { tls: tls.into(), expires_s })
+        Ok(Self { tls: tls.into(), pass, expires_s })
     }
 
     /// When the operator's certificate expires, in seconds since 1970.
@@ -72,21 +76,35 @@ impl Operator {
     }
 
     fn post(&self, node: &Member, body: &str) -> io::Result<String> {
-        // A process's first key is slow to make, and the node's patience runs from the connection.
-        let name = node.name.clone().try_into().map_err(io::Error::other)?;
-        let tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
-        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
-        for address in node.admin_address.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE[0]));
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        // A flooded node may hang up before the pass has reached it. No order has been sent by then.
+        let is_hung_up =
+            |it: &io::Error| matches!(it.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
+        let mut stream = self.dial(node);
+        for _ in 1..ATTEMPTS {
+            stream = stream.or_else(|it| if is_hung_up(&it) { self.dial(node) } else { Err(it) });
         }
-        let socket = socket?;
-        socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(PATIENCE[1]))?;
-        let mut stream = StreamOwned::new(tls, socket);
+        let mut stream = stream?;
         let head = format!("POST {PATH} HTTP/1.1\r\nContent-Length: {}", body.len());
         stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
         let mut response = String::new();
         stream.take(ANSWER_BYTES).read_to_string(&mut response)?;
         Ok(response)
+    }
+
+    fn dial(&self, node: &Member) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
+        // A process's first key is slow to make, and the node's patience runs from the connection.
+        let name = node.name.clone().try_into().map_err(io::Error::other)?;
+        let mut tls = ClientConnection::new(self.tls.clone(), name).map_err(io::Error::other)?;
+        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in node.admin_address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE[0]));
+        }
+        let mut socket = socket?;
+        socket.write_all(&self.pass)?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(PATIENCE[1]))?;
+        tls.complete_io(&mut socket)?;
+        Ok(StreamOwned::new(tls, socket))
     }
 }

@@ -3,10 +3,11 @@
 //! When none is free, a caller that has not finished its request makes way: one from the address that
 //! has most, one that has said nothing if there is one, and the oldest. So silent connections lock
 //! out nobody. No caller makes way for an address that has more, counting those that have finished and
-//! wait for the node, so one address does not lock out another.
+//! wait for the node, so one address does not lock out another. Callers that show the operator's
+//! [pass](crate::admin::pass) have places of their own, whatever their address.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Shutdown, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -18,6 +19,8 @@ const CALLERS: usize = 64;
 const GOING: usize = 16;
 /// An address with fewer callers than this may have one of those places, even if nobody makes way.
 const FEW: usize = 4;
+/// The places for callers with a pass.
+const RESERVED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Callers(Mutex<State>);
@@ -26,6 +29,8 @@ pub(super) struct Callers(Mutex<State>);
 struct State {
     /// Every caller's address, by serial number.
     addresses: BTreeMap<u64, IpAddr>,
+    /// The serial numbers of those in reserved places, who are in neither map.
+    reserved: BTreeSet<u64>,
     serial: u64,
     /// Those that may have to make way, by serial number.
     unfinished: BTreeMap<u64, Unfinished>,
@@ -74,12 +79,36 @@ impl Callers {
         Some(Caller { callers: self, serial })
     }
 
+    pub(super) fn enter_with_pass(&self) -> Option<Caller<'_>> {
+        let mut state = self.lock();
+        state.serial += 1;
+        let serial = state.serial;
+        state.reserve(serial).then(|| Caller { callers: self, serial })
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
+impl State {
+    /// Moves a caller to a reserved place, if one is free.
+    fn reserve(&mut self, serial: u64) -> bool {
+        let is_free = self.reserved.len() < RESERVED;
+        if is_free {
+            self.reserved.insert(serial);
+            self.unfinished.remove(&serial);
+            self.addresses.remove(&serial);
+        }
+        is_free
+    }
+}
+
 impl Caller<'_> {
+    pub(super) fn note_pass(&self) {
+        self.callers.lock().reserve(self.serial);
+    }
+
     pub(super) fn note_first_byte(&self) {
         self.callers.lock().unfinished.entry(self.serial).and_modify(|it| it.has_spoken = true);
     }
@@ -94,6 +123,7 @@ impl Drop for Caller<'_> {
         let mut state = self.callers.lock();
         state.unfinished.remove(&self.serial);
         state.addresses.remove(&self.serial);
+        state.reserved.remove(&self.serial);
     }
 }
 
@@ -154,7 +184,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the operator had to make way")]
     fn a_flood_from_the_operators_own_address_does_not_displace_the_operator() {
         let (listener, callers) = (TcpListener::bind("127.0.0.1:0").unwrap(), Callers::default());
         let call = |_| {
@@ -164,7 +193,10 @@ mod tests {
             caller.note_first_byte();
             (caller, far, near)
         };
-        let calls = Vec::from_iter((0..=CALLERS / 2).map(call));
-        assert!((&*calls[0].1).write(&[0]).is_ok(), "the operator had to make way");
+        let operator = call(0);
+        operator.0.note_pass();
+        let _flood = Vec::from_iter((0..=CALLERS / 2).map(call));
+        assert!((&*operator.1).write(&[0]).is_ok(), "the operator had to make way");
+        assert!(callers.enter_with_pass().is_some(), "the operator has no place");
     }
 }

@@ -28,7 +28,7 @@ use self::report::Report;
 use super::listener::Listener;
 use super::shared::Shared;
 use super::tls::Certificate;
-use crate::admin::PATH;
+use crate::admin::{PATH, pass};
 use crate::config::Config;
 use crate::credentials;
 use crate::federation::OPERATOR;
@@ -61,7 +61,11 @@ impl Port {
             while !shared.is_stopped() {
                 let Some(socket) = listener.accept().map(Arc::new) else { continue };
                 let Ok(peer) = socket.peer_addr() else { continue };
-                let Some(caller) = callers.enter(&socket, peer.ip()) else { continue };
+                let reserved =
+                    self.shows_pass(&socket).then(|| callers.enter_with_pass()).flatten();
+                let Some(caller) = reserved.or_else(|| callers.enter(&socket, peer.ip())) else {
+                    continue;
+                };
                 let attend = move || {
                     if let Err(error) = self.attend(&socket, &caller, shared) {
                         tracing::debug!(%error, "an administrative request failed");
@@ -73,12 +77,27 @@ impl Port {
         });
     }
 
+    /// Whether the operator's pass has arrived already, as it has after any wait to be accepted.
+    fn shows_pass(&self, socket: &TcpStream) -> bool {
+        let mut bytes = [0; pass::MOST_BYTES];
+        let peeked = socket.set_nonblocking(true).and_then(|()| socket.peek(&mut bytes));
+        let peeked = socket.set_nonblocking(false).and(peeked);
+        let federation = &self.config.federation;
+        peeked.and_then(|len| pass::read(&mut &bytes[..len], federation)).unwrap_or(false)
+    }
+
     fn attend(&self, socket: &TcpStream, caller: &Caller<'_>, shared: &Shared) -> io::Result<()> {
         let (local, mut socket) = (is_local(socket), Hurried::new(socket)?);
         let open = local || self.config.file.listen.open_metrics;
         let rank = if open { Rank::Monitor } else { Rank::Stranger };
-        let first = socket.peek()?;
+        let mut first = socket.peek()?;
         caller.note_first_byte();
+        if first == pass::FIRST_BYTE {
+            if pass::read(&mut socket, &self.config.federation)? {
+                caller.note_pass();
+            }
+            first = socket.peek()?;
+        }
         if first != HANDSHAKE {
             return self.converse(&mut socket, caller, rank, shared);
         }

@@ -1,0 +1,33 @@
+//! The operator's certificate, shown in the clear before the handshake.
+//!
+//! It grants nothing but a place that no flood can take, even one from the operator's own address. No
+//! relay has a copy, so only the operator and somebody who reads the operator's traffic can show it.
+
+use std::io::{self, Read};
+
+use rustls::pki_types::{CertificateDer, UnixTime};
+
+use crate::credentials;
+use crate::federation::{Federation, OPERATOR};
+
+/// A pass begins with this byte, as neither HTTP nor TLS does. Then come a length and the certificate.
+pub(crate) const FIRST_BYTE: u8 = 1;
+pub(crate) const MOST_BYTES: usize = 2048;
+
+pub(super) fn encode(certificate: &[u8]) -> Vec<u8> {
+    [&[FIRST_BYTE], &(certificate.len() as u16).to_be_bytes()[..], certificate].concat()
+}
+
+/// Takes a pass from a stream, and says whether it is the operator's.
+pub(crate) fn read(stream: &mut impl Read, federation: &Federation) -> io::Result<bool> {
+    let mut head = [0; 3];
+    stream.read_exact(&mut head)?;
+    let length = usize::from(u16::from_be_bytes([head[1], head[2]]));
+    if head[0] != FIRST_BYTE || head.len() + length > MOST_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut certificate = vec![0; length];
+    stream.read_exact(&mut certificate)?;
+    let chain = [CertificateDer::from(certificate)];
+    Ok(credentials::verify(federation, OPERATOR, &chain, UnixTime::now()).is_ok())
+}
