@@ -9,11 +9,13 @@ Open: If five or more members, who are half of a group or sixteen, falsely repor
 One member posted 2 MB a second, and a reader that had fallen behind fetched history at 0.65 MB a second. Groups of up to 16 had no limit on a person's bytes but the gateway's.
 
 A person now has at most 256 KiB a second in any group, after a burst of 4 MiB, and those who are a quarter of a burst in debt share that rate. So colluders gain only their bursts.
+The rate is an eighth of the operator's `request_kib_per_s`.
 
 **Cost.** More than 4 MiB of messages at once is slowed. Files are not affected. Every message now costs the leader a lookup of its sender's owner.
 
 **Tests.** `one_member_cannot_fill_a_small_groups_log_faster_than_a_reader_catches_up` and `nor_can_four_members_together`.
 `one_person_can_make_a_large_group_download_only_so_much_whatever_their_devices` has 255 members where it had 64, since at 64 the new limit is the lower.
+`a_device_that_does_not_read_holds_up_no_other_and_catches_up_later` raises the limit, so that it still floods at 2 MiB a second.
 
 ## A stream of removals
 

@@ -237,6 +237,7 @@ impl Config {
             files: files.clone(),
             stamp_key: hawser_sequencer::StampKey(rand::random()),
             daily_bytes: u64::from(archive.person_mib_per_day) << 20,
+            group_bytes_per_s: (u64::from(self.file.limits.request_kib_per_s) << 10) / 8,
             archive: hawser_archive::Config {
                 seal_bytes: (archive.seal_kib as usize) << 10,
                 seal_age: Duration::from_secs(archive.seal_age_s.into()),

@@ -34,7 +34,7 @@ pub mod sizing;
 
 pub use config::Config;
 pub use file::FileError;
-pub use hawser_sequencer::{DAILY_BYTES, Layout, Now, StampKey};
+pub use hawser_sequencer::{DAILY_BYTES, GROUP_BYTES_PER_S, Layout, Now, StampKey};
 pub use overload::Refusals;
 pub use runtime::{Relay, RelayError, Remote, check};
 pub use shares::Charge;

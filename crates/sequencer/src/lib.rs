@@ -36,6 +36,7 @@ mod steps;
 mod trees;
 
 pub use continuity::{Rollback, StampKey, StampVerdict};
+pub use desk::GROUP_BYTES_PER_S;
 pub use format::Unreadable;
 pub use history::Stream;
 pub use job::{DirectoryKeys, Done, Job};

@@ -51,7 +51,9 @@ fn one_relay_alone_serves_a_device_that_was_added_while_offline() {
 
 #[test]
 fn a_device_that_does_not_read_holds_up_no_other_and_catches_up_later() {
-    let fleet = Fleet::start(1, "[archive]\nseal_kib = 1024\nrecent_mib = 1");
+    // One group takes an eighth of this rate.
+    let limits = "[limits]\nrequest_kib_per_s = 16384";
+    let fleet = Fleet::start(1, &format!("{limits}\n[archive]\nseal_kib = 1024\nrecent_mib = 1"));
     let [mut ana, mut ben, mut asleep] = Phone::crew(&fleet, [0; 3]);
     ana.say(&["awake?"]);
     asleep.hear(1);

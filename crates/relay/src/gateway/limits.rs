@@ -19,7 +19,7 @@ pub struct Limits {
     pub subscriptions: usize,
     /// Requests a second from one device to one gateway, on average over [`Limits::burst_s`].
     pub requests_per_s: u32,
-    /// Kibibytes of requests a second, likewise.
+    /// Kibibytes of requests a second, likewise. A person may post an eighth of that to one group.
     pub request_kib_per_s: u32,
     /// Kibibytes of files a second, sent or fetched. They use none of the other allowances.
     pub file_kib_per_s: u32,

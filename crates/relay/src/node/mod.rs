@@ -171,6 +171,7 @@ impl Node {
         };
         node.sequencer.set_stamp_key(node.settings.stamp_key);
         node.sequencer.set_quota(node.settings.daily_bytes);
+        node.sequencer.set_group_rate(node.settings.group_bytes_per_s);
         node.list_nodes();
         node.limit_delivery();
         node.review_service();

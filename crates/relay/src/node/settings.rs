@@ -30,6 +30,8 @@ pub struct Settings {
     pub backlog_bytes: usize,
     /// What one person may add to history in a day.
     pub daily_bytes: u64,
+    /// What one person may post to one group in a second.
+    pub group_bytes_per_s: u64,
     /// The archive's sizes and rates.
     pub archive: hawser_archive::Config,
     /// The operator's limits on files.

@@ -15,8 +15,9 @@ const BYTES_PER_S: u64 = 32 << 20;
 const BURST: Duration = Duration::from_secs(16);
 /// What a delivery costs besides its ciphertext.
 const OVERHEAD_BYTES: usize = 256;
-/// The rate that a group's heavy senders share. A person is one while in debt by a quarter of a burst.
-const READER_BYTES_PER_S: u64 = 256 << 10;
+/// The bytes a second that a group's heavy senders share, unless the operator has set another rate.
+/// A person is one while in debt by a quarter of a burst.
+pub const GROUP_BYTES_PER_S: u64 = 256 << 10;
 /// The most heavy senders that are counted.
 const HEAVY: usize = 64;
 
@@ -32,7 +33,14 @@ impl FanOut {
         self.people.wait(owner, BURST, now)
     }
 
-    pub(crate) fn charge(&mut self, owner: Owner, bytes: usize, members: usize, now: Instant) {
+    pub(crate) fn charge(
+        &mut self,
+        owner: Owner,
+        bytes: usize,
+        members: usize,
+        shared_rate: u64,
+        now: Instant,
+    ) {
         let is_heavy = |it: &Owner| self.people.wait(*it, BURST / 4, now).is_some();
         self.heavy.retain(|it| *it != owner && is_heavy(it));
         let sharers = self.heavy.len() as u64 + 1;
@@ -41,7 +49,7 @@ impl FanOut {
         }
         let time = |bytes: u64, rate: u64| Duration::from_micros(bytes * 1_000_000 / rate);
         let to_deliver = time((bytes + OVERHEAD_BYTES) as u64 * members as u64, BYTES_PER_S);
-        let cost = to_deliver.max(time(bytes as u64 * sharers, READER_BYTES_PER_S));
+        let cost = to_deliver.max(time(bytes as u64 * sharers, shared_rate));
         self.people.charge(owner, cost, BURST + cost, now);
     }
 }

@@ -34,6 +34,7 @@ use self::additions::Additions;
 use self::attempts::Tried;
 pub(crate) use self::bucket::Buckets;
 use self::fan_out::FanOut;
+pub use self::fan_out::GROUP_BYTES_PER_S;
 use self::latecomers::Latecomers;
 pub(crate) use self::moves::{Move, Task};
 use self::pacing::{Pacing, are_owned_by};

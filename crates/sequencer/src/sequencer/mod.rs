@@ -50,7 +50,7 @@ use self::quota::Quota;
 use self::rations::Rations;
 use self::reign::Reign;
 use crate::continuity::StampKey;
-use crate::desk::Desk;
+use crate::desk::{Desk, GROUP_BYTES_PER_S};
 use crate::entry::{Action, LogEntry};
 use crate::format::{self, Unreadable};
 use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
@@ -103,6 +103,7 @@ pub struct Sequencer {
     /// The device whose request is being handled. It pays for any tree that this has loaded.
     asker: Option<DeviceId>,
     quota: Quota,
+    group_rate: u64,
     revokers: Revokers,
     shut_out: ShutOutChecks,
     now: Now,
@@ -127,6 +128,7 @@ impl Sequencer {
             rations: Rations::default(),
             asker: None,
             quota: Quota::new(),
+            group_rate: GROUP_BYTES_PER_S,
             revokers: Revokers::default(),
             shut_out: ShutOutChecks::default(),
             now,
@@ -137,6 +139,11 @@ impl Sequencer {
     /// Sets what one person may add to history in a day. It must not be zero.
     pub fn set_quota(&mut self, daily_bytes: u64) {
         self.quota.daily_bytes = daily_bytes;
+    }
+
+    /// Sets the bytes a second that a person may post to one group. It must not be zero.
+    pub fn set_group_rate(&mut self, bytes_per_s: u64) {
+        self.group_rate = bytes_per_s;
     }
 
     /// Gives the key for any shard that this node is the first to lead. Outside tests it must be set,

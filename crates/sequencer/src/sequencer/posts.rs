@@ -81,14 +81,14 @@ impl Sequencer {
         if !self.desk(group)?.latecomers.admits(sender, sequence, now.instant) {
             return Err(Reason::Halted.because("a removal must be committed first"));
         }
-        let taken = self.append(group, Body::Message(message), None);
+        let (taken, rate) = (self.append(group, Body::Message(message), None), self.group_rate);
         let (desk, state) = self.desk_and_state(group)?;
         if taken.as_ref().is_err_and(|denial| denial.reason == Reason::WrongEpoch) {
             desk.latecomers.note_refused(sender, sequence, now.instant);
         }
         taken?;
         let members = desk.tip.member_count();
-        desk.fan_out.charge(Owner::of(state, sender), bytes, members, now.instant);
+        desk.fan_out.charge(Owner::of(state, sender), bytes, members, rate, now.instant);
         if desk.latecomers.note_taken(sender, sequence, now.instant) {
             self.schedule(group);
         }
