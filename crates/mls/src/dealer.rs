@@ -4,7 +4,6 @@
 //! A deal takes O(n), depends only on its arguments and the RNG, and passes a joiner's validation.
 //! Each member gets exactly the keys that it would hold had the group come about by commits.
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 use rand_core::CryptoRng;
@@ -15,19 +14,13 @@ pub use crate::group::{Loot, Poison};
 use crate::member::{CredentialCheck, Identity, Member};
 pub use crate::public::packages_checked;
 use crate::public::{Context, Judge, PublicGroup};
+pub use crate::secrets::skipped_generations;
 use crate::secrets::{KeySchedule, LeafTemplate, PathKeys};
 use crate::suite::{CIPHER_SUITE, HpkePrivateKey, HpkePublicKey, Secret, SigningKey};
 use crate::tree::{MAX_LEAVES, NodeIndex, ParentHash, ParentNode, Subtree, Tree};
 use crate::wire::{
     Epoch, Extensions, GroupContext, GroupInfo, LeafIndex, LeafSource, Lifetime, UnixTime,
 };
-
-thread_local!(pub(crate) static SKIPPED: Cell<u64> = const { Cell::new(0) });
-
-/// How many generations this thread's ratchets have passed over, so that tests can count that work.
-pub fn skipped_generations() -> u64 {
-    SKIPPED.get()
-}
 
 /// The state of a dealt tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

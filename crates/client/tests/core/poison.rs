@@ -16,7 +16,7 @@ use hawser_protocol::wire::{
 use crate::reseats::reasons;
 use crate::world::World;
 
-fn commits(world: &World, group: GroupId) -> Vec<CommitBody> {
+pub(crate) fn commits(world: &World, group: GroupId) -> Vec<CommitBody> {
     let records = world.relay.records(group).into_iter();
     records
         .filter_map(|r| if let Some(Body::Commit(body)) = r.body { Some(body) } else { None })
@@ -319,33 +319,6 @@ fn a_group_recovers_in_a_few_commits_and_the_offline_follow() {
     }
 }
 
-fn commits_by(world: &World, phone: usize, group: GroupId) -> usize {
-    commits(world, group).iter().filter(|it| it.committer == world.id(phone)).count()
-}
-
-/// A suspended person's rotation is committed by another member. With nobody else online, it waits.
-fn leave_alone(world: &mut World, phone: usize) {
-    (0..8).filter(|other| *other != phone).for_each(|other| world.go_offline(other));
-}
-
-#[test]
-fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
-    let (mut world, group) = World::with_group(8);
-    poison(&mut world, 7, group);
-    world.run(5_000);
-    let recovered = commits_by(&world, 7, group);
-    world.wish(7, group, Wish::Rotate);
-    world.send(7, group, "sorry");
-    world.run(15_000);
-    assert_eq!(world.phones[0].heard(group), ["sorry"]);
-    leave_alone(&mut world, 7);
-    world.wish(7, group, Wish::Rotate);
-    world.run(15_000);
-    assert_eq!(commits_by(&world, 7, group), recovered);
-    world.run(3_600_000);
-    assert!(commits_by(&world, 7, group) > recovered);
-}
-
 /// Phone 0 commits, and these phones report that sound commit as unreadable.
 pub(crate) fn accuse(world: &mut World, liars: Range<usize>, group: GroupId) {
     let before = reseats(world, group);
@@ -512,7 +485,7 @@ fn a_culprit_cannot_put_the_quorum_out_of_reach_with_devices_of_its_own() {
     world.run(30_000);
     poison(&mut world, 7, group);
     world.run(30_000);
-    leave_alone(&mut world, 7);
+    (0..7).for_each(|phone| world.go_offline(phone));
     let wish = world.wish(7, group, Wish::Rotate);
     world.run(30_000);
     assert_eq!((reseats(&world, group), world.phones[7].outcome(group, wish)), (1, None));
@@ -572,7 +545,7 @@ fn a_change_of_leader_does_not_end_a_suspension() {
     poison(&mut world, 7, group);
     world.run(5_000);
     world.relay.fail_over();
-    leave_alone(&mut world, 7);
+    (0..7).for_each(|phone| world.go_offline(phone));
     let recovered = commits(&world, group).len();
     world.wish(7, group, Wish::Rotate);
     world.run(30_000);

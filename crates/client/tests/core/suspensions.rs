@@ -1,9 +1,10 @@
 //! What false reports of poison can do to an honest person.
 
 use hawser_client::{Outcome, Wish};
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who, notice};
 
-use crate::poison::accuse;
+use crate::poison::{accuse, commits, poison};
 use crate::world::{World, account};
 
 #[test]
@@ -53,4 +54,27 @@ fn false_reports_by_many_people_delay_an_honest_admins_policy_by_seconds() {
     let wish = world.wish(0, group, Wish::SetPolicy(Policy { post: Who::Admins.into(), ..policy }));
     world.run(8_000);
     assert!(world.phones[0].outcome(group, wish).is_some(), "the honest admin is still suspended");
+}
+
+fn commits_by(world: &World, phone: usize, group: GroupId) -> usize {
+    commits(world, group).iter().filter(|it| it.committer == world.id(phone)).count()
+}
+
+#[test]
+fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
+    let (mut world, group) = World::with_group(8);
+    poison(&mut world, 7, group);
+    world.run(5_000);
+    let recovered = commits_by(&world, 7, group);
+    world.wish(7, group, Wish::Rotate);
+    world.send(7, group, "sorry");
+    world.run(15_000);
+    assert_eq!(world.phones[0].heard(group), ["sorry"]);
+    // Nobody is left to commit its rotation for it.
+    (0..7).for_each(|phone| world.go_offline(phone));
+    world.wish(7, group, Wish::Rotate);
+    world.run(15_000);
+    assert_eq!(commits_by(&world, 7, group), recovered);
+    world.run(3_600_000);
+    assert!(commits_by(&world, 7, group) > recovered);
 }

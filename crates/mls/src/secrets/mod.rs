@@ -24,6 +24,8 @@ pub(crate) use treekem::open_path_secret;
 pub(crate) use treekem::{OwnPath, PathKeys};
 pub(crate) use welcome::{GroupSecrets, open_welcome, seal_welcome};
 
+#[cfg(feature = "dealer")]
+pub use secret_tree::skipped_generations;
 #[cfg(test)]
 pub(crate) use {
     envelope::sender_data_key, key_schedule::welcome_secret, secret_tree::Ratchet,

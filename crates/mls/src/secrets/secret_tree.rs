@@ -13,6 +13,15 @@ use crate::suite::{AeadKey, Secret, SecretBytes};
 use crate::tree::{MAX_LEAVES, NodeIndex};
 use crate::wire::LeafIndex;
 
+#[cfg(feature = "dealer")]
+thread_local!(static SKIPPED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+
+/// How many generations this thread's ratchets have passed over, so that tests can count that work.
+#[cfg(feature = "dealer")]
+pub fn skipped_generations() -> u64 {
+    SKIPPED.get()
+}
+
 /// How far a generation may be from the next one expected.
 #[derive(Clone, Copy)]
 pub(crate) struct RatchetLimits {
@@ -224,7 +233,7 @@ impl Ratchet {
         keep: u32,
     ) -> (AeadKey, Self) {
         #[cfg(feature = "dealer")]
-        crate::dealer::SKIPPED.with(|count| count.set(count.get() + u64::from(target - start)));
+        SKIPPED.set(SKIPPED.get() + u64::from(target - start));
         let mut skipped = WipedMap::new();
         for generation in start..target {
             let (expander, context) = (secret.expander(), generation.to_be_bytes());

@@ -9,16 +9,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use hawser_protocol::DeviceId;
 use hawser_protocol::wire::Turn;
+use hawser_protocol::{Denial, DeviceId};
 
+use super::Desk;
 use super::moves::{Move, Task};
 use super::queue::{FOLDED_BYTES, PERSON_BYTES};
 use super::search::Search;
 use crate::grant::{ForeignAdd, Grant};
-use crate::origin::Origin;
+use crate::origin::{Now, Origin};
 use crate::owner::{Candidate, Owner};
 use crate::room::Room;
+use crate::state::State;
 
 /// A device that still wants its change has proposed it again by then.
 const LIFETIME: Duration = Duration::from_secs(20);
@@ -45,7 +47,7 @@ pub(crate) struct Accused {
 
 impl Accused {
     /// Keeps a device's proposals in place of its last, if they fit its owner's share.
-    pub(super) fn keep(
+    fn keep(
         &mut self,
         author: Candidate,
         proposals: Vec<Bytes>,
@@ -109,6 +111,39 @@ impl Accused {
             self.tried.clear();
         }
         *self = Self { tried: std::mem::take(&mut self.tried), ..Self::default() };
+    }
+}
+
+impl Desk {
+    /// Whether a member is suspended only on others' word, and may now have proposals committed.
+    pub(crate) fn may_only_propose(&self, member: Candidate, state: &State, now: Now) -> bool {
+        let is_own = |device: DeviceId| Owner::of(state, device) == member.owner;
+        self.recovery.suspended(now.wall_ms).any(is_own)
+            && !self.recovery.barred(now.wall_ms).any(is_own)
+            && self.pacing.wait(member.owner, now.instant).is_none()
+            && !self.removals.is_going(member.device(), &self.tip)
+    }
+
+    /// Keeps a member's valid proposals for the current epoch, or says why not.
+    pub(crate) fn propose(
+        &mut self,
+        author: Candidate,
+        proposals: Vec<Bytes>,
+        adds: Vec<ForeignAdd>,
+        state: &State,
+        now: Now,
+    ) -> Result<(), Denial> {
+        if !self.suspended(state, now.wall_ms).contains(&author.owner) {
+            return self.turns.propose(author, proposals, adds, now.instant);
+        }
+        if self.may_only_propose(author, state, now)
+            && self.accused.keep(author, proposals, adds, now.instant)
+        {
+            // It costs another member a turn, even if that one has to leave it out.
+            self.pacing.charge_person(author.owner, false, now.instant);
+            return Ok(());
+        }
+        self.check_may_commit(author.owner, state, now)
     }
 }
 

@@ -378,37 +378,6 @@ impl Desk {
         self.recovery.suspended(time_ms).map(|device| Owner::of(state, device)).collect()
     }
 
-    /// Whether a member is suspended only on others' word, and may now have proposals committed.
-    pub(crate) fn may_only_propose(&self, member: Candidate, state: &State, now: Now) -> bool {
-        let is_own = |device: DeviceId| Owner::of(state, device) == member.owner;
-        self.recovery.suspended(now.wall_ms).any(is_own)
-            && !self.recovery.barred(now.wall_ms).any(is_own)
-            && self.pacing.wait(member.owner, now.instant).is_none()
-            && !self.removals.is_going(member.device(), &self.tip)
-    }
-
-    /// Keeps a member's valid proposals for the current epoch, or says why not.
-    pub(crate) fn propose(
-        &mut self,
-        author: Candidate,
-        proposals: Vec<Bytes>,
-        adds: Vec<ForeignAdd>,
-        state: &State,
-        now: Now,
-    ) -> Result<(), Denial> {
-        if !self.suspended(state, now.wall_ms).contains(&author.owner) {
-            return self.turns.propose(author, proposals, adds, now.instant);
-        }
-        if self.may_only_propose(author, state, now)
-            && self.accused.keep(author, proposals, adds, now.instant)
-        {
-            // It costs another member a turn, even if that one has to leave it out.
-            self.pacing.charge_person(author.owner, false, now.instant);
-            return Ok(());
-        }
-        self.check_may_commit(author.owner, state, now)
-    }
-
     /// Refuses a person who is suspended, or over the rate limit.
     pub(crate) fn check_may_commit(
         &self,
