@@ -46,7 +46,7 @@ fn commands(rig: &mut Rig) -> Vec<(Command, Option<Charge>)> {
 }
 
 /// The bytes that wait for these sessions, which are then dropped.
-fn unread_bytes(rig: &mut Rig, sessions: impl IntoIterator<Item = SessionId>) -> usize {
+pub(crate) fn unread_bytes(rig: &mut Rig, sessions: impl IntoIterator<Item = SessionId>) -> usize {
     let (mut total, mut out) = (0, Vec::new());
     for id in sessions {
         while rig.gateway.poll_fragment(id, &mut out).is_some() {
