@@ -69,6 +69,11 @@ function Gate() {
           <button className="primary" onClick={() => start()}>
             Start again
           </button>
+          {standing.full && (
+            <button className="quiet" onClick={() => start("offline")}>
+              Open offline, to delete messages
+            </button>
+          )}
           <Confirm
             className="quiet danger"
             title="Erase this device?"

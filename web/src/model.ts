@@ -217,6 +217,7 @@ export interface Commands {
   remove(_: In<{ people: string[] }>): void;
   dismissFailure(_: In): void;
   leave(_: In): void;
+  clear(_: In): void;
   confirm(_: In<{ number: number }>): void;
   accept(_: In): void;
   decline(_: In): void;
@@ -239,7 +240,9 @@ export type Args<Name extends keyof Calls> = Parameters<Calls[Name]>[0];
 
 /** Whether this tab runs the device. */
 export type Standing =
-  { is: "starting" | "elsewhere" | "empty" | "running" } | { is: "broken"; why: string };
+  | { is: "starting" | "elsewhere" | "empty" }
+  | { is: "running"; offline: boolean }
+  | { is: "broken"; why: string; full?: boolean };
 
 export interface Alert {
   news: "message";
@@ -261,8 +264,11 @@ export type News =
   | { news: "drafts"; drafts: Record<string, string> }
   | { news: "standing"; standing: Standing };
 
-/** To wait for any other tab that has the device, to take it from one, or to take it and wipe it. */
-export type Start = "wait" | "steal" | "erase";
+/**
+ * To wait for any other tab that has the device, to take it from one, to take it and wipe it, or to
+ * take it and keep it off the network.
+ */
+export type Start = "wait" | "steal" | "erase" | "offline";
 
 export type Order =
   | { order: "start"; how: Start }

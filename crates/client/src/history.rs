@@ -123,6 +123,11 @@ impl History {
         self.newest
     }
 
+    /// Queues the erasure of all that a group has so far.
+    pub fn clear(&mut self, group: GroupId) {
+        self.push(Entry { group, time_ms: 0, ends: None, kind: Kind::Declined { kept: None } });
+    }
+
     /// The position up to which entries have left the queue.
     pub fn applied(&self) -> Position {
         self.queue.front().map_or(self.newest, |(position, _)| position - 1)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
-use hawser_client::{Doubt, GroupView, Hold, Task, agreement_code};
+use hawser_client::{Doubt, GroupView, Hold, Status, Task, agreement_code};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
@@ -21,7 +21,8 @@ pub(crate) fn overview(phone: &Phone) -> Value {
     let device = &phone.device;
     let latest = |group: &GroupView| {
         let item = phone.history.latest(group.id());
-        Reverse(item.map_or(u64::MAX, |item| item.time_ms))
+        let is_new = matches!(group.status(), Status::Creating | Status::Joining);
+        Reverse(item.map_or(if is_new { u64::MAX } else { 0 }, |item| item.time_ms))
     };
     let mut groups: Vec<_> = device.groups().collect();
     groups.sort_by_cached_key(latest);

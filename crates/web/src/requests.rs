@@ -39,6 +39,7 @@ pub(crate) enum Request {
     Remove { group: String, people: Vec<String> },
     DismissFailure { group: String },
     Leave { group: String },
+    Clear { group: String },
     Confirm { group: String, number: u32 },
     Accept { group: String },
     Decline { group: String },
@@ -133,6 +134,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             Value::Null
         }
         Request::Leave { group } => wish(phone, &group, Wish::Leave)?,
+        Request::Clear { group } => {
+            phone.history.clear(group.parse()?);
+            Value::Null
+        }
         Request::Confirm { group, number } => {
             phone.device.confirm(group.parse()?, number, now_ms)?.into()
         }

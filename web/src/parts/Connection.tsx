@@ -1,6 +1,6 @@
 import { CloudOff, HardDrive, ShieldAlert, ShieldX } from "lucide-react";
 import { useEffect, useState } from "react";
-import { call } from "../app/device";
+import { call, start, useStanding } from "../app/device";
 import { sentence } from "../app/words";
 import type { Overview, Summary } from "../model";
 import { attempt } from "./Toasts";
@@ -11,6 +11,7 @@ const GRACE_MS = 1000;
 /** Announces new devices, and says if this one is cut off, waiting for room or catching up. */
 export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) {
   const [offline, setOffline] = useState(false);
+  const standing = useStanding();
   useEffect(() => {
     const timer = setTimeout(() => setOffline(!me.relay), me.relay ? 0 : GRACE_MS);
     return () => clearTimeout(timer);
@@ -35,6 +36,17 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
       {me.rejection ? (
         <p className="banner alarm">
           <ShieldX size={18} /> This device can no longer connect. {sentence(me.rejection)}
+        </p>
+      ) : standing.is === "running" && standing.offline ? (
+        <p className="banner">
+          <HardDrive size={18} />
+          <span>
+            You are offline to make room. A group’s details let you delete its messages, or leave
+            it.
+          </span>
+          <button className="quiet" onClick={() => start()}>
+            Go online
+          </button>
         </p>
       ) : offline ? (
         <p className="banner">

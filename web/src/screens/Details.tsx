@@ -1,4 +1,4 @@
-import { ChevronRight, LogOut, Pencil, ShieldCheck, Users } from "lucide-react";
+import { ChevronRight, LogOut, Pencil, ShieldCheck, Trash2, Users } from "lucide-react";
 import { type FormEvent, useState } from "react";
 import { call } from "../app/device";
 import { isAdmin, isIn, isLeaveQueued } from "../app/rights";
@@ -107,6 +107,17 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
       ) : (
         <p className="banner alarm">You are no longer in this group.</p>
       )}
+      <div className="card">
+        <Confirm
+          className="item danger"
+          title="Delete this group’s messages?"
+          text="They and their files are deleted from this device for good. Other members keep theirs."
+          verb="Delete them"
+          onConfirm={() => attempt(call("clear", { group: id }))}
+        >
+          <Trash2 /> Delete messages here
+        </Confirm>
+      </div>
       {editing && <Relabel group={group} onClose={() => setEditing(false)} />}
     </Page>
   );

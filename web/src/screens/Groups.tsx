@@ -88,6 +88,7 @@ function Evictable() {
 function Line({ group, current }: { group: Summary; current?: boolean }) {
   const { id, name, last, unread, muted, request } = group;
   const warning = request?.paused && `Paused: accept, or lose messages after ${request.days} days`;
+  const empty = ["creating", "joining"].includes(group.status) ? "Getting ready…" : "No messages";
   return (
     <a className="item line" href={`#/group/${id}`} aria-current={current ? "page" : undefined}>
       <Avatar name={name} kind="group" />
@@ -107,7 +108,7 @@ function Line({ group, current }: { group: Summary; current?: boolean }) {
           {last && <time>{when(last.timeMs)}</time>}
         </span>
         <span>
-          <small>{warning || (last ? preview(last) : "Getting ready…")}</small>
+          <small>{warning || (last ? preview(last) : empty)}</small>
           {group.mentioned && (
             <b className="badge">
               <AtSign size={14} role="img" aria-label="You are mentioned" />

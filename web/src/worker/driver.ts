@@ -44,6 +44,8 @@ export class Driver {
   constructor(
     private store: Store,
     private tell: (news: News[]) => void,
+    /** Whether it stays off the network, so that the user can make room. */
+    private offline: boolean,
   ) {}
 
   obey(order: Order) {
@@ -57,7 +59,7 @@ export class Driver {
       this.core = Core.load(saved.keys, saved.values, saved.notes, seed(), now());
       const outline = await this.store.outline();
       if (outline) this.core.restore(...outline);
-      this.core.set_online(this.online, now());
+      this.setOnline(this.online);
       saved = null;
     }
     this.tell([{ news: "drafts", drafts: await this.store.drafts() }, this.standing()]);
@@ -88,7 +90,7 @@ export class Driver {
         continue;
       }
       if (order.order === "call") news.push(...(await this.call(order)));
-      if (order.order === "network") this.core?.set_online((this.online = order.online), now());
+      if (order.order === "network") this.setOnline(order.online);
       if (order.order === "shown") this.core?.expect_news(now());
     }
     await this.save(news);
@@ -156,7 +158,7 @@ export class Driver {
       if (name === "describe") return [{ ...done, value: JSON.parse(describe(code)) }];
       if (name === "enrol" && !this.core) {
         this.core = Core.enrol(code, region, seed(), now());
-        this.core.set_online(this.online, now());
+        this.setOnline(this.online);
         return [done, this.standing()];
       }
       if (!this.core) throw new Error("this browser has not joined yet");
@@ -200,11 +202,19 @@ export class Driver {
     clearTimeout(timer);
   }
 
+  private setOnline(online: boolean) {
+    this.online = online;
+    this.core?.set_online(online && !this.offline, now());
+  }
+
   private slackMs(): number {
     return (this.core?.poll_timeout() ?? Infinity) - now();
   }
 
   private standing(): News {
-    return { news: "standing", standing: { is: this.core ? "running" : "empty" } };
+    return {
+      news: "standing",
+      standing: this.core ? { is: "running", offline: this.offline } : { is: "empty" },
+    };
   }
 }

@@ -3,6 +3,7 @@
 import init from "../../core/core";
 import type { News, Order, Standing, Start } from "../model";
 import { Driver } from "./driver";
+import { keepReserve, releaseReserve } from "./reserve";
 import { Displaced } from "./seeds";
 import { Store } from "./store";
 import { Vault } from "./vault";
@@ -31,9 +32,12 @@ async function start(how: Start) {
     const loading = init();
     await navigator.locks.request(LOCK, { steal: how !== "wait" }, async () => {
       clearTimeout(waiting);
+      if (how === "erase" || how === "offline") await releaseReserve();
       const store = new Store(await Vault.open(how === "erase"));
       const [saved] = await Promise.all([store.load(), loading]);
-      driver = new Driver(store, tell);
+      // Nothing is received without the reserve, or that would take its room.
+      if (how !== "offline") await keepReserve().catch((error) => saved && Promise.reject(error));
+      driver = new Driver(store, tell, how === "offline");
       return driver.run(saved);
     });
   } catch (error) {
@@ -41,8 +45,9 @@ async function start(how: Start) {
     // A stolen lock and an aborted transaction have one name, but only the first leaves a holder.
     const taken = async () => (await navigator.locks.query()).held?.some((it) => it.name === LOCK);
     const displaced = error instanceof Displaced || (name === "AbortError" && (await taken()));
-    const full = name === "QuotaExceededError" && "this device is out of room, so free some";
-    stand(displaced ? { is: "elsewhere" } : { is: "broken", why: full || message || name });
+    const full = name === "QuotaExceededError";
+    const why = full ? "this device is out of room, so free some" : message || name;
+    stand(displaced ? { is: "elsewhere" } : { is: "broken", why, full });
     close();
   }
 }

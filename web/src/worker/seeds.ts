@@ -68,7 +68,7 @@ export class Seeds {
         const run = new Uint8Array((end - first) * SEED_BYTES);
         slots.slice(first, end).forEach((slot, n) => run.set(this.seeds[slot], n * SEED_BYTES));
         const written = file.write(run, { at: slots[first] * SEED_BYTES });
-        if (written < run.length) throw new Error("this device is out of room");
+        if (written < run.length) throw new DOMException("", "QuotaExceededError");
       }
     });
     this.spare = this.spare.concat(slots);
@@ -76,7 +76,7 @@ export class Seeds {
 
   /** Access is exclusive, so it is held only for a moment: a tab may be frozen at any time. */
   private async use(work: (file: SyncFile) => void): Promise<void> {
-    const file = await this.access();
+    const file = await access(this.file);
     try {
       work(file);
       file.flush();
@@ -84,16 +84,17 @@ export class Seeds {
       file.close();
     }
   }
+}
 
-  private async access(): Promise<SyncFile> {
-    for (let tries = 200; ; tries--) {
-      try {
-        return await (this.file as unknown as Syncable).createSyncAccessHandle();
-      } catch (error) {
-        const held = ["NoModificationAllowedError", "InvalidStateError"];
-        if (!held.includes((error as Error).name) || tries === 0) throw error;
-        await new Promise((wake) => setTimeout(wake, 25));
-      }
+/** Waits a while for any other tab that has the file open. */
+export async function access(file: FileSystemFileHandle): Promise<SyncFile> {
+  for (let tries = 200; ; tries--) {
+    try {
+      return await (file as unknown as Syncable).createSyncAccessHandle();
+    } catch (error) {
+      const held = ["NoModificationAllowedError", "InvalidStateError"];
+      if (!held.includes((error as Error).name) || tries === 0) throw error;
+      await new Promise((wake) => setTimeout(wake, 25));
     }
   }
 }
