@@ -287,3 +287,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N47: Asks started replays of trees without limit](n47-asks-started-replays-without-limit.md)
 - [N48: Unread records had no budget](n48-unread-records-had-no-budget.md)
 - [N53: A member could fill a browser's storage, and so stop the app for good](n53-a-member-could-fill-a-browser.md)
+- [N52: A failure did not say what had failed](n52-a-failure-did-not-say-what-had-failed.md)

@@ -129,6 +129,30 @@ test("a change that is so already is no failure, and one without a seat is", asy
   await expect(ada.page.locator(".remark", { hasText: "Not done" })).toHaveCount(1);
 });
 
+test("each request that fails is named, although the app was reloaded", async ({
+  harbor,
+  phone,
+}) => {
+  const ada = await phone();
+  const { chidi } = await crew(harbor, ada);
+  await ada.manage(GROUP);
+  await ada.page.getByRole("switch", { name: "Only admins can post" }).click();
+  await ada.tap("Edit name and topic");
+  await ada.page.getByRole("textbox", { name: "Topic" }).fill("Berth 4");
+  await ada.page.getByRole("textbox", { name: "Name" }).fill("Day shift");
+  await ada.tap("Save");
+  await expect(ada.page.getByRole("dialog")).toHaveCount(0);
+  await chidi(["remove", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  const address = ada.page.url();
+  await ada.page.goto("about:blank");
+  await ada.page.context().setOffline(false);
+  await ada.page.goto(address);
+  await ada.sees(/^Not done: .*\. You had asked to change who can post$/);
+  await ada.sees(/^Not done: .*\. You had asked to change the name$/);
+  await ada.sees(/^Not done: .*\. You had asked to change the topic$/);
+});
+
 test("a queued leave is shown as that, and then as done", async ({ harbor, phone }) => {
   const ada = await phone();
   await crew(harbor, ada);

@@ -4,6 +4,8 @@ use hawser_client::{Device, GroupView, Status, Wish};
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use crate::errands::Errands;
+
 const GLANCE_MS: u64 = 1500;
 /// A device is listed a moment before its key packages arrive, so an addition may fail at first.
 const TRIES: u8 = 5;
@@ -24,7 +26,7 @@ impl Linking {
     }
 
     /// Takes the next step, if it is due. Returns whether there may be more.
-    pub(crate) fn advance(&mut self, me: &mut Device, now_ms: u64) -> bool {
+    pub(crate) fn advance(&mut self, me: &mut Device, errands: &mut Errands, now_ms: u64) -> bool {
         if now_ms < self.wake_ms {
             return true;
         }
@@ -38,7 +40,7 @@ impl Linking {
         let (idle, done) = (idle.map(GroupView::id).collect::<Vec<_>>(), lacking.is_empty());
         for group in &idle {
             // If this is turned down, the list of devices still offers to add it.
-            drop(me.wish(*group, Wish::Add(vec![device]), now_ms));
+            drop(errands.wish(me, *group, Wish::Add(vec![device]), now_ms));
         }
         self.tries += u8::from(!idle.is_empty());
         !done && self.tries < TRIES

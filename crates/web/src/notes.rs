@@ -6,6 +6,7 @@ use hawser_client::habits::Habits;
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::errands::Errands;
 use crate::linking::Linking;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -15,6 +16,7 @@ pub(crate) struct Notes {
     /// Whether a relay has ever accepted the device, and holds its key packages.
     pub(crate) enrolled: bool,
     pub(crate) linking: Option<Linking>,
+    pub(crate) errands: Errands,
     pub(crate) groups: BTreeMap<String, Habits>,
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hawser_client::history::{Changes, History, Missing, Search};
 use hawser_client::timeline::{Position, Scribe};
-use hawser_client::{CommandError, Device, Event, GroupEvent};
+use hawser_client::{CommandError, Device, Event, GroupEvent, MessageId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::{Value, json};
@@ -78,11 +78,11 @@ impl Phone {
         group: GroupId,
         payload: &Payload,
         now_ms: u64,
-    ) -> Result<(), CommandError> {
+    ) -> Result<MessageId, CommandError> {
         let bytes = payload.to_bytes();
         let id = self.device.send(group, bytes.clone(), now_ms)?;
         self.scribe.queued(group, id, bytes);
-        Ok(())
+        Ok(id)
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
@@ -95,7 +95,9 @@ impl Phone {
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
         self.device.handle_timeout(now_ms);
-        self.notes.linking.take_if(|linking| !linking.advance(&mut self.device, now_ms));
+        self.notes
+            .linking
+            .take_if(|linking| !linking.advance(&mut self.device, &mut self.notes.errands, now_ms));
     }
 
     /// Gathers the next batch, as far as the segments in memory allow.
@@ -106,7 +108,8 @@ impl Phone {
             self.saving_device = batch.is_some();
             let batch = batch.unwrap_or_default();
             self.changes = batch.changes;
-            for entry in self.scribe.write(&self.device, &batch.events, now_ms) {
+            for mut entry in self.scribe.write(&self.device, &batch.events, now_ms) {
+                self.notes.errands.explain(&mut entry);
                 let position = self.history.push(entry.clone());
                 self.files.note(position, &entry);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_client::timeline::Position;
+use hawser_client::timeline::{Errand, Position};
 use hawser_client::{CommandError, GroupView, Label, PolicyEdit, Wish};
 use hawser_protocol::wire::{Payload, Policy, Text, Who};
 use serde::Deserialize;
@@ -71,10 +71,12 @@ pub(crate) enum Rule {
 
 pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<Value, Error> {
     let wish = |phone: &mut Phone, group: &str, wish| -> Result<Value, Error> {
-        Ok(phone.device.wish(group.parse()?, wish, now_ms)?.into())
+        Ok(phone.notes.errands.wish(&mut phone.device, group.parse()?, wish, now_ms)?.into())
     };
-    let send = |phone: &mut Phone, group: &str, payload| -> Result<Value, Error> {
-        Ok(phone.send(group.parse()?, &payload, now_ms)?.into())
+    let amend = |phone: &mut Phone, group: &str, payload, purpose| -> Result<Value, Error> {
+        let id = phone.send(group.parse()?, &payload, now_ms)?;
+        phone.notes.errands.note(group.parse()?, Errand::Message(id), purpose);
+        Ok(Value::Null)
     };
     Ok(match request {
         Request::Overview {} => queries::overview(phone),
@@ -93,7 +95,9 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let admins = vec![phone.device.account()];
             let (add, post) = (who(announcements).into(), who(announcements).into());
             let policy = Policy { add, remove: Who::Admins.into(), post, admins };
-            let group = phone.device.create_group(&name, policy, now_ms)?.to_string();
+            let group = phone.device.create_group(&name, policy, now_ms)?;
+            phone.notes.errands.note(group, Errand::Creation, "make this group");
+            let group = group.to_string();
             if !people.is_empty() {
                 wish(phone, &group, Wish::AddPeople(people))?;
             }
@@ -103,13 +107,17 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let lifetime_s = phone.notes.habits(group.parse()?).lifetime_s;
             let text =
                 Text { body: text, reply_to: reply_to.unwrap_or_default(), lifetime_s, file: None };
-            send(phone, &group, text.into())?
+            phone.send(group.parse()?, &text.into(), now_ms)?.into()
         }
         Request::React { group, record, emoji } => {
-            send(phone, &group, Payload::reaction(record, emoji))?
+            amend(phone, &group, Payload::reaction(record, emoji), "change a reaction")?
         }
-        Request::Edit { group, record, text } => send(phone, &group, Payload::edit(record, text))?,
-        Request::Delete { group, record } => send(phone, &group, Payload::deletion(record))?,
+        Request::Edit { group, record, text } => {
+            amend(phone, &group, Payload::edit(record, text), "edit a message")?
+        }
+        Request::Delete { group, record } => {
+            amend(phone, &group, Payload::deletion(record), "delete a message")?
+        }
         Request::Cancel { group, id } => {
             phone.device.cancel_file(group.parse()?, id, now_ms);
             Value::Null
@@ -120,7 +128,15 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Label { group, name, topic } => {
             let label = Label::edit(name.as_deref(), topic.as_deref());
-            phone.device.rename(group.parse()?, &label, now_ms)?.into()
+            let group = group.parse()?;
+            let id = phone.device.rename(group, &label, now_ms)?;
+            // Each half is a message of its own, and the topic's is the later.
+            let name = name.filter(|it| !it.is_empty()).map(|_| "change the name");
+            let halves = topic.map(|_| "change the topic").into_iter().chain(name);
+            for (id, purpose) in (0..=id).rev().zip(halves) {
+                phone.notes.errands.note(group, Errand::Message(id), purpose);
+            }
+            id.into()
         }
         Request::Add { group, people } => wish(phone, &group, Wish::AddPeople(people))?,
         Request::Remove { group, people } => {
@@ -203,7 +219,12 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let device = device.parse()?;
             let groups = linking::lacking(&phone.device, device).map(|group| group.id());
             for group in groups.collect::<Vec<_>>() {
-                phone.device.wish(group, Wish::Add(vec![device]), now_ms)?;
+                phone.notes.errands.wish(
+                    &mut phone.device,
+                    group,
+                    Wish::Add(vec![device]),
+                    now_ms,
+                )?;
             }
             Value::Null
         }

@@ -1,0 +1,83 @@
+//! What the user has asked for that is not a message, so that a failure can say what has failed.
+
+use std::collections::BTreeMap;
+
+use hawser_client::timeline::{Entry, Errand, Kind};
+use hawser_client::{CommandError, Device, PolicyEdit, Wish, WishId};
+use hawser_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+
+/// A longer list of people is cut short.
+const NAMES: usize = 4;
+
+/// The purpose of each errand that has yet to end, in words that can follow "to".
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Errands(BTreeMap<String, String>);
+
+impl Errands {
+    pub(crate) fn note(&mut self, group: GroupId, errand: Errand, purpose: &str) {
+        self.0.insert(key(group, errand), purpose.into());
+    }
+
+    /// [`Device::wish`], with a note of it.
+    pub(crate) fn wish(
+        &mut self,
+        device: &mut Device,
+        group: GroupId,
+        wish: Wish,
+        now_ms: u64,
+    ) -> Result<WishId, CommandError> {
+        let purpose = purpose(&wish);
+        let id = device.wish(group, wish, now_ms)?;
+        self.note(group, Errand::Wish(id), &purpose);
+        Ok(id)
+    }
+
+    /// Takes each new entry, and adds to one that tells of a failure.
+    pub(crate) fn explain(&mut self, entry: &mut Entry) {
+        let purpose = entry.ends.and_then(|errand| self.0.remove(&key(entry.group, errand)));
+        if let Some(purpose) = purpose
+            && let Kind::Failed { reason, .. } | Kind::Unknown { reason, .. } = &mut entry.kind
+        {
+            *reason = format!("{reason}. You had asked to {purpose}");
+        }
+    }
+}
+
+fn key(group: GroupId, errand: Errand) -> String {
+    match errand {
+        Errand::Creation => group.to_string(),
+        Errand::Message(id) => format!("{group} message {id}"),
+        Errand::Wish(id) => format!("{group} wish {id}"),
+    }
+}
+
+fn purpose(wish: &Wish) -> String {
+    match wish {
+        Wish::Add(_) => "add a device".into(),
+        Wish::AddPeople(people) => format!("add {}", names(people)),
+        Wish::Remove(_) => "remove a device".into(),
+        Wish::RemovePeople(people) => format!("remove {}", names(people)),
+        Wish::Leave => "leave".into(),
+        Wish::Rotate => "change your key".into(),
+        Wish::EditPolicy(PolicyEdit { promote, .. }) if !promote.is_empty() => {
+            format!("add {} to the admins", names(promote))
+        }
+        Wish::EditPolicy(PolicyEdit { demote, .. }) if !demote.is_empty() => {
+            format!("remove {} from the admins", names(demote))
+        }
+        Wish::EditPolicy(PolicyEdit { add: Some(_), .. }) => "change who can add people".into(),
+        Wish::EditPolicy(PolicyEdit { remove: Some(_), .. }) => {
+            "change who can remove people".into()
+        }
+        Wish::EditPolicy(PolicyEdit { post: Some(_), .. }) => "change who can post".into(),
+        Wish::EditPolicy(_) | Wish::SetPolicy(_) => "change the rules".into(),
+    }
+}
+
+fn names(people: &[String]) -> String {
+    match people.split_at_checked(NAMES) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => people.join(", "),
+    }
+}

@@ -1,0 +1,13 @@
+# A failure did not say what had failed
+
+Bug: N52
+
+**How it showed.** The web app said "Not done: this device was out of the group by then". A user who had queued a removal and a new topic could not tell which of them that was.
+
+**Cause.** An entry that ends an errand names it only by its number, and by then the device has forgotten what was asked.
+
+**Fix.** The app notes the purpose of each request that is not a message, in the transaction that saves the request. The notice of a failure, or of an unknown outcome, now ends with it: "You had asked to remove eve".
+
+**Cost.** A few bytes for each request that is under way.
+
+**Test.** "each request that fails is named, although the app was reloaded", in `web/tests/answers.spec.ts`.
