@@ -162,6 +162,8 @@ export interface Listing {
 export interface Invitation {
   person: string;
   invitation: string;
+  /** Whether it needs its passcode. */
+  locked: boolean;
   federation: string;
   regions: string[];
 }
@@ -190,7 +192,7 @@ export interface Queries {
 
 /** Each is on disk by the time that it answers. */
 export interface Commands {
-  enrol(_: { code: string; region: number }): void;
+  enrol(_: { code: string; passcode: string; region: number }): void;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
   send(_: In<{ text: string; replyTo?: number | null }>): void;
   sendFile(
@@ -228,7 +230,7 @@ export interface Commands {
   read(_: In<{ position: number }>): void;
   mute(_: In<{ muted: boolean }>): void;
   lifetime(_: In<{ seconds: number }>): void;
-  link(_: object): { code: string; invitation: string };
+  link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;
   name(_: { name: string }): void;
   share(_: { device: string }): void;

@@ -1,5 +1,6 @@
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
+import { passcodes } from "./harbor";
 import { test } from "./phone";
 
 const GROUP = "Night shift";
@@ -20,7 +21,7 @@ for (const [size, viewport] of [
     await check("Welcome to Hawser");
     await ada.page.getByLabel("Invitation").fill(link);
     await check("You are invited");
-    await ada.tap("Join as ada");
+    await ada.accept(link);
     await check("No groups yet");
     await chidi(["create", GROUP, "ada"]);
     const [{ record }] = await chidi(["send", GROUP, "Berth 4, @ada: https://harbor.example/4"]);
@@ -63,7 +64,7 @@ test("a keyboard alone joins, talks and answers, and a screen reader hears what 
   const { page } = ada;
   const focused = page.locator(":focus");
   /** Tabs to a control, which must show that it has the focus, and presses it. */
-  const press = async (role: "button" | "link", name: string | RegExp, key = "Tab") => {
+  const press = async (role: "button" | "link" | "textbox", name: string | RegExp, key = "Tab") => {
     const control = page.getByRole(role, { name }).last();
     await control.waitFor();
     for (let stops = 0; (await control.and(focused).count()) === 0; stops++) {
@@ -71,9 +72,12 @@ test("a keyboard alone joins, talks and answers, and a screen reader hears what 
       await page.keyboard.press(key);
     }
     await expect(control).toHaveCSS("outline-style", "solid");
-    await page.keyboard.press("Enter");
+    if (role !== "textbox") await page.keyboard.press("Enter");
   };
-  await page.goto(await harbor.invite("ada"));
+  const link = await harbor.invite("ada");
+  await page.goto(link);
+  await press("textbox", "Passcode");
+  await page.keyboard.type(passcodes.get(link)!);
   await press("button", "Join as ada");
   await expect(focused).toHaveText("Harborline");
   await chidi(["create", GROUP, "ada"]);

@@ -1,7 +1,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
-import { HAWSER } from "./harbor";
+import { HAWSER, passcodes } from "./harbor";
 import { test } from "./phone";
 
 test("the demo's link leads to a group in which people answer", async ({ phone }) => {
@@ -9,7 +9,11 @@ test("the demo's link leads to a group in which people answer", async ({ phone }
   const ended = once(demo, "exit");
   try {
     let link = "";
-    for await (link of createInterface(demo.stdout)) if (link.startsWith("http://")) break;
+    for await (const line of createInterface(demo.stdout)) {
+      if (line.startsWith("http://")) link = line;
+      if (line.startsWith("Passcode: ")) passcodes.set(link, line.split(" ")[1]);
+      if (passcodes.has(link)) break;
+    }
     const sam = await (await phone()).join(link);
     await sam.visit("Night shift");
     await sam.sees("Welcome to the night shift");

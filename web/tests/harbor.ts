@@ -19,6 +19,9 @@ import { expect } from "@playwright/test";
 export const HAWSER = process.env.HAWSER ?? resolve("../target/debug/hawser");
 export const RELAYS = ["east", "west", "south"];
 
+/** The passcode of each link that an operator has made. */
+export const passcodes = new Map<string, string>();
+
 export class Harbor {
   readonly dir = mkdtempSync(`${tmpdir()}/hawser-web-`);
   private relays = new Map<string, ChildProcess>();
@@ -77,7 +80,10 @@ export class Harbor {
 
   /** A link that opens the app with an invitation. */
   async invite(person: string, app = `http://127.0.0.1:${this.port}/`) {
-    return (await this.run(["invite", person, "--app", app])).trim();
+    const printed = await this.run(["invite", person, "--app", app]);
+    const [link, passcode] = printed.trim().split("\nPasscode: ");
+    passcodes.set(link, passcode);
+    return link;
   }
 
   /** Enrols a member, and returns their command line. It yields what `--json` prints. */
@@ -97,7 +103,7 @@ export class Harbor {
     return `${this.dir}/harbor/nodes/${name}/relay.toml`;
   }
 
-  private async run(args: string[], input = "") {
+  async run(args: string[], input = "") {
     const env = {
       HAWSER_FEDERATION: `${this.dir}/harbor`,
       HAWSER_KEY_FILE: `${this.dir}/key`,

@@ -92,7 +92,7 @@ test("a camera that is shown an invitation joins by it", async ({ harbor, instal
   );
   await ada.page.goto(link.split("#")[0]);
   await ada.tap("Scan a QR code");
-  await ada.tap("Join as ada");
+  await ada.accept(link);
   await ada.sees("No groups yet");
 });
 

@@ -78,16 +78,15 @@ test("a second device joins its person's groups by QR code, and can be revoked",
   await ada.sees(GROUP);
 
   await tablet.page.goto(link);
-  await tablet.tap("Join as ada");
+  await tablet.accept(link);
   await tablet.sees("That invitation did not work");
   await tablet.tap("Use another");
 
   await ada.visit("You and your devices");
   await ada.tap("Link a device");
   const { pixels, size } = await ada.page.locator("svg.qr").evaluate(photograph);
-  await tablet.join(
-    decode(Uint8ClampedArray.from(pixels.flatMap((it) => [it, it, it, 255])), size, size)!.data,
-  );
+  const picture = Uint8ClampedArray.from(pixels.flatMap((it) => [it, it, it, 255]));
+  await tablet.join(await ada.readPasscode(decode(picture, size, size)!.data));
   await tablet.visit(GROUP);
   await tablet.say("From the tablet");
   await tablet.reads(["From the tablet"]);

@@ -9,7 +9,7 @@ import {
   type Locator,
   type Page,
 } from "@playwright/test";
-import { Harbor } from "./harbor";
+import { Harbor, passcodes } from "./harbor";
 
 export class Phone {
   constructor(readonly page: Page) {}
@@ -17,9 +17,21 @@ export class Phone {
   async join(link: string, region?: string) {
     await this.page.goto(link);
     if (region) await this.page.getByLabel("Nearest region").selectOption(region);
-    await this.tap(/^Join as/);
+    await this.accept(link);
     await expect(this.page.getByRole("heading", { name: "Harborline", exact: true })).toBeVisible();
     return this;
+  }
+
+  /** Types the passcode of the link that is open, and asks to join. */
+  async accept(link: string) {
+    await this.page.getByLabel("Passcode").fill(passcodes.get(link)!);
+    await this.tap(/^Join as/);
+  }
+
+  /** Notes the passcode that is on show, as this link's. */
+  async readPasscode(link: string) {
+    passcodes.set(link, await this.page.getByRole("dialog").locator("strong").innerText());
+    return link;
   }
 
   /** Goes to the list of groups, and then follows these links. */

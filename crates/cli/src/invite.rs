@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anstyle::AnsiColor;
 use anyhow::Result;
+use hawser_protocol::wire::Invitation;
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 
@@ -25,7 +26,7 @@ pub(crate) struct Args {
     /// The directory that `hawser init` made
     #[arg(long, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
     federation: PathBuf,
-    /// Print a link to the web app at this address, and on a terminal its QR code too
+    /// Print a link to the web app at this address and its passcode, and on a terminal its QR code too
     #[arg(long, value_name = "URL", env = "HAWSER_APP")]
     app: Option<String>,
     /// How soon the invitation must be used
@@ -40,24 +41,27 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let Args { expires_in, valid_for, another_device: is_another_device, .. } = args;
     let invitee = Invitee { name: &args.person, is_another_device, expires_in, valid_for };
     let invitation = admin::accounts(&args.federation)?.invite(&invitee)?;
-    println!("{}", present(&invitation.to_code(), args.app.as_deref()));
+    println!("{}", present(&invitation, args.app.as_deref()));
     if stdout().is_terminal() {
         eprintln!("To take it back: hawser admin cancel {}", invitation_id(invitation.key()));
     }
     Ok(())
 }
 
-/// An invitation as it is passed on: bare, or as a link to the app, on a terminal under a QR code.
-pub(crate) fn present(code: &str, app: Option<&str>) -> String {
-    let Some(app) = app else { return code.into() };
+/// An invitation as it is passed on: bare, or as a link to the app and its passcode, on a terminal
+/// under a QR code.
+pub(crate) fn present(invitation: &Invitation, app: Option<&str>) -> String {
+    let Some(app) = app else { return invitation.to_code() };
+    let (locked, passcode) = invitation.lock();
     // A browser sends no server what follows the `#`.
-    let link = format!("{app}#{code}");
+    let link = format!("{app}#{}", locked.to_code());
+    let text = format!("{link}\nPasscode: {passcode}");
     if !stdout().is_terminal() {
-        return link;
+        return text;
     }
     match QrCode::with_error_correction_level(&link, EcLevel::L) {
-        Ok(qr) => format!("{}\n{link}", on_white(&qr.render::<Dense1x2>().build())),
-        Err(_) => format!("This federation's invitations are too long for a QR code.\n{link}"),
+        Ok(qr) => format!("{}\n{text}", on_white(&qr.render::<Dense1x2>().build())),
+        Err(_) => format!("This federation's invitations are too long for a QR code.\n{text}"),
     }
 }
 

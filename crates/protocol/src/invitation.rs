@@ -1,4 +1,4 @@
-//! Invitations as people pass them around: one line of text.
+//! Invitations as people pass them around: one line of text, or a link and a passcode.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,15 +6,29 @@ use std::str::FromStr;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
+use hawser_mls::hash;
 
 use crate::wire::{Invitation, Message};
 
 const PREFIX: &str = "hawser1.";
+const LOCKED_PREFIX: &str = "hawser1.locked-";
+/// Whoever has a link can try passcodes offline, so there must be too many to try.
+const PASSCODE_BYTES: usize = 10;
 
 /// Text or bytes that are not an invitation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("this is not a whole invitation; one begins with `{PREFIX}` and has no spaces")]
 pub struct BadInvitation;
+
+/// A passcode that is not this invitation's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("that is not the passcode that came with this link")]
+pub struct BadPasscode;
+
+/// An invitation whose secrets are encrypted under a passcode. A browser keeps every address that
+/// it opens, and may sync them, so a link to the web app carries only this.
+#[derive(Debug)]
+pub struct LockedInvitation(Invitation);
 
 impl Invitation {
     /// The public key by which the account's device list knows this invitation.
@@ -26,22 +40,97 @@ impl Invitation {
     pub fn to_code(&self) -> String {
         format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(self.encode_to_vec()))
     }
+
+    /// The invitation as a link may carry it, and the passcode that must go with that.
+    pub fn lock(&self) -> (LockedInvitation, String) {
+        let digits = self.passcode();
+        let groups = Vec::from_iter((0..digits.len()).step_by(4).map(|at| &digits[at..at + 4]));
+        (LockedInvitation(self.masked(&digits)), groups.join("-"))
+    }
+
+    /// It follows from the secrets, so it also shows whether they have been decrypted rightly.
+    fn passcode(&self) -> String {
+        let digest = hash(&[b"hawser passcode", &self.secret, &self.link_secret]);
+        digest[..PASSCODE_BYTES].iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    /// Encrypts the secrets, or decrypts them. Each is a seed, and so as long as a hash.
+    fn masked(&self, passcode: &str) -> Self {
+        let mask = |label: &[u8], seed: &Bytes| -> Bytes {
+            let pad = hash(&[label, self.key(), passcode.as_bytes()]);
+            seed.iter().zip(pad).map(|(byte, pad)| byte ^ pad).collect()
+        };
+        let secret = mask(b"hawser grant pad", &self.secret);
+        Self { secret, link_secret: mask(b"hawser link pad", &self.link_secret), ..self.clone() }
+    }
+}
+
+impl LockedInvitation {
+    /// Whose invitation it is, and to what. The secrets in this are of no use.
+    pub fn outline(&self) -> &Invitation {
+        &self.0
+    }
+
+    /// Text that is safe in a URL.
+    pub fn to_code(&self) -> String {
+        self.0.to_code().replacen(PREFIX, LOCKED_PREFIX, 1)
+    }
+
+    /// The passcode may be in either case, and with any punctuation.
+    pub fn unlock(&self, passcode: &str) -> Result<Invitation, BadPasscode> {
+        let digits = passcode.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+        let invitation = self.0.masked(&digits);
+        if invitation.passcode() == digits { Ok(invitation) } else { Err(BadPasscode) }
+    }
+}
+
+impl FromStr for LockedInvitation {
+    type Err = BadInvitation;
+
+    fn from_str(code: &str) -> Result<Self, BadInvitation> {
+        let encoded = code.trim().strip_prefix(LOCKED_PREFIX).ok_or(BadInvitation)?;
+        decode(encoded).map(Self)
+    }
 }
 
 impl FromStr for Invitation {
     type Err = BadInvitation;
 
     fn from_str(code: &str) -> Result<Self, BadInvitation> {
-        let encoded = code.trim().strip_prefix(PREFIX).ok_or(BadInvitation)?;
-        let bytes = URL_SAFE_NO_PAD.decode(encoded).map_err(|_| BadInvitation)?;
-        let invitation = Self::decode(bytes.as_slice()).map_err(|_| BadInvitation)?;
-        // The secret is the last field, so this also catches a code that was cut short.
-        if invitation.secret.is_empty() { Err(BadInvitation) } else { Ok(invitation) }
+        let encoded = code.trim().strip_prefix(PREFIX);
+        decode(encoded.filter(|_| !code.contains(LOCKED_PREFIX)).ok_or(BadInvitation)?)
     }
 }
 
 impl fmt::Debug for Invitation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Invitation").field("handle", &self.grant.handle).finish_non_exhaustive()
+    }
+}
+
+fn decode(encoded: &str) -> Result<Invitation, BadInvitation> {
+    let bytes = URL_SAFE_NO_PAD.decode(encoded).map_err(|_| BadInvitation)?;
+    let invitation = Invitation::decode(bytes.as_slice()).map_err(|_| BadInvitation)?;
+    // The secret is the last field, so this also catches a code that was cut short.
+    if invitation.secret.is_empty() { Err(BadInvitation) } else { Ok(invitation) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_locked_invitation_holds_neither_secret_and_opens_only_with_its_passcode() {
+        let [secret, link_secret] = [1, 2].map(|byte| Bytes::from(vec![byte; 32]));
+        let invitation = Invitation { secret, link_secret, ..Invitation::default() };
+        let (locked, passcode) = invitation.lock();
+        let code = locked.to_code();
+        assert_eq!(code.parse::<Invitation>(), Err(BadInvitation));
+        let locked: LockedInvitation = code.parse().unwrap();
+        assert_ne!(locked.outline().secret, invitation.secret);
+        assert_ne!(locked.outline().link_secret, invitation.link_secret);
+        assert_eq!(locked.unlock(""), Err(BadPasscode));
+        assert_eq!(locked.unlock(&passcode[1..]), Err(BadPasscode));
+        assert_eq!(locked.unlock(&passcode.to_uppercase().replace('-', " ")), Ok(invitation));
     }
 }

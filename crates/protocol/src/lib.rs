@@ -43,7 +43,7 @@ pub use certificate::BadCredential;
 pub use directory_key::DirectoryKey;
 pub use id::BadId;
 pub use identity::Identity;
-pub use invitation::BadInvitation;
+pub use invitation::{BadInvitation, BadPasscode, LockedInvitation};
 #[doc(hidden)]
 pub use planted::planted;
 pub use policy::POLICY_EXTENSION;

@@ -14,6 +14,7 @@ mod rows;
 
 use hawser_client::history::{Missing, SegmentId};
 use hawser_client::{Action, Config, Device, LinkId};
+use hawser_protocol::LockedInvitation;
 use hawser_protocol::wire::Invitation;
 use js_sys::{Array, Uint8Array};
 use serde_json::json;
@@ -30,11 +31,13 @@ pub struct Core(Phone);
 /// Whose invitation this is, and to what.
 #[wasm_bindgen]
 pub fn describe(code: &str) -> Result<String, JsError> {
-    let invitation: Invitation = code.parse()?;
+    let locked = code.parse::<LockedInvitation>().ok();
+    let invitation = locked.as_ref().map_or_else(|| code.parse(), |it| Ok(it.outline().clone()))?;
     let Invitation { federation, grant, .. } = &invitation;
     let about = json!({
         "person": grant.handle,
         "invitation": rows::invitation(invitation.key()),
+        "locked": locked.is_some(),
         "federation": federation.name,
         "regions": federation.regions,
     });
@@ -43,9 +46,19 @@ pub fn describe(code: &str) -> Result<String, JsError> {
 
 #[wasm_bindgen]
 impl Core {
-    /// A new device.
-    pub fn enrol(code: &str, region: u32, seed: &[u8], now_ms: f64) -> Result<Core, JsError> {
-        let device = Device::enrol(&code.parse()?, config(region), seed.try_into()?)?;
+    /// A new device. Only a locked invitation needs its passcode.
+    pub fn enrol(
+        code: &str,
+        passcode: &str,
+        region: u32,
+        seed: &[u8],
+        now_ms: f64,
+    ) -> Result<Core, JsError> {
+        let invitation = match code.parse::<LockedInvitation>() {
+            Ok(locked) => locked.unlock(passcode)?,
+            Err(_) => code.parse()?,
+        };
+        let device = Device::enrol(&invitation, config(region), seed.try_into()?)?;
         Ok(Self(Phone::new(device, Notes { region, ..Notes::default() }, now_ms as u64)))
     }
 

@@ -207,7 +207,8 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         Request::Link {} => {
             let invitation = phone.device.sponsor(LINK_MS, now_ms);
             phone.notes.linking = Some(Linking::new(invitation.key(), now_ms + LINK_MS));
-            json!({ "code": invitation.to_code(), "invitation": rows::invitation(invitation.key()) })
+            let (locked, passcode) = invitation.lock();
+            json!({ "code": locked.to_code(), "passcode": passcode, "invitation": rows::invitation(invitation.key()) })
         }
         Request::Dismiss { device } => {
             let mut shown = phone.device.announcements();

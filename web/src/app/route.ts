@@ -19,7 +19,7 @@ export const isViewing = (group: string) => route.get().join("/") === `group/${g
 function read() {
   const code = findInvitation(location.hash);
   if (code) {
-    // It is a secret, so it must not stay in the address bar.
+    // It is of no use without its passcode, but a reload should not bring it up again.
     history.replaceState(null, "", location.pathname);
     invitation.set(code);
   }

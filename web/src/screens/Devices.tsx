@@ -13,7 +13,7 @@ import { Confirm, Sheet } from "../parts/Sheet";
 import { attempt, toast } from "../parts/Toasts";
 
 export function Devices({ me }: { me: Overview }) {
-  const [offer, setOffer] = useState<{ code: string; invitation: string }>();
+  const [offer, setOffer] = useState<{ code: string; passcode: string; invitation: string }>();
   const [allowed, setAllowed] = useState(permission);
   const others = me.devices.map((it) => it.device).filter((device) => device !== me.device);
   const linked = me.devices.some((it) => it.invitation === offer?.invitation);
@@ -76,7 +76,13 @@ export function Devices({ me }: { me: Overview }) {
           <Trash2 /> Erase this device
         </Confirm>
       </div>
-      {offer && <Offer link={linkTo(offer.code)} onClose={() => setOffer(undefined)} />}
+      {offer && (
+        <Offer
+          link={linkTo(offer.code)}
+          passcode={offer.passcode}
+          onClose={() => setOffer(undefined)}
+        />
+      )}
     </Page>
   );
 }
@@ -130,15 +136,26 @@ function Other({ device, onRevoke }: { device: string; onRevoke: () => void }) {
   );
 }
 
-function Offer({ link, onClose }: { link: string; onClose: () => void }) {
+function Offer({
+  link,
+  passcode,
+  onClose,
+}: {
+  link: string;
+  passcode: string;
+  onClose: () => void;
+}) {
   const [copied, setCopied] = useState(false);
   return (
     <Sheet title="Link a device" onClose={onClose}>
       <p>
-        Scan this with the other device within ten minutes, and keep Hawser open here. Whoever scans
-        it can be you.
+        Scan this with the other device within ten minutes, type the passcode there, and keep Hawser
+        open here. Whoever has both can be you.
       </p>
       <Qr text={link} label="Invitation for your other device" />
+      <p>
+        Passcode: <strong>{passcode}</strong>
+      </p>
       <button onClick={() => attempt(navigator.clipboard.writeText(link)).then(setCopied)}>
         <Copy size={18} /> {copied ? "Copied" : "Copy the link instead"}
       </button>

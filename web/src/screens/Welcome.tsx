@@ -47,6 +47,7 @@ function Uninvited() {
 function Invited({ code }: { code: string }) {
   const [about, setAbout] = useState<Invitation>();
   const [region, setRegion] = useState(0);
+  const [passcode, setPasscode] = useState("");
   useEffect(() => {
     void attempt(call("describe", { code }).then(setAbout)).then(
       (ok) => ok || invitation.set(null),
@@ -54,7 +55,7 @@ function Invited({ code }: { code: string }) {
   }, []);
   if (!about) return <Splash busy title="Hawser" />;
   const join = async () => {
-    await attempt(call("enrol", { code, region }));
+    if (!(await attempt(call("enrol", { code, passcode, region }))) && about.locked) return;
     invitation.set(null);
     go("");
   };
@@ -63,6 +64,19 @@ function Invited({ code }: { code: string }) {
       title={`Join ${about.federation}`}
       text={`You are invited as ${about.person}. Your keys are made on this device, and never leave it.`}
     >
+      {about.locked && (
+        <label className="field">
+          Passcode, which came with the link
+          <input
+            autoComplete="off"
+            autoCapitalize="off"
+            spellCheck={false}
+            value={passcode}
+            onChange={({ target }) => setPasscode(target.value)}
+            onKeyDown={({ key }) => void (key === "Enter" && join())}
+          />
+        </label>
+      )}
       {about.regions.length > 1 && (
         <label className="field">
           Nearest region

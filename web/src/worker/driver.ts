@@ -154,10 +154,10 @@ export class Driver {
       return [{ ...done, value: await this.store.file(position) }];
     }
     try {
-      const { code, region } = args as Args<"enrol">;
+      const { code, passcode, region } = args as Args<"enrol">;
       if (name === "describe") return [{ ...done, value: JSON.parse(describe(code)) }];
       if (name === "enrol" && !this.core) {
-        this.core = Core.enrol(code, region, seed(), now());
+        this.core = Core.enrol(code, passcode, region, seed(), now());
         this.setOnline(this.online);
         return [done, this.standing()];
       }

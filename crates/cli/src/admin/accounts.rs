@@ -8,6 +8,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use hawser_protocol::LockedInvitation;
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{Close, Invitation};
 use hawser_protocol::{AccountId, Authority, DeviceId, Ending, InvitationState, Terms, handle};
@@ -98,7 +99,8 @@ impl Accounts {
 
     /// The account and key of an invitation. No list has a link before it is used, so only its code names it.
     fn invitation(&self, name: &str) -> Result<(AccountId, Vec<u8>)> {
-        if let Ok(invitation) = name.parse::<Invitation>() {
+        let outline = |_| name.parse().map(|it: LockedInvitation| it.outline().clone());
+        if let Ok(invitation) = name.parse::<Invitation>().or_else(outline) {
             let account = self.named(&invitation.grant.account.to_string())?.account;
             return Ok((account, invitation.key().to_vec()));
         }

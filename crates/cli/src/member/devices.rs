@@ -132,7 +132,7 @@ async fn link(
     let (code, key) = (invitation.to_code(), invitation.key().clone());
     let how = if app.is_some() { "open" } else { "run `hawser enrol` and paste" };
     eprintln!("On the new device, {how} this. Whoever has it can be you.");
-    session.say(json!({ "code": code }), crate::invite::present(&code, app.as_deref()))?;
+    session.say(json!({ "code": code }), crate::invite::present(&invitation, app.as_deref()))?;
     let finish = "`hawser devices share DEVICE`, with the id that the new device prints";
     if !wait {
         eprintln!("Then, on this one, run {finish}.");

@@ -4,6 +4,7 @@ use std::io::{IsTerminal, stdin};
 
 use anyhow::{Context, Result};
 use hawser_client::native::{Client, Secret};
+use hawser_protocol::LockedInvitation;
 use hawser_protocol::wire::Invitation;
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
@@ -17,7 +18,7 @@ use crate::exit::{Stop, usage};
 #[derive(clap::Args)]
 #[command(alias = "enroll")]
 pub(crate) struct Args {
-    /// The invitation, or a link with one. Leave it out to paste it, which keeps it from the shell's history
+    /// The invitation, or a link with one, whose passcode is then asked for. Leave it out to paste it, which keeps it from the shell's history
     code: Option<String>,
     /// The region whose relays to prefer [default: the federation's first]
     #[arg(long)]
@@ -28,10 +29,18 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args, options: Options) -> Result<()> {
-    let code = args.code.map_or_else(paste, Ok)?;
+    let code = args.code.map_or_else(|| paste("Invitation"), Ok)?;
     // A link to the web app has the code after its `#`.
     let code = code.rsplit('#').next().unwrap_or_default();
-    let invitation: Invitation = code.parse().map_err(|why| usage(format!("{why}")))?;
+    let invitation: Invitation = match code.parse::<LockedInvitation>() {
+        Ok(locked) => {
+            let passcode = paste("Passcode")?;
+            locked
+                .unlock(passcode.trim_start_matches("Passcode:"))
+                .map_err(|why| usage(format!("{why}")))?
+        }
+        Err(_) => code.parse().map_err(|why| usage(format!("{why}")))?,
+    };
     let regions = &invitation.federation.regions;
     let region = args.region.map_or(Some(0), |name| regions.iter().position(|it| *it == name));
     let region = region.ok_or_else(|| usage(format!("the regions are {}", names(regions))))?;
@@ -67,9 +76,9 @@ pub(super) async fn run(args: Args, options: Options) -> Result<()> {
     )
 }
 
-fn paste() -> Result<String> {
+fn paste(what: &str) -> Result<String> {
     if stdin().is_terminal() {
-        eprint!("Invitation: ");
+        eprint!("{what}: ");
     }
     Ok(stdin().lines().next().transpose()?.unwrap_or_default())
 }
