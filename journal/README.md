@@ -100,6 +100,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [One tab holds the keys, and the database fences out the rest](one-tab-holds-the-keys.md)
 - [A browser's values are sealed under seeds in a file, because IndexedDB forgets nothing](a-browsers-seeds-are-in-a-file.md)
 - [In a browser, neighbouring values share a page, and joining stays on one thread](neighbours-share-a-page.md)
+- [Browser tests that could fail by chance](browser-tests-that-could-fail-by-chance.md)
 - [The page holds a stretch of the timeline, and joining checks certificates in batches](the-page-holds-a-stretch.md)
 
 ## Attack and overload

@@ -95,7 +95,7 @@ test("a topic that is turned down stays in its form", async ({ harbor, phone }) 
   const [field, topic] = [ada.page.getByRole("textbox", { name: "Topic" }), "泊位".repeat(50)];
   await field.fill(topic);
   await ada.tap("Save");
-  await ada.sees("This is too long");
+  await ada.glimpses("This is too long");
   await expect(field).toHaveValue(topic);
   await field.fill("泊位");
   await ada.tap("Save");

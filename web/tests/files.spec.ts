@@ -71,7 +71,7 @@ test("a file of 25 MB waits offline, and arrives whole though a relay is killed"
     return ada.page.getByLabel("Attach photos or files").setInputFiles(`${harbor.dir}/${name}`);
   };
   await attach("more.bin", Buffer.concat([content, Buffer.of(0)]));
-  await ada.sees("larger than the 25 MB allowed");
+  await ada.glimpses("larger than the 25 MB allowed");
 
   await ada.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
   await ada.page.context().setOffline(true);
@@ -88,7 +88,7 @@ test("a file of 25 MB waits offline, and arrives whole though a relay is killed"
   await ada.sees("manifest.bin");
   expect(await barriers(ada)).toEqual([]);
   await ada.page.context().setOffline(false);
-  await expect(ada.page.getByRole("progressbar", { name: "manifest.bin" })).toBeAttached();
+  await ada.glimpses("manifest.bin");
   await harbor.kill("east");
   await bram.reads(["The manifest", "After it"]);
   expect(digest(await downloaded(bram, "Download manifest.bin"))).toBe(digest(content));

@@ -97,13 +97,32 @@ export class Phone {
     return expect(this.saved()).toHaveText(texts);
   }
 
+  /** Waits until the page has shown this toast, or a progress bar of this name, however briefly. */
+  glimpses(text: string) {
+    return expect.poll(() => this.page.evaluate(() => [...glimpses].join("\n"))).toContain(text);
+  }
+
   sees(text: string | RegExp) {
     return expect(this.page.getByText(text).filter({ visible: true }).first()).toBeVisible();
   }
 }
 
+declare const glimpses: Set<string>;
+
+/** Runs in each page. A test that looked for these could come too late, as they go by themselves. */
+function noteGlimpses() {
+  Object.assign(globalThis, { glimpses: new Set() });
+  const look = () => {
+    for (const it of document.querySelectorAll(".toast, progress")) {
+      glimpses.add(it.ariaLabel ?? it.textContent);
+    }
+  };
+  new MutationObserver(look).observe(document, { childList: true, subtree: true });
+}
+
 /** Any script error or breach of the content security policy, on any page, fails the test. */
-function watch(context: BrowserContext, faults: string[]) {
+async function watch(context: BrowserContext, faults: string[]) {
+  await context.addInitScript(noteGlimpses);
   context.on("weberror", (error) => faults.push(String(error.error())));
   context.on("console", (line) => {
     if (line.text().includes("Content Security Policy")) faults.push(line.text());
@@ -127,7 +146,7 @@ export const test = base.extend<Fixtures>({
         options,
       );
       contexts.push(context);
-      watch(context, faults);
+      await watch(context, faults);
       return new Phone(await context.newPage());
     });
     await Promise.all(contexts.map((context) => context.close()));
@@ -143,7 +162,7 @@ export const test = base.extend<Fixtures>({
     await use(async (options) => {
       const context = await browser.newContext({ reducedMotion: "reduce", ...options });
       contexts.push(context);
-      watch(context, faults);
+      await watch(context, faults);
       return new Phone(await context.newPage());
     });
     await Promise.all(contexts.map((context) => context.close()));

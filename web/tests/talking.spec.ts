@@ -148,11 +148,14 @@ test("replies, reactions, edits, deletions and rules read alike in a browser and
     await ada.page.getByRole("searchbox").fill("coming");
     await ada.page.getByRole("link", { name: "You: Coming" }).click();
     await expect(ada.saved().filter({ hasText: "Coming" })).toBeInViewport();
-    await expect(async () => {
-      await ada.page.getByRole("region").evaluate((view) => view.scrollBy(0, 1500));
+    const isAtTheEnd = (view: HTMLElement) =>
+      view.innerText.includes("Line 399") &&
+      view.scrollHeight - view.scrollTop < view.clientHeight + 1;
+    for (const view = ada.page.getByRole("region"); !(await view.evaluate(isAtTheEnd));) {
+      await view.evaluate((view) => (view.scrollBy(0, 1500), new Promise(requestAnimationFrame)));
       expect(await ada.saved().count()).toBeLessThanOrEqual(120);
-      await expect(ada.saved().filter({ hasText: "Line 399" })).toBeInViewport({ timeout: 50 });
-    }).toPass({ intervals: [50], timeout: 90_000 });
+    }
+    await expect(ada.saved().filter({ hasText: "Line 399" })).toBeInViewport();
     await expect(ada.page).toHaveTitle("Hawser");
   });
 });
@@ -182,7 +185,7 @@ test("people are added and removed from a file, and a muted group tells only of 
     await ada.tap("Remove 2");
     await ada.tap("Remove");
     if (names.endsWith("emre")) break;
-    await ada.sees("Nothing was done: the group has no emer");
+    await ada.glimpses("Nothing was done: the group has no emer");
     await ada.tap("Clear");
   }
   await ada.sees("2 members");

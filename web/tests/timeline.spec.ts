@@ -24,8 +24,9 @@ test("50,000 messages are caught up on with progress, kept, searched and scrolle
   const tally = (n: number) =>
     Array.from({ length: EACH }, (_, box) => `Box ${n}/${box}.`).join("\n");
   await Promise.all(dockers.map((docker, n) => docker(["send", GROUP], tally(n))));
+  await page.evaluate("glimpses.clear()");
   await page.context().setOffline(false);
-  await expect(page.getByRole("progressbar", { name: "Catching up" })).toBeVisible();
+  await ada.glimpses("Catching up");
   await expect(page).toHaveTitle("(50000) Hawser", { timeout: 500_000 });
   await page.reload();
   await expect(page).toHaveTitle("(50000) Hawser");

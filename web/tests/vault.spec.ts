@@ -19,6 +19,14 @@ test("a profile holds no words in the clear, nor the seed of a key that was used
   await chidi(["rotate", GROUP]);
   await chidi(["send", GROUP, "Now it is 5518"]);
   await ada.reads(["The gate code is 7291", "Now it is 5518"]);
+  // A save that is cut short leaves its old seeds until the next start, so the app is held between two.
+  const saves = await ada.page.workers()[0].evaluateHandle(() => {
+    const saves = { areHeld: false };
+    SubtleCrypto.prototype.encrypt = () => ((saves.areHeld = true), new Promise(() => {}));
+    return saves;
+  });
+  await chidi(["send", GROUP, "One more"]);
+  await expect.poll(() => saves.evaluate((it) => it.areHeld)).toBe(true);
   await ada.page.goto(`${ada.page.url().split("#")[0]}icon.svg`);
   const after = await opened(ada.page);
   await ada.page.context().close();

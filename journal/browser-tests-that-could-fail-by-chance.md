@@ -1,0 +1,13 @@
+# Browser tests that could fail by chance
+
+These were found by reading the tests, and none had been seen to fail. Each still asserts what it did.
+
+| Test | What was left to chance | What it does now |
+|---|---|---|
+| "words that could not be saved go back in the box" | It slept, and then took away all room. Any other save could stop the app before the words were typed. | Just the saves that hold the words fail. Other tests meet Chromium's own quota. |
+| "a profile holds no words in the clear, nor the seed of a key that was used" | It could close the page between a save and the destruction of the seeds which that replaced. The next start destroys those, but the test looked first. | It holds the app between two saves. |
+| Those that wait for a toast or a progress bar | Either goes by itself, perhaps while the test is not running. | The page records each one that it shows. |
+| "a search leads far back into a long timeline, which scrolls" | The last line had to be seen within 50 ms of one of the scrolls. | It scrolls to the end, and then looks. |
+| "the app still opens after an update" | Each opening had three seconds in which to update. | Each waits for its update. |
+
+`web/tests/disks.spec.ts` still sets the relays' reserve by the real disk's free space. It would fail if something else took or freed a sixteenth of that disk, or half of its free space, in those few seconds.
