@@ -289,3 +289,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N48: Unread records had no budget](n48-unread-records-had-no-budget.md)
 - [N53: A member could fill a browser's storage, and so stop the app for good](n53-a-member-could-fill-a-browser.md)
 - [N52: A failure did not say what had failed](n52-a-failure-did-not-say-what-had-failed.md)
+- [N45: A device left a relay that had just resumed](n45-a-device-left-a-relay-that-had-resumed.md)
+- [N46: One round of dials to closed relays could take too long](n46-one-round-of-closed-relays-took-too-long.md)

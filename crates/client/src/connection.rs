@@ -433,6 +433,7 @@ impl Connection {
             relays: relays.len(),
             long_shot: latest.is_some_and(|relay| relays[*relay].retired)
                 && relays.iter().any(|relay| !relay.retired),
+            has_retired: relays.iter().any(|relay| relay.retired),
             round_trip_ms: self.pulse.round_trip_ms(),
             pending: self.dials.last().is_some_and(is_latest),
             calm: self.pulse.is_calm(),

@@ -113,6 +113,11 @@ impl Repeat {
         self.full &= self.is_barred();
     }
 
+    /// The relay has explained its silence so far.
+    pub(crate) fn excuse(&mut self) {
+        self.silences = 0;
+    }
+
     /// There is no more to wait for.
     pub(crate) fn reset(&mut self) {
         *self = Self::default();

@@ -12,6 +12,8 @@ const SILENT_GAP_MS: u64 = 8000;
 /// The longest wait after a dial that found no relay running, or this fraction of the search.
 const CLOSED_GAP_MS: u64 = 12_000;
 const CLOSED_FRACTION: u64 = 5;
+/// Retired relays make each round of dials longer, so with any of those the wait grows more slowly.
+const CLOSED_FRACTION_WITH_RETIRED: u64 = 10;
 /// How much longer than its last relay's the round trip to another may be.
 const FARTHER_MS: u64 = 200;
 /// The most dials at once, while the user waits and while nobody does.
@@ -41,6 +43,7 @@ pub(super) struct Conditions {
     pub(super) calm: bool,
     /// Whether the latest dial was to a retired relay, though others are in service.
     pub(super) long_shot: bool,
+    pub(super) has_retired: bool,
 }
 
 impl Conditions {
@@ -98,7 +101,11 @@ impl Search {
             _ if urgent && pending && many_lost => conditions.least_gap_ms(),
             gap_ms if pending => gap_ms.min(SILENT_GAP_MS),
             gap_ms if self.unanswered != Some(0) => {
-                gap_ms.min(CLOSED_GAP_MS.max(self.searched_ms / CLOSED_FRACTION))
+                let fraction = match conditions.has_retired {
+                    true => CLOSED_FRACTION_WITH_RETIRED,
+                    false => CLOSED_FRACTION,
+                };
+                gap_ms.min(CLOSED_GAP_MS.max(self.searched_ms / fraction))
             }
             gap_ms => gap_ms,
         };
@@ -149,6 +156,7 @@ mod tests {
             pending: true,
             calm: true,
             long_shot: false,
+            has_retired: false,
         };
         let mut search = Search { tried: vec![0], ..Search::default() };
         for relay in 1..19 {
@@ -160,8 +168,15 @@ mod tests {
     #[test]
     fn time_asleep_is_not_time_spent_searching() {
         let (urgent, pending, calm, long_shot) = (false, false, true, false);
-        let conditions =
-            Conditions { urgent, relays: 5, round_trip_ms: 40, pending, calm, long_shot };
+        let conditions = Conditions {
+            urgent,
+            relays: 5,
+            round_trip_ms: 40,
+            pending,
+            calm,
+            long_shot,
+            has_retired: false,
+        };
         let mut search = Search::default();
         for dial in 0..20 {
             search.dialled(Some(dial % 5), 100, search.next_dial_ms(conditions));

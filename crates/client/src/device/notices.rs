@@ -122,6 +122,9 @@ impl Device {
                 self.cx.outlet.event(Event::Stalled(true));
             }
             Kind::Resumed(_) => {
+                if self.connection.is_stalled() {
+                    self.groups.values_mut().for_each(|group| group.excuse_silence());
+                }
                 self.connection.resumed();
                 self.cx.outlet.event(Event::Stalled(false));
                 self.retry();

@@ -2,7 +2,7 @@
 
 use hawser_client::{Action, Config, Device, Event, GroupEvent};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Busy, Policy, notice::Kind};
+use hawser_protocol::wire::{Busy, Policy, Subject, notice::Kind};
 
 use crate::world::{Health, World};
 
@@ -275,6 +275,28 @@ fn a_stall_of_every_node_costs_few_dials_and_no_connection() {
 }
 
 #[test]
+fn a_repeat_that_falls_due_just_after_a_stall_does_not_cost_the_connection() {
+    let (mut world, group) = pair(1, 0);
+    (0..9).for_each(|node| world.set_health(node, Health::Stalled(60_000)));
+    world.send(0, group, "anyone?");
+    world.run(40_000);
+    // The answer takes until the timer has run out once more.
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Post).then(Vec::new));
+    (0..9).for_each(|node| world.set_health(node, Health::Up));
+    world.run(100);
+    let posts = |world: &World| {
+        world.requests.iter().filter(|(_, it)| it.about().subject == Subject::Post).count()
+    };
+    let before = posts(&world);
+    while posts(&world) == before {
+        world.run(1);
+    }
+    world.intercept = Box::new(|_| None);
+    world.run(1000);
+    assert!(!world.phones[0].shown.iter().any(|(_, event)| *event == Event::Disconnected));
+}
+
+#[test]
 fn the_user_is_not_shown_a_stalled_relay_as_serving() {
     let (mut world, _) = pair(1, 0);
     for (health, stalled) in [(Health::Stalled(60_000), true), (Health::Up, false)] {
@@ -353,6 +375,21 @@ fn closed_and_retired_relays_do_not_keep_an_idle_device_from_the_one_that_is_bac
         world.form_group(2, Policy::open());
         (0..9).for_each(|node| world.set_health(node, Health::Dead));
         world.run(30_000 + 1500 * seed);
+        world.set_health(seed as usize % 4, Health::Up);
+        world.run(70_000);
+        assert!(world.phones[0].device.relay().is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_do_they_whichever_relay_it_is_and_whenever_in_the_first_minute() {
+    for seed in 0..600 {
+        let mut world = World::new(seed);
+        world.federation.relays[4..].iter_mut().for_each(|relay| relay.retired = true);
+        world.enrol("p0");
+        world.settle();
+        (0..9).for_each(|node| world.set_health(node, Health::Dead));
+        world.run(60_000 - 50 * seed);
         world.set_health(seed as usize % 4, Health::Up);
         world.run(70_000);
         assert!(world.phones[0].device.relay().is_some(), "seed {seed}");
