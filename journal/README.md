@@ -237,7 +237,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [H18: Members could delay slow readers, slow senders and each other](h18-members-can-delay-slow-readers-and-senders.md)
 - [X1: After a poisoned commit, members dropped messages whose keys they held](x1-poison-cost-the-keys-of-earlier-epochs.md)
 - [X2: A poisoner switched recovery off by reseating one device](x2-a-partial-reseat-switched-recovery-off.md)
-- [X3: The messages of a poisoned epoch are lost to its victims](x3-a-poisoned-epoch-cannot-be-read.md)
+- [X3: The messages of a poisoned epoch were lost to its victims](x3-a-poisoned-epoch-cannot-be-read.md)
 - [X4: One member's key packages made every reseat outlast its lease](x4-unfit-packages-multiplied-a-reseat.md)
 - [X5: A member kept others out of a reseat by copying their public keys](x5-a-copied-key-kept-a-member-out.md)
 - [X6: Nobody was told who had made a poisoned commit](x6-nobody-was-told-who-poisoned.md)

@@ -17,7 +17,7 @@ A device also used to forget every sender's last number in a gap. It now keeps t
 to a reader, and stops counting only the senders whose messages it has missed.
 
 The simulator and the checker no longer excuse a message inside a gap if the device had entered its epoch. Messages of the
-poisoned epoch itself are still lost, which is X3.
+poisoned epoch itself are [X3](x3-a-poisoned-epoch-cannot-be-read.md).
 
 **The cost.** The device's store has a new format. The secrets of the last good epoch stay on the device for as long as the window's
 message keys would have, where they used to go at the poisoned commit.

@@ -15,7 +15,7 @@ suspends the author of the first.
 
 The relay still takes a reseat that leaves members out, as an honest one must leave out unfit packages. Refusing it would
 gain nothing, since its author could as well spoil the Welcome for the same members. If she leaves out only members who
-are offline, nobody reports it. That is X3.
+are offline, nobody reports it. Their messages are then [delayed](x3-a-poisoned-epoch-cannot-be-read.md).
 
 **The cost.** A partial reseat is followed by a second one. The rule for evidence in the protocol changes, but no message does.
 

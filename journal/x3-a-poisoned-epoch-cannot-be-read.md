@@ -1,17 +1,82 @@
-# The messages of a poisoned epoch are lost to its victims
+# The messages of a poisoned epoch were lost to its victims
 
 Bug: X3
 
-**How it shows.** One member spoils the path secret for half of the tree, while those members are offline. Nobody reports it. The author is removed, and
-the admin writes on each of seven days. The four victims return, rejoin, and read none of the seven. A spoilt Welcome does the same to a newcomer.
+**How it showed.** One member spoilt the path secret for half of the tree, while those members were offline. Nobody reported it. The author was removed, and
+the admin wrote on each of seven days. The four victims returned, rejoined, and read none of the seven. A spoilt Welcome did the same to a newcomer.
 
-**The cause.** The relay cannot check a commit's encrypted parts. A victim never gets the secrets of that epoch, nor of any that follows until it rejoins or is
-reseated, and nothing gives them to it afterwards.
+**The cause.** The relay cannot check a commit's encrypted parts. A victim never got the secrets of that epoch, nor of any that followed until it rejoined or was
+reseated, and nothing gave them to it afterwards.
 
-**What is done.** The victim now reads [what it has the keys for](x1-poison-cost-the-keys-of-earlier-epochs.md), and is
-[told who made the commit](x6-nobody-was-told-who-poisoned.md). The loss itself is not fixed. That needs a member who was there to hand the victim those
-epochs' secrets, which is new cryptography and weakens forward secrecy, so it must be attacked before it is built.
+## The fix
 
-**The test.** `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` is an expected failure.
+The victim keeps the ciphertexts. Any member that was there later hands it those epochs' secrets, which that member has kept in a form that it cannot open itself.
+Rejoins and reseats are as they were. [The protocol](../docs/protocol.md#delayed-messages) has the rules.
 
-Open: A faulty or hostile member's key change can make others miss every message until they are given new keys, which for a member who is offline may be when it returns.
+1. **Escrow** ([`escrow.rs`](../crates/client/src/group/escrow.rs)). An epoch's *link* is an exporter value, which is gone once the next epoch is entered. A member keeps each epoch's secret
+   masked by the previous link, and sealed to the leaf of each device that the commit added. If it has no previous link, it seals the secret to every other leaf.
+2. **Holding** ([`delayed.rs`](../crates/client/src/group/delayed.rs)). A victim keeps its last link and leaf key, each missed epoch's context and confirmation tag, and each ciphertext.
+   A sender's later messages wait behind that sender's unread ones, and behind nobody else's.
+3. **Asking.** Once it has keys again, it posts a Want. A member that has something to give waits a random time, and posts an Answer unless another has.
+4. **Reading.** The victim checks each secret against the epoch's confirmation tag, and each message against its sender's signature. Then it wipes the old keys.
+
+Let an honest sender and a victim both be members of an epoch. If the sender has no mask for it, or the victim was added by it, the sender has a seal for the victim.
+Otherwise both were in the epoch before. So, by induction, the sender alone can restore all of its own messages, whatever others do.
+
+## What an independent attack on the design changed
+
+A mask ignores the commit secret, so a chain of masks runs through every key change and removal. Most findings followed from that.
+
+| Finding | Now |
+|---|---|
+| A device's own masks and its last resort's secret opened every epoch since its Welcome | The chain breaks at the first change of a key package's leaf, where the device seals to every leaf instead |
+| What a device was owed only grew, from its first gap to its last | Each gap is a range of its own, which ends when the device says that it is not waiting |
+| Answers went to a device that the supplier had asked to have removed or revoked | Nothing is given while any message would be held |
+| A relay could repeat or reorder held messages | They pass the same checks of window, policy and number |
+| A late Want replaced a newer one, and nothing ever asked again | Wants go by their records, and are repeated after a day, then two, and so on |
+| A false answer used up the key for the true one, and cost a million key agreements | The key lasts for the gap. Only the one leaf key of each epoch is tried, and the first false share ends the answer |
+| A sender that had lost its escrow held up its own later messages for 60 days | The Want names the senders, who answer even with nothing |
+| A deletion from the sender's other device overtook the held message, whose words then stayed | It is applied again when the message comes |
+| Escrow and requests were unbounded | Both are capped, and answers are rationed for each person |
+
+## What was rejected
+
+- **Senders send again.** Every sender must return and answer every victim, and a removed sender's messages stay lost.
+- **Members keep plain keys.** One stolen disk would then open 30 days, deleted messages included.
+- **Members forward their timelines.** Those have no signatures, and would cost the gap's whole size for each victim.
+- **Waiting for a confirmation of each commit.** One member's word says nothing of another subtree, and waiting for all lets one sleeping phone stop the group.
+- **A Want in a commit's authenticated data,** for members who may not post. Answers need the same way in, as a sender may since have lost that right. So the gate takes
+  both from any member, up to 12 KiB, and receivers show nothing that came that way.
+
+## What cannot be done
+
+Short of zero-knowledge proofs of path secrets, or of each sender encrypting to every leaf:
+
+- **A member that was there must connect after the victim asks.** The committer chose the only bytes that lead into the epoch, and the relay holds no secret.
+  If every such device has left or is lost, so are the messages.
+- **An epoch that only its poisoner entered** stays closed. Only the poisoner's own messages are in it.
+- **It costs forward secrecy,** as a supplier cannot tell a victim from its thief. [SECURITY.md](../SECURITY.md#delayed-messages-and-forward-secrecy) states how much.
+
+## What is left
+
+In each of these, the device shows every message that it gives up as undecryptable.
+
+- A victim that is removed, or leaves, before it is answered cannot ask any more. That needs a channel outside the group's log.
+- A newcomer that is added by a key package whose secret it has erased has no key to seal to. The gate would have to take only packages that it handed out for that addition.
+- Held messages are in memory, so a group's are limited to 64 MiB. Beyond that, the person who has most loses their oldest. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
+
+Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys, if it was added by a key package whose secret it no longer has, or if they come to more than 64 MiB; each is then shown as undecryptable.
+
+## The cost
+
+The device's store has a new format. The protocol has two new kinds of plaintext, and a byte of authenticated data that tells the relay which messages those are.
+In a group where only admins may post, any member can now make the others download such messages, at the usual rate for a person.
+Late messages are listed when they arrive, with the log's time, so members may list messages in different orders. An edit, deletion or reaction that
+overtakes one is kept with it, and applied again when it comes.
+
+## The tests
+
+`a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/rescue.rs) tests delivery, among others by
+`every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
+`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member`, `a_newcomer_that_is_added_by_a_package_whose_secret_is_gone_misses_nothing`
+and `a_gap_of_any_size_is_filled` are expected failures.

@@ -21,7 +21,8 @@ She could still have it erased in two ways. A group that was paused did not coun
 went on handing out a package whose secret was gone. A device now restocks whenever the relay shows an earlier batch than its last.
 
 **What is left.** A member with no one-time package left keeps its last resort, and can still be left out by a copy in the tree. Five people together can claim all 16, and they lapse
-after 30 days. The same goes if history does not answer within two seconds.
+after 30 days. The same goes if history does not answer within two seconds. It then loses nothing: it rejoins when it is next online, and
+[is given the keys](x3-a-poisoned-epoch-cannot-be-read.md) of the epochs that it missed.
 
 **The cost.** The leader parses every member's last resort once for each reseat, on the thread that applies the logs. If any key is contested, the group's next commit waits for
 those reads. A Turn for a reseat may hold one-time packages, which another client must expect. The relay's state has one more time for each device.
@@ -30,6 +31,4 @@ A paused group puts off the erasure of spent secrets, as an unopened request doe
 **The tests.** `a_member_cannot_keep_another_out_of_a_reseat_by_copying_its_public_key`, `nor_can_it_do_so_by_putting_that_key_in_the_tree` and
 `a_one_time_package_that_a_reseat_borrowed_is_replaced_and_its_secret_kept`.
 `a_borrowed_package_keeps_its_secret_while_the_reseated_group_is_paused` and `a_borrowed_package_is_taken_off_the_shelf_although_a_crash_lost_the_stock` show the later two.
-`a_member_with_no_one_time_package_left_is_reseated_although_its_key_was_copied` is an expected failure.
-
-Open: If a member's one-time key packages have all been used, a hostile member can keep it out of the recovery from a poisoned key change, and it then misses messages until it is next online.
+`a_member_with_no_one_time_package_left_is_reseated_although_its_key_was_copied` shows that a member which is left out all the same reads what was sent meanwhile.

@@ -126,7 +126,7 @@ export type Notice = Placed &
     | { kind: "overtaken"; count: number }
     | { kind: "unknown"; reason: string; text: string | null; file: Enclosure | null }
     | { kind: "undecryptable"; from: string }
-    | { kind: "gap" | "alarm"; reason: string }
+    | { kind: "gap" | "delayed" | "alarm"; reason: string }
   );
 
 export type Row = Message | Notice;

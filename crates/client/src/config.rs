@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use hawser_protocol::DeviceId;
+
 use crate::consent::Quota;
 use crate::shared::Shared;
 
@@ -36,6 +38,9 @@ pub struct Config {
     pub awaits_wishes: bool,
     /// Public work that is shared with other devices in this process.
     pub shared: Option<Arc<Shared>>,
+    /// For load generators, which cannot afford to have every device keep each epoch's secret for
+    /// the others: about so many members of a group do, and any that has rejoined. `None` is all, as delivery needs.
+    pub suppliers: Option<usize>,
     /// What to spoil in each commit that it makes to one group.
     #[cfg(feature = "dealer")]
     pub poison: Option<(hawser_protocol::GroupId, hawser_mls::dealer::Poison)>,
@@ -46,6 +51,13 @@ impl Config {
     /// notices a silent relay five times sooner than the default.
     pub fn watchful(region: u32) -> Self {
         Self { region, idle_ping_ms: 4000, ..Self::default() }
+    }
+
+    /// Whether a device is one of the [suppliers](Self::suppliers) of a group of this size.
+    pub(crate) fn is_supplier(&self, device: DeviceId, members: usize) -> bool {
+        let [high, low, ..] = device.to_bytes();
+        let rank = u64::from(u16::from_be_bytes([high, low]));
+        self.suppliers.is_none_or(|suppliers| (rank * members as u64) >> 16 < suppliers as u64)
     }
 }
 
@@ -62,6 +74,7 @@ impl Default for Config {
             any_relay: false,
             awaits_wishes: true,
             shared: None,
+            suppliers: None,
             #[cfg(feature = "dealer")]
             poison: None,
         }

@@ -84,7 +84,9 @@ impl Conversation {
     pub fn push(&mut self, position: Position, entry: Entry) -> Option<&Item> {
         let source = Source { position, time_ms: entry.time_ms, ends: entry.ends };
         let body = match entry.kind {
-            Kind::Message(message) => Body::Said(self.hear(source, message)?),
+            Kind::Message(message) | Kind::Reapplied(message) => {
+                Body::Said(self.hear(source, message)?)
+            }
             Kind::Declined { kept } => {
                 self.erase_request(kept);
                 return None;
@@ -311,7 +313,7 @@ impl Item {
 
 /// The record of the message that this entry changes, if it adds no item of its own.
 pub(crate) fn amended_record(entry: &Entry) -> Option<u64> {
-    let Kind::Message(message) = &entry.kind else { return None };
+    let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return None };
     match Payload::parse(&message.payload)?.kind? {
         payload::Kind::Text(_) => None,
         payload::Kind::Reaction(reaction) => Some(reaction.record),

@@ -162,9 +162,14 @@ pub enum GroupEvent {
         record: u64,
         /// Who sent it, according to the relay.
         sender: DeviceId,
+        /// Whose that device is, if the message was delayed. It may have left since.
+        author: Option<Peer>,
     },
     /// The device is rejoining, and may miss messages from this record until the next
     /// [`GroupEvent::Entered`]. It still reads those that are kept and that it has the keys for.
+    ///
+    /// If the cause is [`GapCause::Unreadable`], the others are only delayed. Each comes later as
+    /// [`GroupEvent::Received`], in its sender's order, or is given up as [`GroupEvent::Undecryptable`].
     Gap {
         /// The first record missed.
         from: u64,
@@ -228,6 +233,9 @@ pub struct Received {
     pub epoch: u64,
     /// What it says.
     pub payload: Bytes,
+    /// If it was delayed: the edits, deletions and reactions that are about it, and have already been
+    /// received. They should be applied again.
+    pub overtaken_by: Vec<Received>,
 }
 
 /// A group that may not be the one that the device was in before a gap, or before it was removed.

@@ -6,7 +6,8 @@
 //! [erased](crate::conversation::Conversation::take_erasures).
 //!
 //! A device's own message enters when the log has it, so all members list messages in one order.
-//! Until then it is in [`GroupView::unsent`](crate::GroupView::unsent).
+//! Until then it is in [`GroupView::unsent`](crate::GroupView::unsent). The exception is a message
+//! that was [delayed](Kind::Delayed), which enters when it can be read, with the log's time.
 
 mod scribe;
 
@@ -128,6 +129,17 @@ pub enum Kind {
         /// How many messages.
         count: usize,
     },
+    /// A poisoned commit or Welcome delays the messages from here until the next [`Kind::Epoch`].
+    /// Each comes later, as a [`Kind::Message`] or a [`Kind::Undecryptable`].
+    Delayed {
+        /// The record of that commit.
+        from: u64,
+        /// Why, for people.
+        reason: String,
+    },
+    /// An edit, deletion or reaction that has had its entry, again, now that the delayed message which
+    /// it is about has come.
+    Reapplied(Message),
 }
 
 /// A message that the log holds.
@@ -152,7 +164,7 @@ pub enum Cause {
     Added,
     /// It got new keys, after a gap.
     Rejoined {
-        /// The record by which it did. It has missed just those from the gap's first until this.
+        /// The record by which it did. The gap ends there.
         record: u64,
     },
     /// By a commit. One that only replaces keys has no additions, removals or policy.

@@ -33,6 +33,8 @@ const INDEPENDENT_ONE_IN: u32 = 100;
 const INDEPENDENT_FOUNDERS: usize = 3;
 /// Fewer than a phone keeps, as a run is short. Stocks are refilled as they are used.
 const KEY_PACKAGES: u32 = 2;
+/// See [`Config::suppliers`]. Were it every member, one reseat of 8,000 would take 64 million seals.
+const SUPPLIERS: usize = 32;
 
 /// The source of all that a run deals.
 pub(crate) struct Keys {
@@ -184,6 +186,7 @@ pub(crate) fn deal(
     let role = |number: DeviceId| {
         let independent = number.0.is_multiple_of(INDEPENDENT_ONE_IN) || chosen.contains(&&number);
         let config = Config {
+            suppliers: Some(SUPPLIERS),
             region: plan.devices()[number.index()].region.0.into(),
             persistent: false,
             key_packages: Some(KEY_PACKAGES),

@@ -47,7 +47,9 @@ pub use invitation::{BadInvitation, BadPasscode, LockedInvitation};
 #[doc(hidden)]
 pub use planted::planted;
 pub use policy::POLICY_EXTENSION;
-pub use post::{PostHeader, names_another, sequence_data, sequence_in, tag_in, tagged_data};
+pub use post::{
+    PostHeader, Purpose, names_another, sequence_data, sequence_in, tag_in, tagged_data,
+};
 pub use refusal::{About, Denial};
 pub use relays::relays_digest;
 pub use retention::Shortening;

@@ -3,6 +3,7 @@
 use hawser_mls::{ContentType, PrivateMessage};
 
 use crate::DeviceId;
+use crate::limits::RESCUE_BYTES;
 use crate::wire::Post;
 
 /// The part of a message that is authenticated but not hidden.
@@ -12,6 +13,37 @@ pub struct PostHeader {
     pub epoch: u64,
     /// Its number among its seat's messages, from 1.
     pub sequence: u64,
+}
+
+/// What a message is for. Any member may ask for the secrets of epochs that it has missed, and answer,
+/// whatever the group's policy on posting. Receivers hold a message to the purpose that it shows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Anything but those two.
+    Message,
+    /// Such a request.
+    Want,
+    /// Such an answer.
+    Answer,
+}
+
+impl Purpose {
+    /// The purpose that a ciphertext shows.
+    pub fn of(ciphertext: &[u8]) -> Self {
+        let message = PrivateMessage::parse(ciphertext).ok();
+        match message.and_then(|it| it.authenticated_data.get(20..)) {
+            _ if ciphertext.len() > RESCUE_BYTES => Self::Message,
+            Some([1]) => Self::Want,
+            Some([2]) => Self::Answer,
+            _ => Self::Message,
+        }
+    }
+
+    /// Adds it to [`tagged_data`].
+    pub fn mark(self, mut data: Vec<u8>) -> Vec<u8> {
+        data.extend((self != Self::Message).then_some(self as u8));
+        data
+    }
 }
 
 /// The authenticated data of the message with this sequence number.
@@ -46,7 +78,7 @@ pub fn tag_in(ciphertext: &[u8]) -> Option<u64> {
 
 /// The sequence number in a message's authenticated data.
 pub fn sequence_in(authenticated_data: &[u8]) -> Option<u64> {
-    let exact = matches!(authenticated_data.len(), 8 | 16 | 20) || crate::planted("leak");
+    let exact = matches!(authenticated_data.len(), 8 | 16 | 20 | 21) || crate::planted("leak");
     let sequence = u64::from_be_bytes(*authenticated_data.first_chunk()?);
     (exact && sequence > 0).then_some(sequence)
 }

@@ -114,9 +114,10 @@ fn notice(kind: &Kind) -> Value {
             json!({ "kind": "undecryptable", "from": sender.person })
         }
         Kind::Gap { reason, .. } => json!({ "kind": "gap", "reason": reason }),
+        Kind::Delayed { reason, .. } => json!({ "kind": "delayed", "reason": reason }),
         Kind::Unconfirmed { .. } => json!({ "kind": "unconfirmed" }),
         Kind::Alarm { reason, .. } => json!({ "kind": "alarm", "reason": reason }),
-        Kind::Message(_) | Kind::Done { .. } | Kind::Declined { .. } => {
+        Kind::Message(_) | Kind::Reapplied(_) | Kind::Done { .. } | Kind::Declined { .. } => {
             unreachable!("a conversation has no such notice")
         }
     }

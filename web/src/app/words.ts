@@ -113,6 +113,8 @@ export function notice(row: Notice): string {
       return `A message from ${row.from} could not be decrypted`;
     case "gap":
       return `Messages are missing here: ${row.reason}`;
+    case "delayed":
+      return `Messages are delayed until a member that has their keys is online: ${row.reason}`;
     case "alarm":
       return `A relay misbehaved: ${row.reason}`;
   }

@@ -20,6 +20,7 @@ const ALARMS: Notice["kind"][] = [
   "overtaken",
   "undecryptable",
   "gap",
+  "delayed",
   "unconfirmed",
   "alarm",
 ];

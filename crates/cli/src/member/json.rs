@@ -62,6 +62,7 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             (object["epoch"], object["agreement"]) = (json!(epoch), json!(hex(agreement)));
             object
         }
+        Kind::Reapplied(it) => json!({ "kind": "reapplied", "record": it.record }),
         Kind::Declined { .. } => json!({ "kind": "declined" }),
         Kind::Removed { epoch } => json!({ "kind": "removed", "epoch": epoch }),
         Kind::Renamed { by, name } => {
@@ -79,7 +80,10 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
         Kind::Undecryptable { record, sender } => {
             json!({ "kind": "undecryptable", "record": record, "sender": peer(sender) })
         }
-        Kind::Gap { from, reason } => json!({ "kind": "gap", "record": from, "reason": reason }),
+        kind @ (Kind::Gap { from, reason } | Kind::Delayed { from, reason }) => {
+            let delayed = matches!(kind, Kind::Delayed { .. });
+            json!({ "kind": "gap", "record": from, "reason": reason, "delayed": delayed })
+        }
         Kind::Unconfirmed { strangers } => {
             json!({ "kind": "unconfirmed", "strangers": peers(strangers) })
         }

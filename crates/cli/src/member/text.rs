@@ -98,7 +98,7 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
         }
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
         Kind::Done { .. } => return None,
-        Kind::Declined { .. } => return None,
+        Kind::Declined { .. } | Kind::Reapplied(_) => return None,
         Kind::Removed { .. } => {
             (ALERT, "* You are no longer in this group, and cannot read what follows".into())
         }
@@ -124,6 +124,10 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
         }
         Kind::Gap { reason, .. } => {
             (ALERT, format!("! Messages are missing here: {}", line(reason)))
+        }
+        Kind::Delayed { reason, .. } => {
+            let what = "! Messages are delayed until a member that has their keys is online";
+            (ALERT, format!("{what}: {}", line(reason)))
         }
         Kind::Unconfirmed { strangers: new } => {
             let why = "! Nobody you knew here has vouched for this group, so nothing is sent";

@@ -8,6 +8,7 @@ use hawser_protocol::wire::{Create, MessageBody, Reason};
 use hawser_protocol::{DeviceId, GroupId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::content::Content;
 use super::newcomers::Memory;
 use super::outbox::{Outbox, REORDERING};
 use super::revoked::RevokedMembers;
@@ -154,17 +155,24 @@ impl Member {
         }));
     }
 
-    /// Encrypts and posts what the outbox will let go.
-    pub(super) fn post(&mut self, outbox: &mut Outbox, held_by: Option<WishId>, cx: &mut Scope) {
+    /// Encrypts and posts what the outbox will let go. See [`Content::to_plaintext`] for `is_waiting`.
+    pub(super) fn post(
+        &mut self,
+        outbox: &mut Outbox,
+        held_by: Option<WishId>,
+        is_waiting: bool,
+        cx: &mut Scope,
+    ) {
         if outbox.first().is_none() {
             return;
         }
         if !self.roster.policy().may_post(cx.device.identity.account()) {
             // The commit that set this policy closed the window, so no earlier copy can get in.
             let failure = Failure::Refused(Reason::Forbidden.because("only admins may post"));
-            return outbox.fail_all(&failure, &failure, cx);
+            outbox.fail_messages(&failure, cx);
         }
-        let seal = |data: &[u8], plaintext: &[u8], cx: &mut Scope| {
+        let seal = |data: &[u8], content: &Content, cx: &mut Scope| {
+            let plaintext = &content.to_plaintext(is_waiting)[..];
             let rng = cx.device.chance.rng();
             let leaked = hawser_protocol::planted("leak").then(|| [data, plaintext].concat());
             self.keys

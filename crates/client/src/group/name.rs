@@ -8,11 +8,12 @@
 //! made the change and the one that built the Welcome then both repeat it.
 
 use hawser_mls::Extensions;
-use hawser_protocol::wire::{GroupName, Message, MessageBody};
+use hawser_protocol::wire::{GroupName, Message};
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::content::{Content, decode_name};
+use super::held::Heading;
 use super::outbox::Outbox;
 use crate::context::Scope;
 use crate::event::{Change, GroupEvent};
@@ -129,26 +130,30 @@ impl Name {
     }
 
     /// Takes a name or a topic from a record. `is_committing` says that a commit of this device's
-    /// may end the epoch.
+    /// may end the epoch. If the message was delayed, `could_rename` is its sender's right then.
     pub(super) fn hear(
         &mut self,
         mut signed: GroupName,
-        (record, message): (u64, &MessageBody),
+        (at, could_rename): (&Heading, Option<bool>),
         is_committing: bool,
         roster: &Roster,
         cx: &mut Scope,
     ) {
-        let (half, sender) = (&mut self.halves[place(&signed)], message.sender);
-        let (is_own, is_admin) = (sender == cx.device.id, roster.may_rename(sender));
+        let (half, sender) = (&mut self.halves[place(&signed)], at.author.device);
+        let is_own = sender == cx.device.id;
+        let is_admin = could_rename.unwrap_or_else(|| roster.may_rename(sender));
+        if could_rename.is_some() && half.verified && at.record < half.signed.record {
+            return;
+        }
         let by = if is_admin { sender } else { signed.signer };
         if signed.record == 0 && is_admin {
             let unaware_epoch = if is_own { roster.epoch() } else { self.welcomed_epoch };
-            let repeat = match message.epoch < unaware_epoch {
+            let repeat = match at.epoch < unaware_epoch {
                 true => Repeat::Due,
                 false if is_own || is_committing => Repeat::IfNextCommitAdds,
                 false => Repeat::No,
             };
-            signed.record = record;
+            signed.record = at.record;
             *half = Half { signed, verified: true, welcomer: None, repeat };
         } else if signed.record > half.signed.record
             && (is_admin

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hawser_protocol::wire::{DatedPost, MessageBody, Post, Reason, Record, Refusal};
-use hawser_protocol::{Denial, Window, tag_in, tagged_data};
+use hawser_protocol::{Denial, Purpose, Window, tag_in, tagged_data};
 use serde::{Deserialize, Serialize};
 
 use super::content::Content;
@@ -85,6 +85,8 @@ pub(super) struct Outbox {
     posted: usize,
     /// By how many letters the flight is cut short, since a relay was overloaded.
     restraint: usize,
+    /// Whether no further letter is encrypted, so that there will be room [ahead](Self::push_ahead).
+    pub(super) is_draining: bool,
     pub(super) repeat: Repeat,
 }
 
@@ -126,8 +128,7 @@ impl Outbox {
     /// Queues a message of the device's own before all of the user's. Returns whether it could: once
     /// a letter has been encrypted, its number is not free for another.
     pub(super) fn push_ahead(&mut self, content: Content, cx: &mut Scope) -> bool {
-        let is_free = |letter: &Letter| letter.id != AHEAD && letter.fingerprints.is_empty();
-        let can = self.letters.iter().take(FLIGHT_LETTERS + 1).all(is_free);
+        let can = self.has_room_ahead();
         if can {
             self.letters.push_front(Letter::new(AHEAD, content, 0, cx));
             cx.touch(Part::Letter(AHEAD));
@@ -135,14 +136,19 @@ impl Outbox {
         can
     }
 
+    pub(super) fn has_room_ahead(&self) -> bool {
+        let is_free = |letter: &Letter| letter.id != AHEAD && letter.fingerprints.is_empty();
+        self.letters.iter().take(FLIGHT_LETTERS + 1).all(is_free)
+    }
+
     /// Posts what may be in flight, up to the first letter that waits for the wish `held_by`, or
     /// for its file. Wish 0 holds
-    /// every letter of the user's. `seal` encrypts for `epoch`, given the authenticated data and a plaintext.
+    /// every letter of the user's. `seal` encrypts for `epoch`, given the authenticated data and the content.
     pub(super) fn post(
         &mut self,
         epoch: u64,
         held_by: Option<WishId>,
-        mut seal: impl FnMut(&[u8], &[u8], &mut Scope) -> Option<Bytes>,
+        mut seal: impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) {
         let size = |letter: &Letter| letter.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
@@ -151,6 +157,9 @@ impl Outbox {
         while self.posted < most && bytes < FLIGHT_BYTES && !self.repeat.is_barred() {
             let Some(letter) = self.letters.get_mut(self.posted) else { break };
             if letter.id != AHEAD && held_by.is_some_and(|wish| wish <= letter.after) {
+                break;
+            }
+            if self.is_draining && self.posted > 0 && letter.fingerprints.is_empty() {
                 break;
             }
             let until_ms = match cx.device.uploads.clearance(cx.group, letter.id) {
@@ -359,6 +368,15 @@ impl Outbox {
         self.repeat.reset();
     }
 
+    /// The same for every letter that takes the right to post.
+    pub(super) fn fail_messages(&mut self, failure: &Failure, cx: &mut Scope) {
+        let kept = self.letters.pop_front_if(|it| it.content.purpose() != Purpose::Message);
+        if kept.is_none() || !self.letters.is_empty() {
+            self.fail_all(failure, failure, cx);
+        }
+        self.letters.extend(kept);
+    }
+
     /// Goes on from another number, which no ciphertext made so far fits.
     pub(super) fn renumber(&mut self, taken: u64, cx: &mut Scope) {
         for letter in &mut self.letters {
@@ -396,7 +414,7 @@ impl Letter {
         &mut self,
         epoch: u64,
         sequence: u64,
-        seal: &mut impl FnMut(&[u8], &[u8], &mut Scope) -> Option<Bytes>,
+        seal: &mut impl FnMut(&[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
     ) -> Option<Bytes> {
         if self.epoch() != Some(epoch) {
@@ -404,8 +422,8 @@ impl Letter {
                 Some(_) => (&Content::Blank, !self.tag),
                 None => (&self.content, self.tag),
             };
-            let ciphertext =
-                seal(&tagged_data(sequence, tag, cx.device.id), &content.to_plaintext(), cx)?;
+            let data = self.content.purpose().mark(tagged_data(sequence, tag, cx.device.id));
+            let ciphertext = seal(&data, content, cx)?;
             if self.fingerprints.len() == FINGERPRINTS {
                 self.fingerprints.remove(0);
             }

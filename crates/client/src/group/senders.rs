@@ -46,6 +46,15 @@ impl Senders {
         (was_counted && missing > 0).then_some(Lie::SkippedMessages { sender, missing })
     }
 
+    /// Notes an authentic message that was read later than its place in the log.
+    pub(super) fn hear_late(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) {
+        let known = self.0.entry(sender).or_default();
+        // Later ones may have been passed over meanwhile, which could not be counted.
+        known.missed |= known.last < Some(sequence);
+        (known.last, known.heard) = (known.last.max(Some(sequence)), true);
+        cx.touch(Part::Sender(sender));
+    }
+
     /// Notes a message that could not be read, and so rests on the relay's word alone.
     pub(super) fn pass_over(&mut self, sender: DeviceId, sequence: u64, cx: &mut Scope) {
         let is_next = |known: &&mut Sender| {

@@ -7,7 +7,9 @@ use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::{Cause, Entry, Errand, Kind, Message};
 use crate::device::Device;
-use crate::event::{Change, Entered, Event, Failure, GroupEvent, MessageId, Peer, Received, Via};
+use crate::event::{
+    Change, Entered, Event, Failure, GapCause, GroupEvent, MessageId, Peer, Received, Via,
+};
 use crate::group::GroupView;
 use crate::wish::Outcome;
 
@@ -42,11 +44,19 @@ impl Scribe {
 
     /// The entries for the [events of a batch](crate::Batch::events) that has just been taken.
     pub fn write(&mut self, device: &Device, events: &[Event], now_ms: u64) -> Vec<Entry> {
-        let entry = |event: &Event| match event {
-            Event::Group(group, event) => self.entry(device, *group, event, now_ms),
-            _ => None,
-        };
-        events.iter().filter_map(entry).collect()
+        let mut entries = Vec::new();
+        for event in events {
+            let &Event::Group(group, ref event) = event else { continue };
+            entries.extend(self.entry(device, group, event, now_ms));
+            let GroupEvent::Received(received) = event else { continue };
+            entries.extend(received.overtaken_by.iter().map(|it| Entry {
+                group,
+                time_ms: it.time_ms,
+                ends: None,
+                kind: Kind::Reapplied(message(it)),
+            }));
+        }
+        entries
     }
 
     fn entry(
@@ -58,18 +68,10 @@ impl Scribe {
     ) -> Option<Entry> {
         let (mut time_ms, mut ends) = (now_ms, None);
         let kind = match event {
-            &GroupEvent::Received(Received {
-                record,
-                ref author,
-                epoch,
-                ref payload,
-                time_ms: at,
-                ..
-            }) => {
-                time_ms = at;
+            GroupEvent::Received(received @ Received { author, .. }) => {
+                time_ms = received.time_ms;
                 self.people.entry(author.device).or_insert_with(|| author.clone());
-                let (sender, payload) = (author.clone(), payload.clone());
-                Kind::Message(Message { sender, record: Some(record), epoch: Some(epoch), payload })
+                Kind::Message(message(received))
             }
             &GroupEvent::Saved { id, epoch, record, time_ms: at } => {
                 (time_ms, ends) = (at, Some(Errand::Message(id)));
@@ -118,8 +120,9 @@ impl Scribe {
             GroupEvent::Renamed { by, name } => {
                 Kind::Renamed { by: self.peer(*by), name: name.clone() }
             }
-            &GroupEvent::Undecryptable { record, sender } => {
-                Kind::Undecryptable { record, sender: self.peer(sender) }
+            &GroupEvent::Undecryptable { record, sender, ref author } => {
+                let sender = author.clone().unwrap_or_else(|| self.peer(sender));
+                Kind::Undecryptable { record, sender }
             }
             GroupEvent::Gap { from, cause, authors } => {
                 let reason = match &authors[..] {
@@ -130,7 +133,10 @@ impl Scribe {
                         author.person, earlier.person
                     ),
                 };
-                Kind::Gap { from: *from, reason }
+                match cause {
+                    GapCause::Unreadable => Kind::Delayed { from: *from, reason },
+                    GapCause::Expired | GapCause::Restored => Kind::Gap { from: *from, reason },
+                }
             }
             GroupEvent::Alarm { record, lie } => {
                 Kind::Alarm { record: *record, reason: lie.to_string() }
@@ -215,6 +221,12 @@ impl Scribe {
         let unknown = || Peer { device, account: AccountId::default(), person: device.to_string() };
         self.people.get(&device).cloned().unwrap_or_else(unknown)
     }
+}
+
+fn message(received: &Received) -> Message {
+    let Received { author, record, epoch, payload, .. } = received;
+    let (sender, payload) = (author.clone(), payload.clone());
+    Message { sender, record: Some(*record), epoch: Some(*epoch), payload }
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use std::io::Write;
 use hawser_client::{Config, Device, Wish};
 use hawser_protocol::wire::{Policy, Subject};
 
+use crate::rescue::{come_back, cut_off, say, spoiling};
 use crate::world::{Disk, World};
 
 /// Phone 1 in the middle of many things.
@@ -25,6 +26,16 @@ fn busy_store() -> Disk {
     world.grant(0, left, Wish::Rotate);
     world.send(0, group, "heard");
     world.settle();
+    // It holds a message that it was cut off from, and has asked for the key.
+    let now_ms = world.now_ms;
+    let poisoned = world.phones[0].device.create_group("poisoned", Policy::open(), now_ms).unwrap();
+    world.grant(0, poisoned, Wish::Add(vec![world.id(1), world.id(2)]));
+    let victims = spoiling(&mut world);
+    world.go_offline(1);
+    cut_off(&mut world, &victims, 0, &[1], poisoned);
+    say(&mut world, 0, poisoned, "delayed");
+    [0, 2].into_iter().for_each(|phone| world.go_offline(phone));
+    come_back(&mut world, [1]);
     world.intercept = Box::new(|request| {
         let lost = [Subject::Post, Subject::Commit, Subject::Amend];
         lost.contains(&request.about().subject).then(Vec::new)
@@ -44,7 +55,7 @@ fn reading(disk: Disk) -> String {
     let device = device.expect("the stored layout has changed, so the format's number must");
     let views = device.groups().map(|it| {
         let (unsent, wishes) = (Vec::from_iter(it.unsent()), Vec::from_iter(it.wishes()));
-        let place = (it.name(), it.status(), it.cursor(), it.agreement(), it.doubt());
+        let place = (it.name(), it.status(), it.cursor(), it.agreement(), it.doubt(), it.delayed());
         format!("{place:?} {unsent:?} {wishes:?}")
     });
     views.collect()

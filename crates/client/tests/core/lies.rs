@@ -83,7 +83,8 @@ fn an_undecryptable_message_is_skipped_and_flagged() {
     assert!(
         world.phones[1]
             .events(group)
-            .any(|e| *e == GroupEvent::Undecryptable { record: 3, sender: world.id(0) })
+            .any(|e| *e
+                == GroupEvent::Undecryptable { record: 3, sender: world.id(0), author: None })
     );
     assert_eq!(lies(&world, 1, group), []);
 }

@@ -1,11 +1,12 @@
 //! What a device's timeline says of people, and what it keeps.
 
-use hawser_client::conversation::{Conversation, Item, Said};
-use hawser_client::timeline::Scribe;
+use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
+use hawser_client::timeline::{Kind, Scribe};
 use hawser_client::{Quota, Status, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Policy};
 
+use crate::rescue::{come_back, cut_off, spoiling};
 use crate::world::World;
 
 /// The conversation that a phone would show if all that has happened to it came in one batch.
@@ -82,5 +83,75 @@ fn declining_erases_the_request_and_no_membership_that_was_accepted() {
             assert_eq!(words(&world), accepts.map(|_| "Double pay for Sunday").as_slice());
             assert_eq!(listed, accepts.map(|_| Status::Removed).as_slice());
         }
+    }
+}
+
+/// Phone 2 is cut off, and only phones 0 and 1 can read the message of phone 1's, whose record this
+/// returns. Phone 3 is another of that person's, and is cut off too.
+fn one_delayed_message() -> (World, GroupId, u64) {
+    let (mut world, group) = World::with_group(3);
+    let laptop = world.enrol_sibling(1);
+    world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+    let victims = spoiling(&mut world);
+    [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
+    cut_off(&mut world, &victims, 0, &[2, laptop], group);
+    let record = say(&mut world, 1, group, Payload::text("first"));
+    [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
+    come_back(&mut world, [2, laptop]);
+    (world, group, record)
+}
+
+#[test]
+fn what_was_done_to_a_message_while_it_was_delayed_is_applied_when_it_comes() {
+    for deletes in [false, true] {
+        let (mut world, group, record) = one_delayed_message();
+        say(&mut world, 3, group, Payload::reaction(record, "+"));
+        say(&mut world, 3, group, Payload::edit(record, "second"));
+        if deletes {
+            say(&mut world, 3, group, Payload::deletion(record));
+        }
+        world.crash(2);
+        assert!(conversation(&world, 2, group).message(record).is_none());
+        come_back(&mut world, [0]);
+        let [on_time, late] = [0, 2].map(|phone| {
+            let conversation = conversation(&world, phone, group);
+            let said = conversation.message(record).and_then(Item::said).unwrap();
+            (said.words.clone(), said.reactions.len())
+        });
+        assert_eq!(late, on_time);
+        assert_eq!(
+            late,
+            if deletes { (Words::Deleted, 0) } else { (Words::Text("second".into()), 1) }
+        );
+    }
+}
+
+#[test]
+fn a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named() {
+    for is_answered in [true, false] {
+        let (mut world, group) = World::with_group(3);
+        let visitor = world.enrol("visitor");
+        world.settle();
+        let victims = spoiling(&mut world);
+        world.go_offline(2);
+        cut_off(&mut world, &victims, 0, &[2], group);
+        world.grant(0, group, Wish::Add(vec![world.id(visitor)]));
+        say(&mut world, visitor, group, Payload::text("hello"));
+        world.grant(0, group, Wish::Remove(vec![world.id(visitor)]));
+        if !is_answered {
+            world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+        }
+        come_back(&mut world, [2]);
+        let conversation = conversation(&world, 2, group);
+        let describe = |item: &Item| match &item.body {
+            Body::Notice(Kind::Delayed { .. }) => Some("delayed".into()),
+            Body::Notice(Kind::Undecryptable { sender, .. }) => {
+                Some(format!("lost {}", sender.person))
+            }
+            Body::Said(said) => Some(format!("said {}", said.sender.person)),
+            Body::Notice(_) => None,
+        };
+        let shown: Vec<String> = conversation.items().iter().filter_map(describe).collect();
+        assert_eq!(shown, ["delayed", if is_answered { "said visitor" } else { "lost visitor" }]);
     }
 }

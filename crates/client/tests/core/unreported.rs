@@ -49,7 +49,6 @@ fn a_week_after(poison: Option<Poison>) -> (World, GroupId) {
 }
 
 #[test]
-#[should_panic(expected = "with Some(FarPathSecret)")]
 fn a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages() {
     for poison in [None, Some(Poison::FarPathSecret)] {
         let (world, group) = a_week_after(poison);

@@ -6,7 +6,7 @@ use hawser_protocol::limits::{MESSAGE_BYTES, RECORD_BYTES};
 use hawser_protocol::wire::{
     DatedPost, Message, MessageBody, Post, Reason, Record, Subject, Who, record::Body,
 };
-use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, names_another};
+use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, Purpose, names_another};
 
 use super::Sequencer;
 use crate::entry::{Action, Transition};
@@ -69,7 +69,9 @@ impl Sequencer {
             desk.turned_away.note(now.instant);
             desk.volunteer(Candidate::new(state, origin), state, now.wall_ms);
             self.schedule(group);
-        } else if desk.tip.policy.post() == Who::Admins {
+        } else if desk.tip.policy.post() == Who::Admins
+            && Purpose::of(&post.ciphertext) == Purpose::Message
+        {
             let person = self.owner(sender)?;
             if !self.desk(group)?.tip.policy.may_post(person) {
                 return Err(Reason::Forbidden.because("only admins may post in this group"));

@@ -1,0 +1,492 @@
+//! Messages of epochs that a poisoned commit or Welcome kept the device out of, until it has their keys.
+//!
+//! Each sender's later messages wait behind its own unread ones, and behind nobody else's. Every
+//! message that is held ends as received or as undecryptable.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use hawser_mls::rescue::{self, Head, Past};
+use hawser_mls::{LeafIndex, Limits, Member, SecretBytes, SignaturePublicKey};
+use hawser_protocol::limits::GENERATION_GAP;
+use hawser_protocol::{AccountId, DeviceId, Purpose, Window};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::content::Content;
+use super::held::{Heading, Held, OVERHEAD_BYTES, State, Unread, amended};
+use super::outbox::REORDERING;
+use super::want::{ANSWER_BYTES, AWAITED, Answer, RANGES, Share, TRIED, Want};
+use crate::context::Scope;
+use crate::peer::Peer;
+use crate::roster::Roster;
+use crate::store::{LoadError, Part, decode, encode};
+
+/// The most bytes of messages that wait in one group. Beyond that, the person who has most loses
+/// their oldest. The missed epochs may take as much again, and later ones are then given up.
+const BYTES: usize = 64 << 20;
+/// A request is repeated after this long, in case it or its answer was lost, and then twice as long.
+const REPEAT_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A message that an answer has opened, and whether its sender could name the group.
+pub(super) struct Opened(pub(super) Heading, pub(super) Content, pub(super) bool);
+
+/// A secret that can be saved.
+#[derive(Clone)]
+struct Key(SecretBytes);
+
+#[derive(Serialize, Deserialize)]
+struct Missed {
+    head: Vec<u8>,
+    /// The link of the epoch before.
+    link: Option<Key>,
+    /// The public and private keys of the device's leaf in this epoch.
+    leaf: Option<(Vec<u8>, Key)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    private_key: Key,
+    want: Want,
+    /// When it is to be made again, by the device's clock, and how often it has been for no new reason.
+    due_ms: u64,
+    repeats: u32,
+    /// Senders that have given all that they have.
+    exhausted: BTreeSet<DeviceId>,
+}
+
+#[derive(Default)]
+pub(super) struct Delayed {
+    /// While the device is cut off, the missed epochs whose messages the gate still takes.
+    window: Option<Window>,
+    request: Option<Request>,
+    missed: BTreeMap<u64, Missed>,
+    /// By record. What follows is worked out from these.
+    held: BTreeMap<u64, Held>,
+    /// Each sender's records, and apart from those its last unread [`Want`], which holds up nothing.
+    queues: BTreeMap<DeviceId, VecDeque<u64>>,
+    wants: BTreeMap<DeviceId, u64>,
+    bytes: BTreeMap<AccountId, usize>,
+    held_bytes: usize,
+    missed_bytes: usize,
+}
+
+impl Delayed {
+    /// Whether there is anything that the device may yet ask for.
+    pub(super) fn is_waiting(&self) -> bool {
+        !self.missed.is_empty()
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        self.window.is_some() || self.is_waiting() || !self.held.is_empty()
+    }
+
+    /// Those whose messages are held.
+    pub(super) fn senders(&self) -> Vec<DeviceId> {
+        self.queues.keys().copied().collect()
+    }
+
+    /// How many of others' messages have yet to be shown.
+    pub(super) fn count(&self) -> usize {
+        self.held.len() - self.wants.len()
+    }
+
+    /// The missed epochs in which messages can still come, if a poisoned commit has cut the device off.
+    pub(super) fn window(&self) -> Option<&Window> {
+        self.window.as_ref()
+    }
+
+    /// A poisoned commit or Welcome has kept the device out of this epoch.
+    pub(super) fn cut_off(&mut self, epoch: u64, cx: &mut Scope) {
+        self.window.get_or_insert(Window::new(epoch));
+        cx.touch(Part::Delayed);
+    }
+
+    /// Notes an epoch that the device has no keys for, if that is for poison. `find` gives the
+    /// private key of a leaf.
+    pub(super) fn miss(
+        &mut self,
+        roster: &Roster,
+        (time_ms, closes_window): (u64, bool),
+        link: Option<SecretBytes>,
+        find: impl FnOnce(&[u8]) -> Option<SecretBytes>,
+        cx: &mut Scope,
+    ) {
+        let (Some(window), epoch) = (&mut self.window, roster.epoch()) else { return };
+        if window.epoch() < epoch {
+            window.advance(time_ms, closes_window);
+        }
+        cx.touch(Part::Delayed);
+        let before = epoch.checked_sub(1).and_then(|before| self.missed.get(&before));
+        let leaf = roster.member(cx.device.id).map(Member::encryption_key).and_then(|public| {
+            let same = before.and_then(|it| it.leaf.clone()).filter(|it| it.0 == public);
+            same.or_else(|| Some((public.to_vec(), Key(find(public)?))))
+        });
+        if (before.is_some() || link.is_some() || leaf.is_some()) && self.missed_bytes < BYTES {
+            let missed = Missed { head: Head::of(roster.public()).0, link: link.map(Key), leaf };
+            self.missed_bytes += missed.size();
+            self.missed.insert(epoch, missed);
+            cx.touch(Part::Missed(epoch));
+        }
+    }
+
+    /// The device has keys again. It asks afresh, as it may have missed an answer too.
+    pub(super) fn resume(&mut self, cx: &mut Scope) {
+        if self.window.take().is_some() || self.request.is_some() {
+            if let Some(request) = &mut self.request {
+                (request.due_ms, request.exhausted) = Default::default();
+                request.want.tried.clear();
+            }
+            self.forget_needless(cx);
+        }
+    }
+
+    /// Keeps a message of a missed epoch.
+    pub(super) fn hold(&mut self, at: Heading, unread: Unread, cx: &mut Scope) {
+        let (is_want, sender) = (unread.is_want(), at.author.device);
+        if let Some(earlier) = self.wants.get(&sender).filter(|_| is_want) {
+            self.remove(*earlier, cx);
+        }
+        let state = match self.missed.contains_key(&at.epoch) {
+            true => State::Unread(unread),
+            false if is_want => return,
+            false => State::Undecryptable,
+        };
+        cx.touch(Part::Held(at.record));
+        self.insert(Held::new(at, state));
+    }
+
+    /// Gives a payload back, unless an earlier message of its sender's is unread.
+    pub(super) fn pass(&mut self, at: &Heading, payload: Bytes, cx: &mut Scope) -> Option<Bytes> {
+        if !self.queues.contains_key(&at.author.device) {
+            return Some(payload);
+        }
+        cx.touch(Part::Held(at.record));
+        self.insert(Held::new(at.clone(), State::Read(payload)));
+        None
+    }
+
+    /// Notes a payload that is being shown, in case it amends a message that is still held.
+    pub(super) fn note_shown(&mut self, at: &Heading, payload: &Bytes, cx: &mut Scope) {
+        let target = (!self.held.is_empty()).then(|| amended(payload)).flatten();
+        let Some((record, is_reaction)) = target.filter(|(record, _)| *record < at.record) else {
+            return;
+        };
+        if let Some(held) = self.held.get_mut(&record) {
+            let before = held.size();
+            held.amend(at, payload, is_reaction);
+            let (after, bytes) =
+                (held.size(), self.bytes.entry(held.at.author.account).or_default());
+            (*bytes, self.held_bytes) = (*bytes + after - before, self.held_bytes + after - before);
+            cx.touch(Part::Held(record));
+        }
+    }
+
+    /// Gives up this sender's last unread messages while they pass a test. Returns whether any did.
+    pub(super) fn disown(
+        &mut self,
+        sender: DeviceId,
+        test: impl Fn(&Heading) -> bool,
+        cx: &mut Scope,
+    ) -> bool {
+        let mut has_any = false;
+        while let Some(&record) = self.queues.get(&sender).and_then(VecDeque::back)
+            && self.held.get(&record).is_some_and(|it| !it.is_read() && test(&it.at))
+        {
+            has_any |= self.remove(record, cx).is_some();
+        }
+        has_any
+    }
+
+    /// Whether [`Self::want`] should be sent.
+    pub(super) fn is_due(&self, now_ms: u64) -> bool {
+        let is_due = self.request.as_ref().is_none_or(|request| request.due_ms <= now_ms);
+        self.is_waiting() && self.window.is_none() && is_due
+    }
+
+    /// The next request.
+    pub(super) fn want(&mut self, cx: &mut Scope) -> Want {
+        let mut epochs: Vec<Range<u64>> = Vec::new();
+        for &epoch in self.missed.keys() {
+            match epochs.last_mut().filter(|last| last.end == epoch) {
+                Some(last) => last.end += 1,
+                None => epochs.push(epoch..epoch + 1),
+            }
+        }
+        epochs.drain(..epochs.len().saturating_sub(RANGES));
+        // Those whose later messages are held up come first.
+        let mut awaited = self.senders();
+        awaited.sort_by_cached_key(|sender| !self.holds_up(*sender));
+        let request = self.request.get_or_insert_with(|| {
+            let (private_key, key) = rescue::key_pair(cx.device.chance.rng());
+            let (private_key, want) = (Key(private_key), Want { key, ..Want::default() });
+            Request { private_key, want, due_ms: 0, repeats: 0, exhausted: BTreeSet::new() }
+        });
+        if request.due_ms != 0 {
+            request.repeats += 1;
+            request.want.tried.clear();
+        }
+        awaited.retain(|sender| !request.exhausted.contains(sender));
+        awaited.truncate(AWAITED);
+        request.due_ms =
+            cx.device.now_ms + cx.device.chance.around(REPEAT_MS << request.repeats.min(10));
+        let round = cx.device.chance.number();
+        (request.want.round, request.want.epochs, request.want.awaited) = (round, epochs, awaited);
+        cx.touch(Part::Delayed);
+        request.want.clone()
+    }
+
+    /// Opens what an answer allows. Each secret is checked against its epoch's confirmation tag, and
+    /// each message against its sender's signature. Payloads then wait for [`Self::release`].
+    pub(super) fn take(
+        &mut self,
+        answer: &Answer,
+        supplier: DeviceId,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) -> Vec<Opened> {
+        // While the device is cut off, messages can still come for an epoch that would be wiped here.
+        let Some(mut request) = self.request.take_if(|_| self.window.is_none()) else {
+            return Vec::new();
+        };
+        let shares = Some(&answer.sealed).filter(|sealed| sealed.len() <= ANSWER_BYTES + 64);
+        let shares = shares.and_then(|it| rescue::open_answer(&request.private_key.0, it));
+        let shares: Vec<Share> = shares.and_then(|it| decode(&it).ok()).unwrap_or_default();
+        // An honest supplier's shares all open, so a false one costs a single attempt.
+        let mut epochs = BTreeMap::new();
+        for share in shares {
+            if self.missed.contains_key(&share.epoch()) {
+                let Some(past) = self.open_epoch(&share, cx) else { break };
+                epochs.insert(share.epoch(), past);
+            }
+        }
+        let is_current = request.due_ms != 0 && answer.round == request.want.round;
+        let mut asks_again = is_current && request.want.is_ended_by(answer, supplier, roster);
+        if !epochs.is_empty() {
+            request.want.tried.clear();
+            (asks_again, request.repeats) = (true, 0);
+        }
+        if is_current && (epochs.is_empty() || !answer.is_partial) {
+            asks_again |= self.queues.contains_key(&supplier) && request.exhausted.insert(supplier);
+            if asks_again {
+                let tried = &mut request.want.tried;
+                tried.push(supplier);
+                tried.drain(..tried.len().saturating_sub(TRIED));
+            }
+        }
+        if asks_again {
+            request.due_ms = 0;
+            cx.touch(Part::Delayed);
+        }
+        self.request = Some(request);
+        if epochs.is_empty() { Vec::new() } else { self.open_messages(epochs, cx) }
+    }
+
+    fn open_epoch(&mut self, share: &Share, cx: &mut Scope) -> Option<Past> {
+        let epoch = share.epoch();
+        let missed = self.missed.get(&epoch)?;
+        let head = Head(missed.head.clone());
+        let past = match share {
+            Share::Masked(_, masked) => head.unmask(&missed.link.as_ref()?.0, masked)?,
+            Share::Sealed(_, sealed) => head.unseal(&missed.leaf.as_ref()?.1.0, sealed)?,
+        };
+        self.forget(epoch, cx);
+        if let Some(next) = self.missed.get_mut(&(epoch + 1)) {
+            next.link = Some(Key(past.link.clone()));
+            cx.touch(Part::Missed(epoch + 1));
+        }
+        Some(past)
+    }
+
+    fn open_messages(&mut self, mut epochs: BTreeMap<u64, Past>, cx: &mut Scope) -> Vec<Opened> {
+        let limits =
+            Limits { generation_gap: GENERATION_GAP, reordering: REORDERING, ..Limits::default() };
+        let (mut opened, mut ended) = (Vec::new(), Vec::new());
+        for held in self.held.values_mut() {
+            let (State::Unread(unread), Some(past)) = (&held.state, epochs.get_mut(&held.at.epoch))
+            else {
+                continue;
+            };
+            let (ciphertext, leaf) = (&unread.ciphertext, LeafIndex(unread.leaf));
+            let key = SignaturePublicKey::from_slice(&unread.signature_key);
+            let plaintext = key.and_then(|key| past.decrypt(ciphertext, leaf, &key, limits).ok());
+            let content =
+                plaintext.map(|it| Content::from_plaintext(it.into(), Purpose::of(ciphertext)).0);
+            let (may_rename, size) = (unread.may_rename, held.size());
+            match &content {
+                Some(Content::Payload(payload)) => held.state = State::Read(payload.clone()),
+                None if !unread.is_want() => held.state = State::Undecryptable,
+                _ => ended.push(held.at.record),
+            }
+            let freed = size - held.size();
+            self.held_bytes -= freed;
+            self.bytes.entry(held.at.author.account).and_modify(|bytes| *bytes -= freed);
+            cx.touch(Part::Held(held.at.record));
+            opened.extend(content.map(|it| Opened(held.at.clone(), it, may_rename)));
+        }
+        ended.into_iter().for_each(|record| _ = self.remove(record, cx));
+        self.forget_needless(cx);
+        opened
+    }
+
+    /// The messages that wait for nothing any more, in the log's order. One that is still unread is
+    /// given up. That is so of `all`, of one that has waited for twice the retention period or has
+    /// no room, and of one that holds up later ones although its own sender cannot supply its keys.
+    /// Only the queues of these senders are looked at for other reasons than age and room.
+    pub(super) fn release(
+        &mut self,
+        senders: impl IntoIterator<Item = DeviceId>,
+        all: bool,
+        cx: &mut Scope,
+    ) -> Vec<Held> {
+        let (mut senders, mut gone) = (Vec::from_iter(senders), Vec::new());
+        loop {
+            while let Some(sender) = senders.pop() {
+                let is_futile =
+                    self.request.as_ref().is_some_and(|it| it.exhausted.contains(&sender));
+                while let Some(&record) = self.queues.get(&sender).and_then(VecDeque::front)
+                    && (!self.held[&record].is_unread() || (is_futile && self.holds_up(sender)))
+                {
+                    gone.extend(self.remove(record, cx));
+                }
+            }
+            let first = self.held.keys().next().copied();
+            let record =
+                first.filter(|_| all || self.left_ms(cx) == Some(0)).or_else(|| self.surplus());
+            let Some(held) = record.and_then(|record| self.remove(record, cx)) else { break };
+            senders.push(held.at.author.device);
+            gone.push(held);
+        }
+        if all {
+            self.window = None;
+        }
+        if gone.iter().any(Held::is_unread) || all {
+            self.forget_needless(cx);
+        }
+        gone.retain(|held| !held.is_want());
+        gone.sort_by_key(|held| held.at.record);
+        gone
+    }
+
+    /// When a request is next due, or a message is to be given up.
+    pub(super) fn deadline(&self, cx: &Scope) -> Option<u64> {
+        let expiry_ms = self.left_ms(cx).map(|left_ms| cx.device.now_ms.saturating_add(left_ms));
+        let due_ms = self.request.as_ref().map(|request| request.due_ms);
+        due_ms.into_iter().chain(expiry_ms).filter(|it| *it > cx.device.now_ms).min()
+    }
+
+    fn left_ms(&self, cx: &Scope) -> Option<u64> {
+        let (first, log_ms) = (self.held.values().next()?, cx.device.log_ms());
+        let wait_ms = 2 * cx.device.retention.kept_ms(log_ms);
+        Some(first.at.time_ms.saturating_add(wait_ms).saturating_sub(log_ms))
+    }
+
+    /// The oldest message of the person who has most, if there is no room for all.
+    fn surplus(&self) -> Option<u64> {
+        let largest = || self.bytes.iter().max_by_key(|(_, bytes)| **bytes);
+        let (account, _) = (self.held_bytes > BYTES).then(largest)??;
+        self.held.values().find(|it| it.at.author.account == *account).map(|it| it.at.record)
+    }
+
+    /// Whether a message of this sender's has been read, and is waiting.
+    fn holds_up(&self, sender: DeviceId) -> bool {
+        self.queues.get(&sender).into_iter().flatten().rev().any(|it| self.held[it].is_read())
+    }
+
+    /// Wipes the keys of each missed epoch that leads to no unread message.
+    fn forget_needless(&mut self, cx: &mut Scope) {
+        if self.window.is_some() {
+            return;
+        }
+        let unread = self.held.values().filter(|it| it.is_unread());
+        let unread = BTreeSet::from_iter(unread.map(|it| it.at.epoch));
+        for epoch in Vec::from_iter(self.missed.keys().rev().copied()) {
+            if !unread.contains(&epoch) && !self.missed.contains_key(&(epoch + 1)) {
+                self.forget(epoch, cx);
+            }
+        }
+        self.request.take_if(|_| self.missed.is_empty());
+        cx.touch(Part::Delayed);
+    }
+
+    fn forget(&mut self, epoch: u64, cx: &mut Scope) {
+        self.missed_bytes -= self.missed.remove(&epoch).map_or(0, |missed| missed.size());
+        cx.touch(Part::Missed(epoch));
+    }
+
+    /// Records come in the log's order.
+    fn insert(&mut self, held: Held) {
+        let (record, Peer { device, account, .. }) = (held.at.record, &held.at.author);
+        if held.is_want() {
+            self.wants.insert(*device, record);
+        } else {
+            self.queues.entry(*device).or_default().push_back(record);
+        }
+        self.held_bytes += held.size();
+        *self.bytes.entry(*account).or_default() += held.size();
+        self.held.insert(record, held);
+    }
+
+    fn remove(&mut self, record: u64, cx: &mut Scope) -> Option<Held> {
+        let held = self.held.remove(&record)?;
+        let Peer { device, account, .. } = held.at.author;
+        if held.is_want() {
+            self.wants.remove(&device);
+        } else if let Some(queue) = self.queues.get_mut(&device) {
+            queue.binary_search(&record).into_iter().for_each(|at| _ = queue.remove(at));
+            if queue.is_empty() {
+                self.queues.remove(&device);
+            }
+        }
+        self.held_bytes -= held.size();
+        let left = self.bytes.remove(&account).map_or(0, |bytes| bytes - held.size());
+        self.bytes.extend((left > 0).then_some((account, left)));
+        cx.touch(Part::Held(record));
+        Some(held)
+    }
+
+    pub(super) fn save(&self, part: &Part) -> Option<Vec<u8>> {
+        match part {
+            Part::Delayed if self.window.is_none() && self.request.is_none() => None,
+            Part::Delayed => Some(encode(&(&self.window, &self.request))),
+            Part::Missed(epoch) => self.missed.get(epoch).map(encode),
+            Part::Held(record) => self.held.get(record).map(encode),
+            _ => None,
+        }
+    }
+
+    pub(super) fn load(&mut self, part: &Part, value: &[u8]) -> Result<(), LoadError> {
+        match part {
+            Part::Delayed => (self.window, self.request) = decode(value)?,
+            Part::Missed(epoch) if *epoch < u64::MAX => {
+                let missed: Missed = decode(value)?;
+                self.missed_bytes += missed.size();
+                self.missed.insert(*epoch, missed);
+            }
+            Part::Held(record) => {
+                let held = decode(value).ok().filter(|it: &Held| it.at.record == *record);
+                self.insert(held.ok_or(LoadError::Damaged)?);
+            }
+            _ => return Err(LoadError::Damaged),
+        }
+        Ok(())
+    }
+}
+
+impl Missed {
+    fn size(&self) -> usize {
+        OVERHEAD_BYTES + self.head.len()
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&self.0)
+    }
+}
+
+impl<'a> Deserialize<'a> for Key {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(from).map(|bytes| Self(bytes.to_vec().into()))
+    }
+}

@@ -1,0 +1,81 @@
+//! The two messages by which a member gets the secrets of epochs that it could not enter.
+
+use std::ops::Range;
+
+use hawser_protocol::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::roster::Roster;
+use crate::store::decode;
+
+/// The most ranges of epochs, awaited senders and tried suppliers in a [`Want`].
+pub(super) const RANGES: usize = 512;
+pub(super) const AWAITED: usize = 8;
+pub(super) const TRIED: usize = 32;
+/// An [`Answer`] takes no more shares once they have this many bytes.
+pub(super) const ANSWER_BYTES: usize = 8 << 10;
+
+/// A request for the secrets of missed epochs. It replaces its sender's earlier ones.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Want {
+    /// The public key to seal an answer to.
+    pub(super) key: [u8; 32],
+    /// Tells it from earlier requests with that key.
+    pub(super) round: u64,
+    /// In order, and with a gap between each and the next.
+    pub(super) epochs: Vec<Range<u64>>,
+    /// Senders of the unread messages. They answer even if they have nothing to give.
+    pub(super) awaited: Vec<DeviceId>,
+    /// Members that have given all that they will.
+    pub(super) tried: Vec<DeviceId>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub(super) asker: DeviceId,
+    pub(super) round: u64,
+    /// Whether the supplier has more than would fit.
+    pub(super) is_partial: bool,
+    /// A list of [`Share`]s, sealed to the request's key.
+    pub(super) sealed: Vec<u8>,
+}
+
+/// An epoch's secret, in a form that only a member of that epoch or the one before can open.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Share {
+    Masked(u64, [u8; 32]),
+    Sealed(u64, Vec<u8>),
+}
+
+impl Want {
+    /// `None` unless it is well formed and within the limits.
+    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).ok().filter(|it: &Self| {
+            it.epochs.len() <= RANGES
+                && it.awaited.len() <= AWAITED
+                && it.tried.len() <= TRIED
+                && it.epochs.iter().all(|range| range.start < range.end)
+                && it.epochs.is_sorted_by(|one, next| one.end < next.start)
+        })
+    }
+
+    pub(super) fn asks_for(&self, epoch: u64) -> bool {
+        let at = self.epochs.partition_point(|range| range.end <= epoch);
+        self.epochs.get(at).is_some_and(|range| range.contains(&epoch))
+    }
+
+    /// Whether this answer lets the other suppliers keep silent. The asker then asks again if it
+    /// must. A person can do that only once, however many devices they have.
+    pub(super) fn is_ended_by(&self, answer: &Answer, supplier: DeviceId, roster: &Roster) -> bool {
+        let account = |device| roster.peer(device).map(|peer| peer.account);
+        let owner = account(supplier);
+        answer.round == self.round && self.tried.iter().all(|it| account(*it) != owner)
+    }
+}
+
+impl Share {
+    pub(super) fn epoch(&self) -> u64 {
+        let (Self::Masked(epoch, _) | Self::Sealed(epoch, _)) = self;
+        *epoch
+    }
+}
