@@ -19,6 +19,7 @@ relay may still hand out restocks too, and it erases no spent secret while it is
 
 She could still have it erased in two ways. A group that was paused did not count as a backlog, and now does. And a crash could lose the Stock, so that the relay
 went on handing out a package whose secret was gone. A device now restocks whenever the relay shows an earlier batch than its last.
+And a device that held its limit of 1,000 secrets sent no Stock at all, with the same result. It now sends an empty one, which takes the old packages off the shelf.
 
 **What is left.** A member with no one-time package left keeps its last resort, and can still be left out by a copy in the tree. Five people together can claim all 16, and they lapse
 after 30 days. The same goes if history does not answer within two seconds. It then loses nothing: it rejoins when it is next online, and
@@ -30,5 +31,6 @@ A paused group puts off the erasure of spent secrets, as an unopened request doe
 
 **The tests.** `a_member_cannot_keep_another_out_of_a_reseat_by_copying_its_public_key`, `nor_can_it_do_so_by_putting_that_key_in_the_tree` and
 `a_one_time_package_that_a_reseat_borrowed_is_replaced_and_its_secret_kept`.
-`a_borrowed_package_keeps_its_secret_while_the_reseated_group_is_paused` and `a_borrowed_package_is_taken_off_the_shelf_although_a_crash_lost_the_stock` show the later two.
+`a_borrowed_package_keeps_its_secret_while_the_reseated_group_is_paused` and `a_borrowed_package_is_taken_off_the_shelf_although_a_crash_lost_the_stock` show the later two, and
+`a_borrowed_package_is_taken_off_the_shelf_of_a_device_that_has_no_room_for_new_ones` the last.
 `a_member_with_no_one_time_package_left_is_reseated_although_its_key_was_copied` shows that a member which is left out all the same reads what was sent meanwhile.

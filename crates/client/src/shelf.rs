@@ -93,6 +93,8 @@ pub(crate) struct Shelf {
     stocked: wire::Shelf,
     /// The Stock that is on its way, and whether it has been sent on this connection.
     stock: Option<(Box<Stock>, bool)>,
+    /// The relay may have one-time packages that it must stop handing out.
+    is_stale: bool,
     /// The relay has refused a Stock for good, so there is no other until the next connection.
     refused: bool,
     pub(crate) repeat: Repeat,
@@ -144,7 +146,7 @@ impl Shelf {
             let renew = !self.stocked.last_resort
                 || self.stocked.batch != self.ledger.batch
                 || cx.log_ms().abs_diff(self.ledger.renewed_ms) > RESTOCK_MS;
-            if renew || self.stocked.one_time < wanted.div_ceil(2) {
+            if renew || self.is_stale || self.stocked.one_time < wanted.div_ceil(2) {
                 self.stock = Some((Box::new(self.make_stock(wanted, renew, cx)), false));
             }
         }
@@ -167,25 +169,30 @@ impl Shelf {
         let mut shelved = one_time.take((self.stocked.one_time as usize).saturating_sub(1));
         let is_shelved = shelved.any(|(shelved, _)| *shelved == number);
         let Some(package) = self.packages.get_mut(&number).filter(|it| !it.last_resort) else {
-            self.stocked.one_time = 0;
+            self.write_off();
             return Pedigree { last_resort: true, copied };
         };
         let is_reused = package.is_spent();
         self.stocked.one_time = self.stocked.one_time.saturating_sub(u32::from(!is_reused));
-        if is_shelved {
-            // A reseat may have shown it unclaimed. It can be claimed until the next Stock is in.
-            self.stocked.one_time = 0;
-        }
         let time_ms = if is_shelved { time_ms.max(cx.log_ms()) } else { time_ms };
         package.usable_until_ms = package.usable_until_ms.min(time_ms.saturating_add(SPENT_MS));
         cx.outlet.touch(Key::Package(number));
+        if is_shelved {
+            // A reseat may have shown it unclaimed. It can be claimed until the next Stock is in.
+            self.write_off();
+        }
         Pedigree { last_resort: is_reused, copied }
     }
 
     /// A reseat has used this package. It was not claimed for that, so it is kept like a last resort.
     pub(crate) fn lend(&mut self, number: u64) -> Pedigree {
-        self.stocked.one_time = 0;
+        self.write_off();
         Pedigree { last_resort: true, copied: number <= self.ledger.copied_through }
+    }
+
+    /// Has the next Stock replace the relay's one-time packages, even if there is no room for new ones.
+    fn write_off(&mut self) {
+        self.is_stale |= std::mem::take(&mut self.stocked.one_time) > 0;
     }
 
     /// The earliest time for which [`Self::erase_spent`] would erase something.
@@ -228,6 +235,7 @@ impl Shelf {
         let ends = self.packages.values().filter(|it| is_old(it)).map(|it| it.usable_until_ms + 1);
         self.ledger.expired_ms = ends.fold(self.ledger.expired_ms, u64::max);
         self.erase(is_old, cx);
+        self.is_stale = false;
         // A node that is behind shows an old batch, and the relay ignores a number that it has had.
         self.ledger.batch = self.stocked.batch.max(self.ledger.batch).saturating_add(1);
         if renew {
