@@ -17,7 +17,7 @@ fn cast() -> (Identity, Federation, Group) {
     let authority = Authority::new(SigningKey::generate(rng));
     let relays = vec![Relay { name: NODE.into(), ..Relay::default() }];
     let federation = Federation { authority_key: authority.public_key(), relays, ..<_>::default() };
-    let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", 0);
+    let terms = Terms::new(AccountId::from_seed("ana", &[]), "ana", NOW_MS);
     let invitation = authority.invite(federation.clone(), terms, rng).unwrap();
     let identity = Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap();
     let (id, policy) = (GroupId::default().to_bytes(), Policy::open().to_extensions());
@@ -27,6 +27,15 @@ fn cast() -> (Identity, Federation, Group) {
 
 pub fn device() -> (Identity, Federation) {
     CAST.with(|(identity, federation, _)| (identity.clone(), federation.clone()))
+}
+
+/// Another person's device.
+pub fn stranger() -> Identity {
+    let authority = Authority::new(SigningKey::generate(&mut ChaCha20Rng::seed_from_u64(0)));
+    let rng = &mut ChaCha20Rng::seed_from_u64(2);
+    let terms = Terms::new(AccountId::from_seed("bo", &[]), "bo", NOW_MS);
+    let invitation = authority.invite(device().1, terms, rng).unwrap();
+    Identity::enrol(&invitation, SigningKey::generate(rng)).unwrap()
 }
 
 /// It has a message to send to its one group, which is the one that a notice names by default.
