@@ -66,6 +66,8 @@ class Seat:
         self.restored, self.kept_from = False, -inf
         # From a gap until it rejoins. It may read on through commits meanwhile.
         self.rejoining = False
+        # The epochs that a poisoned commit kept it out of, and by sender, the last in which it read from those.
+        self.kept_out, self.recovered_in, self.oldest_late = range(0), {}, inf
         self.revoked_at, self.doubts, self.files = None, [], {}
 
     def last_epoch(self):
@@ -91,7 +93,7 @@ class Seat:
 class Group:
     def __init__(self):
         self.seats, self.epochs, self.changes = {}, {}, {}
-        self.messages = defaultdict(Message)
+        self.messages, self.poisoned = defaultdict(Message), None
         self.known_at = defaultdict(lambda: inf)
         self.removals, self.wishes, self.requests = set(), [], []
 
@@ -165,8 +167,15 @@ class Checker:
             self.fail("P10", f"after number {seat.heard[sender]} came {event}")
         seat.heard[sender] = n
         first, now = seat.tenures[-1] if seat.inside else (inf, -inf)
+        if seat.kept_out and epoch < first == seat.kept_out.stop:
+            # A newcomer's seat begins at the poisoned commit, which `check_poison` holds it to.
+            first = seat.oldest_late = min(epoch, seat.oldest_late)
+        if epoch in seat.kept_out:
+            seat.recovered_in[sender] = now
         if not first <= epoch <= now:
             self.fail("P6", f"a member only for {seat.tenures}, yet {event}")
+        elif seat.recovered_in.get(sender) == now:
+            pass  # It comes late, or has waited behind one that did. The clock still places it.
         elif epoch < seat.oldest_read.get(now, now):
             seat.oldest_read[now] = epoch
 
@@ -202,6 +211,17 @@ class Checker:
         seat.removed_in.append(event["epoch"])
         group.removals.add(event["epoch"])
         self.on_confirmed(group, seat, event)
+
+    def on_poisoned(self, group, seat, event):
+        group.poisoned = group.poisoned or event
+
+    def on_cut_off(self, group, seat, event):
+        """It stays a member of the epochs that it skips, and so is owed all their messages."""
+        if seat.kept_out or seat.tenures and not seat.inside or event["until"] <= seat.last_epoch() + 1:
+            return self.fail("P4", f"a member for {seat.tenures}, and then {event}")
+        seat.kept_out = range(seat.last_epoch() + 1, event["until"])
+        if seat.inside:
+            seat.tenures[-1][1] = event["until"] - 1
 
     def on_confirmed(self, group, seat, event):
         group.known_at[event["epoch"]] = min(group.known_at[event["epoch"]], event["t"])
@@ -265,6 +285,7 @@ class Checker:
 
     def finish(self):
         for self.where, group in self.groups.items():
+            self.check_poison(group)
             members = defaultdict(set)
             for seat in group.seats.values():
                 for first, last in seat.tenures:
@@ -281,10 +302,24 @@ class Checker:
             self.counts["commits"] += max(len(group.epochs) - 1, 0)
         return self
 
+    def check_poison(self, group):
+        """Epochs are skipped only from a spoilt commit on. A newcomer was added by that commit."""
+        for device, seat in group.seats.items():
+            if not seat.kept_out:
+                continue
+            if not group.poisoned or not seat.tenures:
+                self.fail("P4", f"{device} had no keys until epoch {seat.kept_out.stop}, and no poison explains that")
+            elif seat.tenures[0][0] == seat.kept_out.stop:
+                seat.tenures[0][0] = added = group.poisoned["epoch"]
+                if added >= seat.kept_out.stop or seat.oldest_late < added:
+                    self.fail("P6", f"{device} was not added at epoch {added}, or read from before it")
+            elif seat.kept_out.start != group.poisoned["cuts_off"]:
+                self.fail("P4", f"{device} skipped epoch {seat.kept_out.start}, which {group.poisoned} does not explain")
+
     def check_epochs(self, group, members):
         latest = max(group.known_at, default=0)
         for epoch in range(min(group.known_at, default=1), latest + 1):
-            if epoch not in group.epochs:
+            if epoch not in group.epochs and epoch != (group.poisoned or {}).get("epoch"):
                 self.fail("P3", f"no member entered epoch {epoch}")
         for device, seat in group.seats.items():
             if seat.lapse or seat.rejoining:

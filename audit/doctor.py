@@ -164,7 +164,18 @@ def parting(it, history):
     yield "a revoked device is told that a delivered message was refused", "P3", it.swap(unsure, dict(unsure, event="refused"))
 
 
-ALL = blackbox, expiry, files, backups, revocation, storm, additions, readiness, quota, parting
+def poison(it, history):
+    poisoned, cut_off = it.find("poisoned"), it.find("cut_off")
+    ends = {seat(event): event["until"] for event in history if event["event"] == "cut_off"}
+    late = it.find("decrypt", lambda e: poisoned["cuts_off"] <= e["epoch"] < ends.get(seat(e), 0))
+    yield "a message of a missed epoch never comes", "P9", it.swap(late)
+    yield "it comes twice", "P10", it.swap(late, late, late)
+    yield "epochs are skipped in silence", "P4", it.swap(cut_off)
+    yield "epochs are skipped with no poison", "P4", it.swap(poisoned)
+    yield "they are skipped from before the poison", "P4", it.swap(poisoned, dict(poisoned, cuts_off=inf))
+
+
+ALL = blackbox, expiry, files, backups, revocation, storm, additions, readiness, quota, parting, poison
 DOCTORINGS = {it.__name__: it for it in ALL} | dict(resize=files, upkeep=files)
 
 

@@ -5,7 +5,6 @@
 //! both [`Event::Committed`] and [`Event::Entered`].
 
 use std::fmt;
-use std::ops::Range;
 
 use hawser_workload::{DeviceId, RequestId, Stamp};
 use serde::{Deserialize, Serialize};
@@ -99,18 +98,14 @@ pub enum Event {
     },
     /// The device showed its user a gap, as it could not read a commit or its Welcome, and has since
     /// got keys again. Record this just before it enters the epoch where it did.
-    Unreadable(Box<Blackout>),
+    Unreadable {
+        /// That epoch.
+        until: u64,
+    },
     /// The device's own commit gave the other members new leaves.
     Reseated {
         /// The epoch that the commit starts.
         epoch: u64,
-    },
-    /// Where in the log the device saw its own message. Only a poisoned group needs this.
-    Placed {
-        /// The message's number.
-        n: u32,
-        /// Its record.
-        record: u64,
     },
 }
 
@@ -125,15 +120,6 @@ pub enum Flaw {
     Welcome,
     /// The Welcome and the GroupInfo. Whoever rejoins by the GroupInfo cuts off the rest.
     GroupInfo,
-}
-
-/// A stretch of the log that a device showed as a gap.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Blackout {
-    /// From the record that it could not read, to the one that gave it keys again.
-    pub records: Range<u64>,
-    /// The epoch that the latter starts.
-    pub until: u64,
 }
 
 /// An epoch, as one member sees it.

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::error::Error;
-use crate::event::{Entry, Event};
+use crate::event::{Entry, Event, Flaw};
 use crate::record::{Reader, SHARDS, Seen};
 
 /// A record larger than this is read several times, for a share of the devices each time.
@@ -68,6 +68,11 @@ fn line(text: &mut String, seen: &Seen, name: &str) -> fmt::Result {
             ))
         }
         Event::Removed { epoch } => print(format_args!(r#""removed","epoch":{epoch}"#)),
+        Event::Poisoned { epoch, flaw } => {
+            let cuts_off = if *flaw == Flaw::GroupInfo { epoch + 1 } else { *epoch };
+            print(format_args!(r#""poisoned","epoch":{epoch},"cuts_off":{cuts_off}"#))
+        }
+        Event::Unreadable { until } => print(format_args!(r#""cut_off","until":{until}"#)),
         _ => Ok(()),
     }
 }

@@ -53,7 +53,7 @@ mod violation;
 
 pub use checks::check;
 pub use error::Error;
-pub use event::{Blackout, Commit, Content, Digest, Entry, Event, Flaw, Roster};
+pub use event::{Commit, Content, Digest, Entry, Event, Flaw, Roster};
 pub use histogram::Spread;
 pub use history::history;
 pub use observations::{Attack, Besieged, Footprint, Observations, RelayUse, Struck};

@@ -98,6 +98,7 @@ fn honest_members_keep_going_whatever_attackers_send() {
         "attack: messages logged",
         "attack: other commits logged",
         "attack: rejoins logged",
+        "recovery: a message of a missed epoch is read",
         "siege: the attacker is removed at the end",
     ] {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");

@@ -90,14 +90,11 @@ fn had_all(
         else {
             continue;
         };
-        let excuse = seat.and_then(|seat| seat.excuse.as_ref());
         let has_expired = || {
             let sent = PastKind::Send { sender: *sender, n: stamp.n };
             scope.plan.past(scope.id).iter().any(|it| it.kind == sent && scope.may_have_expired(it))
         };
-        if seat.is_some_and(|seat| seat.excused(epoch) || seat.lapsed_in(epoch) && has_expired())
-            || excuse.is_some_and(|excuse| excuse.covers(message.record, epoch, *first_seen))
-        {
+        if seat.is_some_and(|seat| seat.excused(epoch) || seat.lapsed_in(epoch) && has_expired()) {
             continue;
         }
         let n = stamp.n;

@@ -26,8 +26,6 @@ pub(super) struct Message {
     pub(super) outcome: Outcome,
     /// Its epoch, if anyone saw it in the log.
     pub(super) epoch: Option<u64>,
-    /// Its place in the log, if its sender said.
-    pub(super) record: Option<u64>,
     /// The relay had accepted it by this instant.
     pub(super) first_seen: Time,
     /// Whether its deliveries are measured, as far as the sender goes.
@@ -92,7 +90,6 @@ impl Messages {
             pressed: None,
             outcome: Outcome::Unknown,
             epoch: None,
-            record: None,
             first_seen: Time::NEVER,
             steady: scope.measured(stamp.at) && scope.plan.steady(sender, scope.id, stamp.at),
         });
@@ -106,12 +103,6 @@ impl Messages {
             Event::Sent { stamp, content } => {
                 let index = self.add(scope, device, stamp, content);
                 self.all[index].pressed = Some(t);
-                return;
-            }
-            Event::Placed { n, record } => {
-                if let Some(index) = self.find(device, n) {
-                    self.all[index].record = Some(record);
-                }
                 return;
             }
             Event::Acked { n, epoch } => (n, Outcome::Acked(t), Some(epoch)),

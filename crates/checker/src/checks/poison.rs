@@ -1,15 +1,16 @@
 //! What a commit that was poisoned on purpose excuses. All else is owed as in any run.
 //!
-//! A device may miss epochs and messages only inside one gap that it showed its user. That gap must
-//! begin at the commit that could cut this device off, and end by its own rejoining or by the first
-//! reseat, whichever came first. A device that was offline gets no longer a gap than the others.
+//! A device may skip epochs only inside one gap that it showed its user. That gap must begin at the
+//! commit that could cut this device off, and end by its own rejoining or by the first reseat,
+//! whichever came first. A device that was offline gets no longer a gap than the others. It is owed
+//! every message of those epochs all the same.
 
 use std::ops::Range;
 
-use hawser_workload::{DeviceId, Time};
+use hawser_workload::DeviceId;
 
 use super::chain::Chain;
-use crate::event::{Blackout, Event, Flaw};
+use crate::event::{Event, Flaw};
 use crate::record::Seen;
 
 pub(super) struct Poison<'a> {
@@ -17,16 +18,8 @@ pub(super) struct Poison<'a> {
     /// The epoch that the commit starts.
     pub(super) epoch: u64,
     flaw: Flaw,
-    sent: Time,
     /// The first epoch after it that gave everyone a new leaf.
     reseat: Option<u64>,
-}
-
-/// What one device may have missed.
-pub(super) struct Excuse {
-    pub(super) epochs: Range<u64>,
-    records: Range<u64>,
-    since: Time,
 }
 
 impl<'a> Poison<'a> {
@@ -36,21 +29,22 @@ impl<'a> Poison<'a> {
             Event::Poisoned { epoch, flaw } => Some((seen.t, epoch, flaw)),
             _ => None,
         });
-        let (sent, epoch, flaw) = poisoned.min_by_key(|(sent, ..)| *sent)?;
+        let (_, epoch, flaw) = poisoned.min_by_key(|(sent, ..)| *sent)?;
         let reseats = events.iter().filter_map(|seen| match seen.event {
             Event::Reseated { epoch: reseat } if reseat > epoch => Some(reseat),
             _ => None,
         });
-        Some(Self { chain, epoch, flaw, sent, reseat: reseats.min() })
+        Some(Self { chain, epoch, flaw, reseat: reseats.min() })
     }
 
+    /// The epochs that a gap may skip, if the device has keys again from `until`.
     /// `missed` is the first epoch that the device did not enter, unless it was no member before.
     pub(super) fn excuse(
         &self,
         device: DeviceId,
         missed: Option<u64>,
-        gap: &Blackout,
-    ) -> Option<Excuse> {
+        until: u64,
+    ) -> Option<Range<u64>> {
         let commit = |epoch| self.chain.links.get(&epoch).and_then(|link| link.commit);
         let is_newcomer =
             |device| commit(self.epoch).is_some_and(|(_, commit)| commit.added.contains(&device));
@@ -63,23 +57,9 @@ impl<'a> Poison<'a> {
                 first == self.epoch + 1 && commit(first).is_some_and(|(by, _)| is_newcomer(by))
             }
         };
-        let rejoined = commit(gap.until).is_some_and(|(by, _)| by == device);
-        let ends_well = self
-            .reseat
-            .map_or(rejoined, |reseat| gap.until == reseat || (gap.until < reseat && rejoined));
-        (begins_well && ends_well && first < gap.until).then(|| Excuse {
-            epochs: first..gap.until,
-            records: gap.records.clone(),
-            since: self.sent,
-        })
-    }
-}
-
-impl Excuse {
-    /// Whether a message lies in the gap, and is for an epoch whose keys the device never had.
-    pub(super) fn covers(&self, record: Option<u64>, epoch: u64, first_seen: Time) -> bool {
-        record.is_some_and(|record| self.records.contains(&record))
-            && self.epochs.contains(&epoch)
-            && first_seen > self.since
+        let rejoined = commit(until).is_some_and(|(by, _)| by == device);
+        let ends_well =
+            self.reseat.map_or(rejoined, |reseat| until == reseat || (until < reseat && rejoined));
+        (begins_well && ends_well && first < until).then_some(first..until)
     }
 }

@@ -120,8 +120,8 @@ impl Story<'_> {
             Change::Rotate => {
                 let before = self.seat.entry_at(self.asked).or(entries.first().copied());
                 // A device that was kept out of that epoch shows its key when it is back.
-                let kept_out = self.seat.excuse.as_ref().filter(|it| it.epochs.contains(&epoch));
-                let epoch = kept_out.map_or(epoch, |excuse| excuse.epochs.end);
+                let kept_out = Some(&self.seat.kept_out).filter(|it| it.contains(&epoch));
+                let epoch = kept_out.map_or(epoch, |excuse| excuse.end);
                 let mut since = entries.iter().filter(|(t, e)| *t > self.asked && e.epoch <= epoch);
                 before.is_some_and(|(_, before)| since.any(|(_, entry)| entry.leaf != before.leaf))
             }

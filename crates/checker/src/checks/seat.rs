@@ -6,11 +6,11 @@
 use std::ops::Range;
 
 use hawser_workload::{DeviceId, PastKind, Time};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::poison::{Excuse, Poison};
+use super::poison::Poison;
 use super::scope::{RETENTION, Scope};
-use crate::event::{Blackout, Entry, Event};
+use crate::event::{Entry, Event};
 use crate::record::Seen;
 use crate::violation::Promise;
 
@@ -24,17 +24,19 @@ pub(super) struct Seat<'a> {
     pub(super) removals: Vec<(Time, u64)>,
     /// The epochs that it could not enter, as a commit had expired. One may be empty.
     gaps: Vec<Range<u64>>,
-    /// What it may have missed because of a poisoned commit.
-    pub(super) excuse: Option<Excuse>,
+    /// The epochs that a poisoned commit kept it out of.
+    pub(super) kept_out: Range<u64>,
 }
 
 /// Where a device stands in the log.
 #[derive(Default)]
 struct Cursor {
-    /// Its unbroken run of epochs, up to the present one. Empty while it is no member.
+    /// Its unbroken run of epochs as a member, up to the present one. Empty while it is no member.
     epochs: Range<u64>,
     /// The last epoch that it knows to have removed someone.
     fence: u64,
+    /// Whose messages it has read from epochs that it was kept out of, since it last entered one.
+    late_senders: FxHashSet<DeviceId>,
     /// The last message that it has had from each sender, itself included.
     counters: FxHashMap<DeviceId, u32>,
 }
@@ -47,15 +49,15 @@ impl<'a> Seat<'a> {
         poison: Option<&Poison<'_>>,
     ) -> Self {
         let device = events[0].device;
-        let (entries, removals, gaps) = Default::default();
-        let mut seat = Self { device, events, entries, removals, gaps, excuse: None };
+        let (entries, removals, gaps, kept_out) = Default::default();
+        let mut seat = Self { device, events, entries, removals, gaps, kept_out };
         let mut cursor = Cursor::default();
         for Seen { t, event, .. } in events {
             match *event {
                 Event::Entered(ref entry) => seat.entered(scope, &mut cursor, *t, entry),
                 Event::Removed { epoch } => seat.removed(scope, &mut cursor, *t, epoch),
                 Event::Gap { from, to } => seat.gap(scope, &mut cursor, from..to),
-                Event::Unreadable(ref gap) => seat.blackout(scope, &mut cursor, gap, poison),
+                Event::Unreadable { until } => seat.blackout(scope, &mut cursor, until, poison),
                 Event::Acked { n, epoch } => seat.read(scope, &mut cursor, device, n, epoch),
                 Event::Decrypted { sender, stamp, epoch, .. } => {
                     seat.read(scope, &mut cursor, sender, stamp.n, epoch);
@@ -97,7 +99,7 @@ impl<'a> Seat<'a> {
 
     /// Whether a poisoned commit kept it out of this epoch, and it said so.
     pub(super) fn was_kept_out(&self, epoch: u64) -> bool {
-        self.excuse.as_ref().is_some_and(|excuse| excuse.epochs.contains(&epoch))
+        self.kept_out.contains(&epoch)
     }
 
     fn entered(&mut self, scope: &mut Scope<'_>, cursor: &mut Cursor, t: Time, entry: &'a Entry) {
@@ -108,6 +110,7 @@ impl<'a> Seat<'a> {
             scope.flag(Promise::SameSequence, what);
         }
         cursor.epochs = if joins { epoch } else { cursor.epochs.start }..epoch + 1;
+        cursor.late_senders.clear();
         if entry.removal {
             cursor.fence = epoch;
         }
@@ -152,24 +155,26 @@ impl<'a> Seat<'a> {
         &mut self,
         scope: &mut Scope<'_>,
         cursor: &mut Cursor,
-        gap: &Blackout,
+        until: u64,
         poison: Option<&Poison<'_>>,
     ) {
         let (device, next) = (self.device, cursor.epochs.end);
         let missed = (!cursor.epochs.is_empty()).then_some(next);
-        match poison.and_then(|poison| poison.excuse(device, missed, gap)) {
-            Some(excuse) if self.excuse.is_none() => self.excuse = Some(excuse),
+        match poison.and_then(|poison| poison.excuse(device, missed, until)) {
+            Some(epochs) if self.kept_out.is_empty() => {
+                cursor.epochs = missed.map_or(epochs.start, |_| cursor.epochs.start)..until;
+                self.kept_out = epochs;
+            }
             _ => {
                 let what = format_args!(
-                    "{device} had no keys until epoch {}, when its next was {next}, \
-                     and no poison explains that",
-                    gap.until
+                    "{device} had no keys until epoch {until}, when its next was {next}, \
+                     and no poison explains that"
                 );
                 scope.flag(Promise::SameSequence, what);
+                cursor.epochs = until..until;
             }
         }
         scope.findings.measures.counts.gaps += 1;
-        cursor.epochs = gap.until..gap.until;
     }
 
     /// The device came to a message in the log: its own, or one that it decrypted.
@@ -183,7 +188,12 @@ impl<'a> Seat<'a> {
     ) {
         let (device, fence) = (self.device, cursor.fence);
         let read = format_args!("{device} saw message {n} of {sender}, for epoch {epoch},");
-        if epoch < fence {
+        // Such a message comes late, and so do those that waited behind it. Its sender's own view
+        // of it still shows on which side of a removal it lies.
+        if self.was_kept_out(epoch) && sender != device {
+            cursor.late_senders.insert(sender);
+        }
+        if epoch < fence && !cursor.late_senders.contains(&sender) {
             scope.flag(Promise::Immediately, format_args!("{read} after the removal at {fence}"));
         }
         if !cursor.epochs.contains(&epoch) {

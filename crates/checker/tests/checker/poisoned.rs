@@ -1,14 +1,16 @@
-//! A poisoned commit excuses what lies in a gap that it caused, and nothing else.
+//! A poisoned commit excuses skipping the epochs of a gap that it caused, and no message.
+
+use std::collections::BTreeSet;
 
 use hawser_checker::Promise::{self, *};
-use hawser_checker::{Blackout, Event, Flaw};
+use hawser_checker::{Event, Flaw};
 use hawser_workload::{DeviceId, Time};
 
 use crate::model::Line;
 use crate::{HALL, Run, broken};
 
-/// A run in which one commit to the hall cuts one member off until a reseat. A record's number is
-/// the instant at which it was made.
+/// A run in which one commit to the hall cuts one member off until a reseat, after which that
+/// member reads what it had missed.
 struct Poisoned {
     run: Run,
     victim: DeviceId,
@@ -54,34 +56,42 @@ impl Poisoned {
         let victim = founders.iter().copied().find(only_reads).unwrap();
 
         let (first, last) = (entry(victim, epoch), entry(victim, reseat));
-        let gap = Blackout { records: from.0 as u64..until.0 as u64, until: reseat };
-        let gap = Line { event: Event::Unreadable(gap.into()), ..run.lines[last].clone() };
-        run.lines.insert(last, gap);
-        let is_missed = |line: &mut Line| {
-            is_own(line, victim)
-                && !matches!(line.event, Event::Decrypted { epoch: of, .. } if of < epoch)
+        let reseated = run.lines[last].clone();
+        let mut waiting = BTreeSet::new();
+        let is_missed = |line: &mut Line| match line.event {
+            _ if !is_own(line, victim) => false,
+            Event::Decrypted { sender, epoch: of, .. } => {
+                waiting.extend((of >= epoch).then_some(sender));
+                waiting.contains(&sender)
+            }
+            _ => true,
         };
         let missed: Vec<_> = run.lines.extract_if(first..last, is_missed).collect();
-        assert!(missed.iter().any(|line| matches!(line.event, Event::Decrypted { .. })));
-        let place = |line: &Line| match line.event {
-            Event::Sent { stamp, .. } if line.group == HALL && stamp.at > Time::ZERO => {
-                let event = Event::Placed { n: stamp.n, record: stamp.at.0 as u64 };
-                Some(Line { event, ..line.clone() })
-            }
-            _ => None,
-        };
-        run.lines =
-            (run.lines.iter().flat_map(|it| [Some(it.clone()), place(it)])).flatten().collect();
+        let at = last - missed.len();
+        let late = missed.into_iter().filter(|line| matches!(line.event, Event::Decrypted { .. }));
+        let events = [Event::Unreadable { until: reseat }, reseated.event.clone()].into_iter();
+        let events = events.chain(late.map(|line| line.event));
+        run.lines.splice(at..=at, events.map(|event| Line { event, ..reseated.clone() }));
         run.add(from, author, Event::Poisoned { epoch, flaw: Flaw::Path });
         run.add(until, author, Event::Reseated { epoch: reseat });
         Self { run, victim }
     }
 
     fn gap(&self) -> usize {
-        self.run.find(|line| matches!(line.event, Event::Unreadable(_)))
+        self.run.find(|line| matches!(line.event, Event::Unreadable { .. }))
     }
 
-    /// Drops the victim's last delivery before its gap, or its first after.
+    /// The victim's first delivery of a message that it had missed.
+    fn late(&self) -> usize {
+        let Event::Unreadable { until } = self.run.lines[self.gap()].event else { panic!() };
+        let late = self.gap() + 2;
+        assert!(
+            matches!(self.run.lines[late].event, Event::Decrypted { epoch, .. } if epoch < until)
+        );
+        late
+    }
+
+    /// Drops the victim's last delivery before its gap, or its last of all.
     fn lose_beside_the_gap(&mut self, before: bool) {
         let (gap, lines) = (self.gap(), &mut self.run.lines);
         let is_delivery = |line: &Line| {
@@ -90,7 +100,7 @@ impl Poisoned {
         };
         let lost = match before {
             true => lines[..gap].iter().rposition(is_delivery),
-            false => lines[gap..].iter().position(is_delivery).map(|at| gap + at),
+            false => lines.iter().rposition(is_delivery),
         };
         lines.remove(lost.unwrap());
     }
@@ -122,54 +132,40 @@ fn a_silent_loss_on_either_side_of_the_gap_is_caught() {
 }
 
 #[test]
-fn a_gap_excuses_no_message_of_an_epoch_before_it() {
+fn a_gap_excuses_no_message_inside_it() {
     let mut poisoned = Poisoned::new();
-    poisoned.lose_beside_the_gap(true);
-    let widen = |event: &mut Event| {
-        if let Event::Unreadable(gap) = event {
-            gap.records.start = 0;
-        }
-    };
-    let mut poisoned = poisoned.edit(widen);
-    let poison = poisoned.run.find(|line| matches!(line.event, Event::Poisoned { .. }));
-    poisoned.run.lines[poison].t = Time::ZERO;
-    poisoned.breaks(Promise::EveryMessage);
-}
-
-#[test]
-fn one_devices_gap_excuses_no_other_device() {
-    let mut poisoned = Poisoned::new();
-    let Event::Unreadable(gap) = poisoned.run.lines[poisoned.gap()].event.clone() else { panic!() };
-    let lost = poisoned.run.find(|line| {
-        matches!(line.event, Event::Decrypted { stamp, .. }
-            if gap.records.contains(&(stamp.at.0 as u64)))
-    });
-    poisoned.run.lines.remove(lost);
+    poisoned.run.lines.remove(poisoned.late());
     poisoned.breaks(EveryMessage);
 }
 
 #[test]
-fn a_gap_that_is_not_shown_or_is_shown_too_short_is_a_loss() {
+fn a_late_message_must_still_come_once() {
+    let mut poisoned = Poisoned::new();
+    let late = poisoned.late();
+    poisoned.run.lines.insert(late, poisoned.run.lines[late].clone());
+    poisoned.breaks(SenderOrder);
+}
+
+#[test]
+fn a_message_from_before_the_gap_may_not_follow_the_reseat() {
+    let mut poisoned = Poisoned::new();
+    let (late, lines) = (poisoned.late(), &mut poisoned.run.lines);
+    let is_delivery = |line: &Line| {
+        (line.device, line.group) == (poisoned.victim, HALL)
+            && matches!(line.event, Event::Decrypted { .. })
+    };
+    let early = lines[..late].iter().rposition(is_delivery).unwrap();
+    let stale = Line { event: lines[early].event.clone(), ..lines[late].clone() };
+    lines.insert(late, stale);
+    lines.remove(early);
+    poisoned.breaks(Immediately);
+}
+
+#[test]
+fn a_gap_that_is_not_shown_is_a_skipped_epoch() {
     let mut hidden = Poisoned::new();
     hidden.run.lines.remove(hidden.gap());
-    hidden.breaks(EveryMessage);
-    let shorten = |event: &mut Event| {
-        if let Event::Unreadable(gap) = event {
-            gap.records.end = gap.records.start + 1;
-        }
-    };
-    Poisoned::new().edit(shorten).breaks(EveryMessage);
-}
-
-#[test]
-fn a_gap_that_is_shown_too_long_hides_no_loss_after_the_reseat() {
-    let mut poisoned = Poisoned::new().edit(|event| {
-        if let Event::Unreadable(gap) = event {
-            gap.records.end = u64::MAX;
-        }
-    });
-    poisoned.lose_beside_the_gap(false);
-    poisoned.breaks(EveryMessage);
+    hidden.breaks(SameSequence);
 }
 
 #[test]

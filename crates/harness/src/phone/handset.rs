@@ -284,7 +284,8 @@ impl Phone {
         if !self.online {
             return;
         }
-        census.busy += u64::from(!self.device.is_settled());
+        let awaits_keys = self.device.groups().any(|view| view.delayed() > 0);
+        census.busy += u64::from(!self.device.is_settled() || awaits_keys);
         for view in self.device.groups().filter(|view| view.status() == Status::Member) {
             census.count_seat(
                 self.around.names.group(view.id()),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use hawser_checker::{Blackout, Commit, Content, Digest, Entry, Event, Roster};
+use hawser_checker::{Commit, Content, Digest, Entry, Event, Roster};
 use hawser_client::{
     Device, Entered, Failure, GapCause, GroupEvent, MessageId, Outcome, Received, Status, Via,
     Wish, WishId,
@@ -28,8 +28,8 @@ pub(super) struct Seat {
     epoch: u64,
     roster: Roster,
     leaf: Digest,
-    /// Since when it has been cut off by a commit that it could not read, and from which record.
-    poisoned: Option<(Instant, u64)>,
+    /// Since when it has been cut off by a commit that it could not read.
+    poisoned: Option<Instant>,
     /// Whether it has had any other gap since it last entered an epoch.
     lapsed: bool,
     /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
@@ -174,13 +174,7 @@ impl Seat {
                 self.note_failure(notes, "a gap hides the epoch of its message".into());
                 around.counters.finish_one();
             }
-            GroupEvent::Saved { id, epoch: Some(epoch), record, .. } => {
-                if around.poison.as_ref().is_some_and(|poison| poison.group == self.id)
-                    && let Some(&(_, Stamp { n, .. })) = self.sends.iter().find(|send| send.0 == id)
-                    && let Some(record) = record
-                {
-                    self.note(notes, Event::Placed { n, record });
-                }
+            GroupEvent::Saved { id, epoch: Some(epoch), .. } => {
                 self.note_end(notes, around, |seat| {
                     Some(Event::Acked { n: take(&mut seat.sends, id)?.n, epoch })
                 });
@@ -258,8 +252,8 @@ impl Seat {
                 self.note_failure(notes, "nobody that it knew has vouched for the group".into())
             }
             GroupEvent::NotCreated(denial) => panic!("{} was not created: {denial}", self.group),
-            GroupEvent::Gap { cause: GapCause::Unreadable, from, .. } => {
-                self.poisoned.get_or_insert_with(|| (Instant::now(), from));
+            GroupEvent::Gap { cause: GapCause::Unreadable, .. } => {
+                self.poisoned.get_or_insert_with(Instant::now);
             }
             // A gap is noted when it ends.
             GroupEvent::Gap { .. } => self.lapsed = true,
@@ -346,10 +340,9 @@ impl Seat {
             self.leaf = Digest::of(key.unwrap_or(&entered.agreement));
         }
         let lapsed = std::mem::take(&mut self.lapsed);
-        if let Some((since, from)) = self.poisoned.take() {
+        if let Some(since) = self.poisoned.take() {
             around.poison.iter().for_each(|poison| poison.note_recovery(since));
-            let gap = Blackout { records: from..entered.record, until: epoch };
-            self.note(notes, Event::Unreadable(Box::new(gap)));
+            self.note(notes, Event::Unreadable { until: epoch });
         } else if lapsed {
             self.note(notes, Event::Gap { from: self.epoch, to: epoch });
         }

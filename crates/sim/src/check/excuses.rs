@@ -12,6 +12,7 @@ use super::epochs::Epochs;
 pub(super) struct Unread<'a> {
     pub(super) epochs: &'a Epochs<'a>,
     pub(super) reader: usize,
+    pub(super) diaries: &'a [&'a Diary],
     pub(super) diary: &'a Diary,
     pub(super) epoch: u64,
     pub(super) record: u64,
@@ -30,6 +31,27 @@ impl Unread<'_> {
             || missed.iter().any(|it| self.had_expired(it.number))
             || diary.restored && missed.iter().any(|it| self.needs_the_originals_key(it))
             || epochs.ledger.may_be_poisoned(epochs.group, first.number, diary.device)
+                && self.is_beyond_recovery()
+    }
+
+    /// Whether a poisoned epoch's secret cannot reach the reader, who has to ask for it in the group.
+    fn is_beyond_recovery(&self) -> bool {
+        let Self { epochs, diary, record, .. } = *self;
+        let is_told = diary.seen_in(epochs.group).any(
+            |(_, event)| matches!(event, GroupEvent::Undecryptable { record: it, .. } if *it == record),
+        );
+        let supplies =
+            |it: &&Diary| epochs.has(self.epoch, it.device) && !it.restored && self.has_stayed(it);
+        !self.has_stayed(diary) && is_told || !self.diaries.iter().any(supplies)
+    }
+
+    /// Whether a device has kept the seat that it had at the message, with no record expiring unread.
+    fn has_stayed(&self, diary: &Diary) -> bool {
+        let Self { epochs: &Epochs { group, ledger, .. }, record, .. } = *self;
+        let has_lapsed = diary.seen_in(group).any(|(_, event)| {
+            matches!(event, GroupEvent::Gap { from, cause: GapCause::Expired, .. } if *from > record)
+        });
+        !diary.has_quit(group) && !has_lapsed && ledger.seat(group, diary.device, record).is_none()
     }
 
     /// The records that began the epochs of its seat that the reader did not enter, without a break
