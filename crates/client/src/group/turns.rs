@@ -97,9 +97,10 @@ impl Group {
         let due = member.rotate_ms.is_some_and(|time_ms| time_ms <= cx.device.now_ms);
         let due = due || (member.footing.copied && self.outbox.first().is_some());
         // Nobody has committed a departure from before this connection, and the relay may not look
-        // for somebody again before it ends.
+        // for somebody again before it ends. A device with wishes stays, and may do both in one commit.
         let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
-        let is_stale = self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
+        let is_stale = self.wishes.pending.is_empty()
+            && self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
         let awaits_departure = ((self.outbox.first().is_some() || is_stale)
             && !self.departing.is_empty())
             || self.wishes.await_departure(&member.roster, &self.departing, cx);
