@@ -59,3 +59,6 @@ of a change of policy as overtaken, and any "only admins" as true, so they do no
 
 The simulator's rule for a group that ends with no commit was checked independently, by reading. It excuses only the refusal of an addition whose owner was a member in the last epoch, and only
 if a member saw the group end there. Such a departure does bar the addition, so the rule is sound. Like the rule for commits, it does not ask that the departure came before the refusal.
+
+**The random histories accept one more refusal.** With the rule for wishes that have waited, 16 of 10,000 histories failed, as an addition or a promotion was refused over a removal that came before it and that its device had not read. That is the cost stated above, and
+no device can both make those and refuse the same request from a wrong clock. The check now accepts such a refusal if the device has restarted or the request took over a minute. It still demands the unread change in the log.

@@ -15,6 +15,9 @@ pub(super) struct Asked {
     pub(super) at_ms: u64,
     pub(super) at_record: usize,
     pub(super) devices: Vec<DeviceId>,
+    /// The first record that the phone had not read, and how often it had crashed.
+    pub(super) unread: u64,
+    pub(super) crashes: u32,
 }
 
 pub(super) struct Moment {
@@ -27,6 +30,18 @@ pub(super) struct Moment {
 impl Asked {
     pub(super) fn is_removal(&self) -> bool {
         matches!(self.wish, Wish::Remove(_) | Wish::RemovePeople(_))
+    }
+
+    /// The moments that may count as later than the wish, after the last that does not. A device
+    /// learns the relays' time only to within a link's delay, which is up to 3 s here. After a
+    /// restart or a minute's wait it cannot vouch for its clock, and goes by what it had read.
+    pub(super) fn later<'a>(&self, all: &'a [Moment], crashes: u32, end_ms: u64) -> &'a [Moment] {
+        let from_ms = if self.is_removal() { self.at_ms } else { self.at_ms - 3000 };
+        let mut first = all.partition_point(|it| it.time_ms < from_ms);
+        if !self.is_removal() && (crashes > self.crashes || end_ms > self.at_ms + 60_000) {
+            first = first.min(self.unread as usize);
+        }
+        &all[first.saturating_sub(1)..all.partition_point(|it| it.time_ms <= end_ms)]
     }
 }
 
@@ -41,14 +56,12 @@ impl Moment {
     }
 }
 
-/// Whether an addition or removal was followed by its opposite. A device learns the relays' time
-/// only to within a link's delay, which is up to 3 s here.
+/// Whether an addition or removal was followed by its opposite.
 pub(super) fn is_overtaken(
     it: &Asked,
     asked: &[Asked],
     moments: &[Moment],
     kin: &dyn Fn(&DeviceId) -> Vec<DeviceId>,
-    end_ms: u64,
 ) -> bool {
     let devices = Vec::from_iter(it.devices.iter().flat_map(kin));
     let calls_off = |other: &Asked| {
@@ -56,8 +69,7 @@ pub(super) fn is_overtaken(
             && other.is_removal()
             && other.devices.iter().any(|device| devices.contains(device))
     };
-    let from_ms = if it.is_removal() { it.at_ms } else { it.at_ms - 3000 };
-    let mut steps = moments.windows(2).filter(|m| (from_ms..=end_ms).contains(&m[1].time_ms));
+    let mut steps = moments.windows(2);
     let reverses = |m: &[Moment], device| {
         m[0].stays(device) != it.is_removal() && m[1].stays(device) == it.is_removal()
     };
@@ -70,7 +82,6 @@ pub(super) fn is_edit_overtaken(
     it: &Asked,
     moments: &[Moment],
     owned_by: &dyn Fn(&str) -> Vec<DeviceId>,
-    end_ms: u64,
 ) -> bool {
     let Wish::EditPolicy(edit) = &it.wish else { return false };
     let rules = |it: &Moment| [it.policy.add(), it.policy.remove(), it.policy.post()];
@@ -89,9 +100,7 @@ pub(super) fn is_edit_overtaken(
             })
             || edit.demote.iter().any(|it| !is_admin(before, it) && is_admin(after, it))
     };
-    let is_meanwhile =
-        |[_, after]: &&[Moment; 2]| (it.at_ms - 3000..=end_ms).contains(&after.time_ms);
-    moments.array_windows().filter(is_meanwhile).any(undoes)
+    moments.array_windows().any(undoes)
 }
 
 /// `policy` is the group's first.
