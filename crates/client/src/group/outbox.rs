@@ -223,7 +223,8 @@ impl Outbox {
             self.taken_unseen(message.sequence - 1, record.time_ms, cx);
         }
         let (id, epoch) = (letter.id, Some(message.epoch));
-        let refused = || letter.refused.unwrap_or(Reason::Invalid.because("the relay refused it"));
+        let elsewhere = Reason::Invalid.because("another copy of this device gave it up");
+        let refused = || letter.refused.unwrap_or(elsewhere);
         let (event, content) = match (tag != Some(letter.tag)).then(refused) {
             Some(denial) => {
                 (GroupEvent::Failed { id, failure: Failure::Refused(denial) }, Content::Blank)

@@ -21,6 +21,7 @@ pub(crate) use self::diary::{Command, Diary, Fetch, Order};
 use self::epochs::Epochs;
 pub(crate) use self::files::file_content;
 pub(crate) use self::ledger::Ledger;
+pub(crate) use self::messages::follows_failed_removal;
 pub(crate) use self::progress::{Progress, is_going, is_stranded};
 use crate::violation::{Verdict, ensure};
 

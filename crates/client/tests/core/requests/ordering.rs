@@ -285,6 +285,27 @@ fn a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_enc
 }
 
 #[test]
+fn a_restored_device_does_not_blame_the_relay_for_a_message_that_its_original_gave_up() {
+    let (mut world, group) = scene();
+    let wish = queue(&mut world, group, remove("p3"));
+    let message = world.send(1, group, "not for p3");
+    let backup = world.phones[1].disk.clone();
+    world.run(10_000);
+    world.grant(0, group, remove("p3"));
+    world.grant(0, group, add("p3"));
+    assert!(matches!(come_back(&mut world, group, wish), Outcome::Refused(_)));
+    world.restore(1, backup);
+    world.go_online(1);
+    world.settle();
+    let failures = world.phones[1].events(group).filter_map(|event| match event {
+        GroupEvent::Failed { id, failure: Failure::Refused(it) } if *id == message => Some(it),
+        _ => None,
+    });
+    let reasons = Vec::from_iter(failures.map(|it| &it.detail));
+    assert!(!reasons.is_empty() && reasons.iter().all(|it| !it.contains("relay")), "{reasons:?}");
+}
+
+#[test]
 fn a_group_that_was_made_offline_long_ago_is_not_lost_while_its_creation_is_put_off() {
     let (mut world, _) = scene();
     world.go_offline(1);

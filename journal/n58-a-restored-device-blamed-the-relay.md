@@ -1,0 +1,26 @@
+# A restored device blamed the relay for a message that its original gave up
+
+Bug: N58
+
+## How it showed
+
+In one of 10,000 simulations with `HAWSER_HARSH=churn,people,strict,days,backups`, a phone gave up messages that had waited for a failed removal, and was then put back from a backup that
+still held them. It rightly said that they had not been sent, but that the relay had refused them.
+
+## The cause
+
+The log holds a blank in the place of a message that is given up. Only the copy that sent the blank knows why, and any other copy assumed a refusal.
+
+## The fix
+
+It says that another copy of the device gave the message up.
+
+## What it costs
+
+Nothing.
+
+## The test
+
+`a_restored_device_does_not_blame_the_relay_for_a_message_that_its_original_gave_up`.
+
+The simulator accepts the new reason only from a restored phone, and only where its original had a reason that the simulator accepts.
