@@ -25,3 +25,5 @@ A command that only reads may make a commit before it ends.
 
 Two checks had been eased to get round this, and are restored. The test that revokes on full disks no longer keeps a member online, and the load
 generator no longer keeps groups with a waiting leave out of the shifts.
+
+A device with requests of its own does not offer itself early, as it stays connected and its commit can do both. When it did, a browser test that needs a removal and an addition in one commit failed.
