@@ -19,7 +19,7 @@ Bug: H13
    port whose phones all come back together, unless it has thousands of addresses.
 5. A flood from the operator's own address could still make the operator's connection give way, as nothing told the two apart before the handshake was over. The operator's commands now begin
    with a [pass](../crates/relay/src/admin/pass.rs): the operator's certificate, in the clear, of which no relay has a copy. Callers with a pass have 16 places of their own. A command dials again, up to
-   eight times, if the relay hangs up before the handshake is over, as it may if the pass has not arrived.
+   16 times, if the relay hangs up before the handshake is over, as it may if the pass has not arrived.
 
 ## The cost
 
@@ -38,3 +38,6 @@ So did `ports.py`: the operator was answered ten times of ten, and a new address
 The two replaced tests were checked independently. Each makes the original attack on one gateway thread, and fails when its own part of the fix is taken out.
 `a_flood_from_the_operators_own_address_does_not_displace_the_operator` shows the fifth part. Its operator now shows the pass. Without one, that caller did exactly what the flood's did,
 so no rule could have preferred it.
+
+On a real relay, under about 1,900 connections a second from the operator's address that each sent a byte, 20 commands of 20 were answered. A script that took 200 ms over its request and did not
+dial again was answered once in ten without the pass, and five times in ten with it.

@@ -18,7 +18,7 @@ use crate::file::FileError;
 /// How long to wait for a connection, and then for each read.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
 /// How often to dial a node that hangs up before the handshake is over.
-const ATTEMPTS: usize = 8;
+const ATTEMPTS: usize = 16;
 const ANSWER_BYTES: u64 = 16 << 20;
 
 /// Someone who may give a federation's nodes orders.
