@@ -24,11 +24,12 @@ pub(super) enum Reader {
 impl Node {
     pub(super) fn locate(&mut self, caller: Caller, cursors: &[Follow]) {
         for cursor in cursors {
-            let seats = self.sequencer.seats_in(caller.device, cursor.group);
+            let read = cursor.next.saturating_sub(1);
+            let seat = self.sequencer.seat_as_of(caller.device, cursor.group, read);
             let head = self.sequencer.head(cursor.group).unwrap_or(0);
             let verdict = self.sequencer.judge_cursor(cursor);
             let access = match verdict {
-                StampVerdict::Consistent => access(&seats, *cursor),
+                StampVerdict::Consistent => access(seat.as_slice(), *cursor),
                 StampVerdict::Lost | StampVerdict::ProvesRollback => Access::RolledBack,
             };
             let position = Position { cursor: *cursor, head, access };

@@ -234,8 +234,9 @@ impl Relay {
                     self.input(|it| it.sequencer.handle_request(it.now, origin(caller), request));
                 }
                 Command::Locate { caller, cursors } => {
-                    let seats = |it: &mut Host, group| it.sequencer.seats_in(caller.device, group);
-                    self.input(|it| cursors.iter().for_each(|at| drop(seats(it, at.group))));
+                    let seats =
+                        |it: &mut Host, group| it.sequencer.seat_as_of(caller.device, group, 0);
+                    self.input(|it| cursors.iter().for_each(|at| _ = seats(it, at.group)));
                     for cursor in cursors {
                         let position = Position { cursor, head: 1, access: Access::Open };
                         self.update(Update::Position(caller.session, position));

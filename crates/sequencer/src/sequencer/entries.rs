@@ -23,8 +23,9 @@ impl Sequencer {
             let earliest = enter.epoch.max(seat.epoch).max(group.checkpoints.earliest_epoch());
             (if enter.epoch == 0 { group.epoch() } else { earliest.min(group.epoch()) }, false)
         } else {
-            let mut seats = self.state.spans_in(to.device, enter.group);
-            let seat = seats.find(|seat| seat.epoch == enter.epoch).ok_or_else(stranger)?;
+            let seat =
+                self.state.last_span_in(to.device, enter.group, |it| it.epoch <= enter.epoch);
+            let seat = seat.filter(|seat| seat.epoch == enter.epoch).ok_or_else(stranger)?;
             (seat.epoch, seat.record > 0)
         };
         // Whoever starts a load pays for the tree that it holds. The others only wait for it.

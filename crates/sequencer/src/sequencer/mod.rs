@@ -380,9 +380,9 @@ impl Sequencer {
         spans
     }
 
-    /// The same for one group, which is quicker.
-    pub fn seats_in(&self, device: DeviceId, group: GroupId) -> Vec<Span> {
-        self.state.spans_in(device, group).collect()
+    /// The last of its seats in one group that began at this record or before.
+    pub fn seat_as_of(&self, device: DeviceId, group: GroupId, record: u64) -> Option<Span> {
+        self.state.last_span_in(device, group, |span| span.record <= record)
     }
 
     /// Whose device this is, if this node knows of it.

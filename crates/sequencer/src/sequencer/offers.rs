@@ -158,7 +158,7 @@ impl Sequencer {
 
     /// The record that began a device's last membership of a group before this record, if it is kept.
     pub fn previous_seat(&self, device: DeviceId, group: GroupId, record: u64) -> Option<u64> {
-        self.state.spans_in(device, group).map(|span| span.record).filter(|it| *it < record).max()
+        Some(self.state.last_span_in(device, group, |span| span.record < record)?.record)
     }
 
     /// Who committed a device's addition. That is not kept once it has been removed again, so the

@@ -15,6 +15,8 @@ use super::group::Seat;
 use crate::paged_map::PagedMap;
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
+/// How many of a device's memberships of one group are read in order, before the rest are searched.
+const SCANNED: usize = 16;
 
 /// The part of a group's log that one seat lets a device read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,11 +80,35 @@ impl Memberships {
         self.spans_while(Key { device, group, record }, move |key| key.device == device)
     }
 
-    /// A device's memberships of one group, the earliest first.
-    pub(super) fn within(&self, device: DeviceId, group: GroupId) -> impl Iterator<Item = Span> {
+    /// The last of a device's memberships of one group that `is_early`, which must hold of all before
+    /// it too. None began at the record `head` or later.
+    ///
+    /// Members can remove and add a device a million times within retention. So after the first few,
+    /// this is a binary search on the record.
+    pub(super) fn last_within(
+        &self,
+        device: DeviceId,
+        (group, head): (GroupId, u64),
+        is_early: impl Fn(&Span) -> bool,
+    ) -> Option<Span> {
+        let first = self.within(device, group, 0).take(SCANNED).take_while(&is_early);
+        let (place, mut last) = first.enumerate().last()?;
+        let mut end = if place + 1 == SCANNED { head } else { 0 };
+        while last.record + 1 < end {
+            let middle = last.record.midpoint(end);
+            match self.within(device, group, middle).next().filter(&is_early) {
+                Some(span) => last = span,
+                None => end = middle,
+            }
+        }
+        Some(last)
+    }
+
+    /// A device's memberships of one group that began at this record or later, the earliest first.
+    fn within(&self, device: DeviceId, group: GroupId, record: u64) -> impl Iterator<Item = Span> {
         self.numbers.get(&group).into_iter().flat_map(move |&group| {
             let wanted = move |key: Key| (key.device, key.group) == (device, group);
-            self.spans_while(Key { device, group, record: 0 }, wanted)
+            self.spans_while(Key { device, group, record }, wanted)
         })
     }
 
@@ -208,7 +234,11 @@ mod tests {
                     model.insert((device, group, record), (span, None));
                 }
             }
-            assert!(memberships.within(device, group).eq(model.range(own).map(|(_, it)| it.0)));
+            let spans = || model.range(own.clone()).map(|(_, it)| it.0);
+            assert!(memberships.within(device, group, 0).eq(spans()));
+            let is_early = |it: &Span| it.record <= record - step % 7 * (step / 40);
+            let last = memberships.last_within(device, (group, record + 1), is_early);
+            assert_eq!(last, spans().rfind(is_early));
 
             if step % 600 == 0 {
                 let before_ms = time_ms.saturating_sub(100 * HOUR_MS);

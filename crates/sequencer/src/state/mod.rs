@@ -207,9 +207,16 @@ impl State {
         resumed.into_iter().flatten().chain(all.into_iter().flatten())
     }
 
-    /// Those in one group.
-    pub(crate) fn spans_in(&self, device: DeviceId, group: GroupId) -> impl Iterator<Item = Span> {
-        self.shard(self.layout.group_shard(group)).memberships.within(device, group)
+    /// The last of those in one group that `is_early`, which must hold of all before it too.
+    pub(crate) fn last_span_in(
+        &self,
+        device: DeviceId,
+        group: GroupId,
+        is_early: impl Fn(&Span) -> bool,
+    ) -> Option<Span> {
+        let head = self.group(group).map_or(u64::MAX, |it| it.next_record);
+        let memberships = &self.shard(self.layout.group_shard(group)).memberships;
+        memberships.last_within(device, (group, head), is_early)
     }
 
     /// Replaces a shard's state, and returns the old one.

@@ -111,7 +111,10 @@ impl Shard {
             }
             if let Some(maker) = group.maker
                 && group.find_seat(group.creator).is_none_or(|seat| seat.record != 0)
-                && !self.memberships.within(group.creator, id).any(|span| span.record == 0)
+                && self
+                    .memberships
+                    .last_within(group.creator, (id, 1), |it| it.record == 0)
+                    .is_none()
             {
                 Arc::make_mut(group).maker = None;
                 match self.made.get(&maker) {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use hawser_protocol::limits::{FOUND_ACCOUNTS, PERSON_DEVICES, PERSON_GROUPS};
 use hawser_protocol::wire::{
-    Ask, Certificate, Close, CommitBody, Grant, Lookup, Offers, Record, amendment::Action, notice,
-    record::Body,
+    Ask, Certificate, Close, CommitBody, Enter, Grant, Lookup, Offers, Record, amendment::Action,
+    notice, record::Body,
 };
 use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
 use hawser_sequencer::sim::{Entries, Entry, steps};
@@ -286,4 +286,27 @@ fn asks_across_many_groups_start_only_one_persons_share_of_loads() {
     let started: usize = (2..GROUPS).map(|low| ask(members[0], low)).sum();
     assert!(started <= 64, "{started} loads were started");
     assert_eq!([ask(members[1], 0), ask(members[2], 1)], [1, 1], "another device had to wait");
+}
+
+#[test]
+fn a_seat_is_found_in_few_steps_however_often_its_device_has_been_removed_and_added() {
+    let mut dock = Dock::open(2);
+    let (admin, device, group) = (dock.id(0), dock.id(1), GroupId::default());
+    let entry = log(&dock).create(group, vec![admin]);
+    follow(&mut dock, entry);
+    for epoch in 1..=10_000 {
+        let mut commit = CommitBody { committer: admin, epoch, ..<_>::default() };
+        *(if epoch % 2 == 1 { &mut commit.added } else { &mut commit.removed }) = vec![device];
+        let entry = log(&dock).commit(group, epoch, commit, true);
+        follow(&mut dock, entry);
+    }
+    let (host, origin) = (&mut dock.node.host, Origin { node: 0, session: 0, device, near: true });
+    for record in [1, 2, 31, 32, 33, 5000, 9999, 10_000] {
+        let (before, began) = (steps(), (record - 1) | 1);
+        assert_eq!(host.sequencer.seat_as_of(device, group, record).unwrap().record, began);
+        assert_eq!(host.sequencer.previous_seat(device, group, began), began.checked_sub(2));
+        let enter = Enter { group, epoch: began, rejoin: false };
+        host.sequencer.handle_request(host.now, origin, enter.into());
+        assert!(steps() - before <= 100, "{} steps", steps() - before);
+    }
 }

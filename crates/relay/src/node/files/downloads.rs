@@ -72,8 +72,10 @@ impl Node {
             return Err(Reason::Unavailable.because("this node has not come so far in that group"));
         }
         let forbidden = || Reason::Forbidden.because("no seat of this device holds that file");
-        let seat =
-            self.sequencer.seats_in(origin.device, fetch.group).pop().ok_or_else(forbidden)?;
+        let seat = self
+            .sequencer
+            .seat_as_of(origin.device, fetch.group, u64::MAX)
+            .ok_or_else(forbidden)?;
         let gone = || Reason::Expired.because("the relays no longer have this file");
         let stored_at = self.archive.blobs(shard, name).next().ok_or_else(gone)?.mark;
         if seat.last_record.is_some_and(|last| last < stored_at) {
