@@ -21,6 +21,8 @@ use crate::store::Key;
 
 /// The most extra patience that a relay can ask for.
 const BUSY_MS: u64 = 8192;
+/// The most that is kept of a relay's words for people, which are stored and shown.
+const DETAIL_BYTES: usize = 500;
 
 impl Device {
     /// Takes one binary message. Frames on a link that the device has closed are ignored.
@@ -53,7 +55,10 @@ impl Device {
         self.settle();
     }
 
-    fn handle_notice(&mut self, link: LinkId, kind: Kind) {
+    fn handle_notice(&mut self, link: LinkId, mut kind: Kind) {
+        if let Kind::Refusal(Refusal { detail, .. }) = &mut kind {
+            detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
+        }
         let current = self.connection.is_current(link);
         match kind {
             Kind::Challenge(challenge) => self.handle_challenge(link, &challenge),

@@ -177,6 +177,19 @@ fn a_tree_that_cannot_be_used_or_received_sets_only_its_group_aside() {
 }
 
 #[test]
+fn a_relays_reason_for_a_refusal_is_cut_short() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept = Box::new(|request| {
+        let (about, marks) = (request.about(), format!("a{}", "\u{301}".repeat(64_000)));
+        (about.subject == Subject::Post).then(|| vec![about.refuse(Reason::Halted.because(marks))])
+    });
+    world.send(1, group, "hello");
+    world.run(30 * MINUTE_MS);
+    let detail = format!("a{}", "\u{301}".repeat(249));
+    assert!(world.view(1, group).trouble() == Some(&Trouble::Refused(detail)));
+}
+
+#[test]
 fn endless_refusals_and_silence_are_reported_and_cost_the_other_groups_nothing() {
     for (subject, reason, most_handovers) in [
         (Subject::Post, Some(Reason::Halted), 0),
