@@ -1,5 +1,6 @@
 import { createHash, randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
+import { crc32, deflateSync } from "node:zlib";
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
 import { opened } from "./burglar";
@@ -125,6 +126,47 @@ test("a hostile file is never shown, whatever it is called", async ({ harbor, ph
   expect(String(await downloaded(ada, "Download drawing.svg"))).toBe(svg);
   expect(ada.page.context().pages()).toHaveLength(1);
 });
+
+test("a small file with very many pixels is shown only when asked for", async ({
+  harbor,
+  phone,
+}) => {
+  const eve = await harbor.member("eve");
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await eve(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  const shown = (name: string) => ada.page.getByAltText(`Photo: ${name}`);
+  const attach = (name: string, width: number) => {
+    writeFileSync(`${harbor.dir}/${name}`, blackSquare(width));
+    return eve(["attach", GROUP, `${harbor.dir}/${name}`]);
+  };
+  await attach("vast.png", 4000);
+  // The app has looked at it once it has a copy, and has stopped fetching.
+  await expect
+    .poll(async () => (await opened(ada.page)).some((it) => it.name.startsWith("file/")))
+    .toBe(true);
+  await expect(ada.page.getByRole("button", { name: "Stop downloading" })).toHaveCount(0);
+  await attach("plain.png", 800);
+  await expect(shown("plain.png")).toHaveJSProperty("naturalWidth", 800);
+  expect(await shown("vast.png").count()).toBe(0);
+  await ada.tap("Download vast.png");
+  await expect(shown("vast.png")).toHaveJSProperty("naturalWidth", 4000);
+});
+
+/** A PNG with one bit for each pixel. */
+function blackSquare(width: number): Buffer {
+  const word = (number: number) => Buffer.from(number.toString(16).padStart(8, "0"), "hex");
+  const chunk = (type: string, ...data: Buffer[]) => {
+    const body = Buffer.concat([Buffer.from(type), ...data]);
+    return [word(body.length - 4), body, word(crc32(body))];
+  };
+  return Buffer.concat([
+    Buffer.from("89504e470d0a1a0a", "hex"),
+    ...chunk("IHDR", word(width), word(width), Buffer.of(1, 0, 0, 0, 0)),
+    ...chunk("IDAT", deflateSync(Buffer.alloc(width * (1 + width / 8)))),
+    ...chunk("IEND"),
+  ]);
+}
 
 /** Pastes or drops a file. */
 async function hand(

@@ -13,6 +13,8 @@ import { asPicture } from "./picture";
 
 /** A larger photo waits to be asked for. */
 const EAGER_BYTES = 3 * 2 ** 20;
+/** So does one with more pixels, as each takes four bytes to decode however small the file is. */
+const EAGER_PIXELS = 13e6;
 const PHOTO_PIXELS = 52e6;
 const THUMBNAIL_PIXELS = 512 * 512;
 
@@ -39,7 +41,10 @@ export function Attachment({ group, position, file, progress }: Props) {
       const eager = asked || file.size <= EAGER_BYTES;
       const bytes = await (eager ? obtain(group, position) : call("copy", { position }));
       if (bytes && picture === null) download(file.name, bytes);
-      else if (bytes) setPicture(asPicture(bytes, PHOTO_PIXELS));
+      else if (bytes) {
+        const photo = asPicture(bytes, PHOTO_PIXELS);
+        if (asked || !photo || asPicture(bytes, EAGER_PIXELS)) setPicture(photo);
+      }
     } catch (error) {
       if (!cancelled.current) setFailure(sentence((error as Error).message));
     }
