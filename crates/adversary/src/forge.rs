@@ -310,7 +310,7 @@ impl Forge<'_> {
     fn misdirect(&self, group_info: &[u8]) -> Option<Bytes> {
         let mut info = GroupInfo::from_bytes(group_info).ok()?;
         let wrong_key = [9u8; 32].as_slice().encoded();
-        info.extensions = Extensions::default().with(Extension::EXTERNAL_PUB, wrong_key);
+        info.extensions = info.extensions.with(Extension::EXTERNAL_PUB, wrong_key);
         let signed = ((&info.context, &info.extensions), (&info.confirmation_tag, info.signer));
         info.signature = self.me.key().sign("GroupInfoTBS", &signed.encoded()).into();
         Some(info.to_bytes().into())

@@ -267,4 +267,8 @@ impl CredentialCheck for OwnCertificates {
     ) -> Option<MemberId> {
         Some(Certificate::from_credential(encoded, key.as_bytes()).ok()?.device().into())
     }
+
+    fn records_seniority(&self) -> bool {
+        true
+    }
 }

@@ -3,7 +3,7 @@
 use crate::codec::{Decode, Encode, Reader};
 use crate::error::{Error, Violation};
 use crate::suite::{Deferred, HpkePublicKey, SignaturePublicKey, SigningKey, hash};
-use crate::wire::{LeafIndex, LeafNode, UnixTime};
+use crate::wire::{Epoch, LeafIndex, LeafNode, UnixTime};
 
 /// The application's stable name for a client. No two leaves of a tree share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,6 +52,12 @@ pub trait CredentialCheck {
     fn max_leaf_overhead(&self) -> usize {
         usize::MAX
     }
+
+    /// Whether the group records [when each member joined](Member::since). That extends the RFC's
+    /// tree and group info, so every client in the group must do it, or none.
+    fn records_seniority(&self) -> bool {
+        false
+    }
 }
 
 /// Believes every credential, and names a client by its hash. It authenticates nobody.
@@ -94,6 +100,7 @@ pub struct Member {
     leaf: LeafIndex,
     id: MemberId,
     node: LeafNode,
+    since: Epoch,
 }
 
 impl Member {
@@ -101,7 +108,18 @@ impl Member {
     pub(crate) fn new(leaf: LeafIndex, id: MemberId, node: LeafNode) -> Result<Self, Violation> {
         HpkePublicKey::parse(node.encryption_key()).ok_or(Violation::PublicKey)?;
         SignaturePublicKey::from_slice(node.signature_key()).ok_or(Violation::PublicKey)?;
-        Ok(Self { leaf, id, node })
+        Ok(Self { leaf, id, node, since: Epoch(0) })
+    }
+
+    pub(crate) fn joined_in(self, since: Epoch) -> Self {
+        Self { since, ..self }
+    }
+
+    /// The first epoch of its unbroken membership, if the group
+    /// [records that](CredentialCheck::records_seniority), or else 0. A commit that removes a
+    /// client and brings it back, as a resync does, is no break.
+    pub fn since(&self) -> Epoch {
+        self.since
     }
 
     /// Its place in the tree, which another client may take once it has gone.
@@ -136,10 +154,11 @@ impl Member {
 
     pub(crate) fn save(&self, out: &mut Vec<u8>) {
         self.id.0.encode(out);
-        self.node.encode(out);
+        (&self.node, self.since).encode(out);
     }
 
     pub(crate) fn load(leaf: LeafIndex, reader: &mut Reader<'_>) -> Result<Self, Error> {
-        Ok(Self::new(leaf, MemberId(reader.array()?), LeafNode::decode(reader)?)?)
+        Ok(Self::new(leaf, MemberId(reader.array()?), LeafNode::decode(reader)?)?
+            .joined_in(reader.read()?))
     }
 }

@@ -83,9 +83,10 @@ impl Policy {
     /// and adds devices of these people. `None` if it may stay as it is.
     ///
     /// An admin who is left with no member is struck off. If no admin is a member then, and only
-    /// admins may remove, the person with the lowest account id succeeds. Nobody chooses their own
-    /// id, and in such a group no other member can cause an admin to go. If anyone may remove, a
-    /// member could, so nobody succeeds, and anyone may post instead.
+    /// admins may remove, the owner of the longest-standing member succeeds, and of several, the
+    /// lowest account id. Nobody can get ahead of a member or put another there, and in such a group
+    /// no other member can cause an admin to go. If anyone may remove, a member could, so nobody
+    /// succeeds, and anyone may post instead.
     ///
     /// It takes O(n) only if an admin's device is removed.
     pub fn after_removing(
@@ -109,7 +110,8 @@ impl Policy {
         if present.is_empty() && self.remove() == Who::Admins {
             let staying =
                 group.members().filter(|it| removed.binary_search(&it.id().into()).is_err());
-            next.admins.extend(staying.map(|member| Certificate::of(member).account()).min());
+            let senior = staying.map(|it| (it.since(), Certificate::of(it).account())).min();
+            next.admins.extend(senior.map(|(_, person)| person));
         } else if present.is_empty() {
             next.set_post(Who::Anyone);
         }

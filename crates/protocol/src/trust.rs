@@ -166,6 +166,10 @@ impl CredentialCheck for Trust {
         old == new
     }
 
+    fn records_seniority(&self) -> bool {
+        true
+    }
+
     fn max_lifetime_seconds(&self) -> u64 {
         KEY_PACKAGE_LIFETIME_S
     }

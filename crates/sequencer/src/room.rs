@@ -6,7 +6,8 @@ use hawser_protocol::limits::{CREDENTIAL_BYTES, GROUP_MEMBERS, LEAF_OVERHEAD_BYT
 use crate::grant::ForeignAdd;
 
 /// A member's share of a tree's parents: one node, and a place in the unmerged leaves of each level.
-const PARENT_BYTES: usize = 160;
+/// The epoch in which it joined is counted here too.
+const PARENT_BYTES: usize = 160 + 8;
 
 // Any tree fits a frame and a log entry, whatever its members do to their leaves. So only the
 // number of members needs to be counted.

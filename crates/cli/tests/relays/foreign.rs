@@ -2,6 +2,7 @@
 //!
 //! It uses the schema's generated types, and none of Hawser's MLS, signatures, rules or client.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_protocol::wire::{
@@ -13,10 +14,12 @@ use mls_rs::crypto::SignatureSecretKey;
 use mls_rs::group::{ExportedTree, ReceivedMessage};
 use mls_rs::identity::SigningIdentity;
 use mls_rs::identity::basic::{BasicCredential, BasicIdentityProvider};
-use mls_rs::mls_rs_codec::MlsEncode;
+use mls_rs::mls_rs_codec::{MlsDecode, MlsEncode};
 use mls_rs::mls_rules::{CommitOptions, DefaultMlsRules};
 use mls_rs::time::MlsTime;
-use mls_rs::{CipherSuite, CipherSuiteProvider, Client, CryptoProvider, Group, MlsMessage};
+use mls_rs::{
+    CipherSuite, CipherSuiteProvider, Client, CryptoProvider, Extension, Group, MlsMessage,
+};
 use mls_rs_crypto_awslc::AwsLcCryptoProvider;
 
 use crate::fleet::Fleet;
@@ -26,6 +29,7 @@ use crate::member::Member;
 const SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
 const POLICY: u16 = 0xF0A1;
 const NAME: u16 = 0xF0A2;
+const SENIORITY: u16 = 0xF0A5;
 
 #[test]
 fn an_mls_rs_member_joins_talks_commits_and_agrees() {
@@ -104,7 +108,6 @@ fn enrol(
     let commits = CommitOptions::new()
         .with_path_required(true)
         .with_ratchet_tree_extension(false)
-        .with_allow_external_commit(true)
         .with_always_out_of_band_ratchet_tree(true);
     let client = Client::builder()
         .crypto_provider(AwsLcCryptoProvider::default())
@@ -144,6 +147,8 @@ struct Foreigner<C: MlsConfig> {
     sent: u64,
     saved: u64,
     turn: Option<Turn>,
+    /// The epoch in which each member joined. Nobody joins after this one does.
+    since: BTreeMap<DeviceId, u64>,
 }
 
 impl<C: MlsConfig> Foreigner<C> {
@@ -152,14 +157,16 @@ impl<C: MlsConfig> Foreigner<C> {
         let group = seat.group;
         line.send(vec![Enter { group, epoch: seat.epoch, rejoin: false }.into()]);
         let Kind::Entry(entry) = hear(&mut line) else { panic!("an Entry was due") };
-        let tree = ExportedTree::from_bytes(&entry.tree).unwrap();
+        let (tree, epochs) = <(ExportedTree, Vec<u64>)>::mls_decode(&mut &entry.tree[..]).unwrap();
         let welcome = MlsMessage::from_bytes(&entry.welcome).unwrap();
         let (keys, info) = client.join_group(Some(tree), &welcome, None).unwrap();
         line.send(vec![Follow { group, next: entry.record + 1, ..Follow::default() }.into()]);
 
         let name = info.group_info_extensions.get(NAME.into()).unwrap().extension_data;
         let device = device_id(keys.current_member_signing_identity().unwrap());
-        let member = Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None };
+        let members = keys.roster().members_iter().map(|it| device_id(&it.signing_identity));
+        let since = members.zip(epochs).collect();
+        let member = Self { line, group, keys, key, device, sent: 0, saved: 0, turn: None, since };
         (member, GroupName::decode(&name[..]).unwrap().text)
     }
 
@@ -260,10 +267,32 @@ impl<C: MlsConfig> Foreigner<C> {
             epoch: turn.epoch,
             commit: commit.into(),
             proposals: turn.proposals.clone(),
-            group_info: built.external_commit_group_info.unwrap().to_bytes().unwrap().into(),
+            group_info: self.next_group_info().to_bytes().unwrap().into(),
             ..Commit::default()
         };
         self.line.send(vec![commit.into()]);
+    }
+
+    /// The group info that follows its pending commit, with the hash of when each member joined.
+    fn next_group_info(&self) -> MlsMessage {
+        let mut next = self.keys.clone();
+        next.apply_pending_commit().unwrap();
+        let members = next.roster().members();
+        let leaves = (members.last().unwrap().index as usize + 1).next_power_of_two();
+        let mut level = vec![vec![0; 32]; leaves];
+        for member in members {
+            let since = self.since[&device_id(&member.signing_identity)];
+            level[member.index as usize][..8].copy_from_slice(&since.to_be_bytes());
+        }
+        while level.len() > 1 {
+            let parent = |pair: Vec<u8>| match pair == [0; 64] {
+                true => vec![0; 32],
+                false => suite().hash(&pair).unwrap(),
+            };
+            level = level.chunks(2).map(|pair| parent(pair.concat())).collect();
+        }
+        let extensions = vec![Extension::new(SENIORITY.into(), level.remove(0))].into();
+        next.group_info_message_allowing_ext_commit_with_extensions(false, extensions).unwrap()
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use hawser_checker::{Event, Flaw};
 use hawser_client::Device;
 use hawser_mls::codec::Encode;
-use hawser_mls::{Extension, Extensions, GroupInfo, SigningKey, dealer};
+use hawser_mls::{Extension, GroupInfo, SigningKey, dealer};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Commit, DeviceFrame, Message, request::Kind};
 
@@ -112,7 +112,7 @@ fn flip_last_bit(bytes: &mut Bytes) -> Option<()> {
 fn misdirect(commit: &mut Commit, key: &SigningKey) {
     let wrong_key = [9u8; 32].as_slice().encoded();
     let mut info = GroupInfo::from_bytes(&commit.group_info).expect("the engine made it");
-    info.extensions = Extensions::default().with(Extension::EXTERNAL_PUB, wrong_key);
+    info.extensions = info.extensions.with(Extension::EXTERNAL_PUB, wrong_key);
     let signed = ((&info.context, &info.extensions), (&info.confirmation_tag, info.signer));
     info.signature = key.sign("GroupInfoTBS", &signed.encoded()).into();
     commit.group_info = info.to_bytes().into();

@@ -111,7 +111,8 @@ impl Author<'_> {
         });
         let welcome = (!draft.added.is_empty())
             .then(|| {
-                let (context, extensions) = (info.context.clone(), plan.welcome_extensions);
+                let (context, extensions) =
+                    (info.context.clone(), next.with_seniority(plan.welcome_extensions));
                 let info = GroupInfo::new(context, extensions, &tag, leaf, self.signing_key);
                 seal_welcome(&info, &joiner_secret, &plan.psk_secret, joiners, rng)
             })

@@ -56,7 +56,7 @@ impl Group {
             .map(|candidate| self.with_psk_held(candidate?, request.psks))
             .collect();
         let required = if request.skip_invalid_proposals { 0 } else { own_count };
-        let draft = self.choose(&mut candidates, required)?;
+        let draft = self.choose(&mut candidates, required, judge)?;
 
         let (mut chosen, mut used, mut refused, mut skipped) = (vec![], vec![], vec![], vec![]);
         for (at, candidate) in candidates.into_iter().enumerate() {
@@ -116,7 +116,12 @@ impl Group {
 
     /// Applies the candidates that fit together, and replaces each of the others with the reason.
     /// Fails if one of the first `required` does not fit.
-    fn choose(&self, candidates: &mut [Candidate], required: usize) -> Result<Draft<'_>, Error> {
+    fn choose(
+        &self,
+        candidates: &mut [Candidate],
+        required: usize,
+        judge: Judge<'_>,
+    ) -> Result<Draft<'_>, Error> {
         loop {
             if let Some(Err(error)) = candidates[..required].iter().find(|own| own.is_err()) {
                 return Err(*error);
@@ -125,10 +130,11 @@ impl Group {
                 .filter_map(|(at, candidate)| Some((at, &candidate.as_ref().ok()?.0)))
                 .unzip();
             let mut conflicts = Vec::new();
-            let draft = Draft::new(&self.public, Some(self.own_leaf()), &items, |at, error| {
-                conflicts.push((places[at], error));
-                if places[at] < required { Err(error) } else { Ok(()) }
-            })?;
+            let draft =
+                Draft::new(&self.public, Some(self.own_leaf()), &items, judge, |at, error| {
+                    conflicts.push((places[at], error));
+                    if places[at] < required { Err(error) } else { Ok(()) }
+                })?;
             let Err(unsupported) = draft.check_support() else {
                 conflicts.into_iter().for_each(|(at, error)| candidates[at] = Err(error));
                 return Ok(draft);

@@ -125,7 +125,7 @@ impl Group {
             proposals.push((Item { proposer, change }, ProposalOrRef::Proposal(proposal.into())));
         }
         let items: Vec<_> = proposals.iter().map(|(item, _)| item).collect();
-        let draft = Draft::new(group, None, &items, |_, error| Err(error))?;
+        let draft = Draft::new(group, None, &items, judge, |_, error| Err(error))?;
         let template = LeafTemplate::new(identity, None);
         let author = Author {
             group,

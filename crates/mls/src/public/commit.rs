@@ -31,7 +31,7 @@ impl PublicGroup {
         let judge = Judge { check, now: Some(now) };
         let valid = ValidatedProposal::new(&Handshake::parse(proposal)?, self, judge)?;
         let item = Item { proposer: valid.proposer.clone(), change: valid.change.clone() };
-        Draft::new(self, None, &[&item], |_, error| Err(error))?.check_support()?;
+        Draft::new(self, None, &[&item], judge, |_, error| Err(error))?.check_support()?;
         Ok(valid)
     }
 
@@ -97,7 +97,8 @@ impl ValidatedCommit {
 
         let items: Vec<_> = list.items.iter().collect();
         let author = author.member();
-        let mut draft = Draft::new(group, author.map(Member::leaf), &items, |_, error| Err(error))?;
+        let mut draft =
+            Draft::new(group, author.map(Member::leaf), &items, judge, |_, error| Err(error))?;
         let (committer, path) = match (commit.path, author) {
             (Some(path), _) => {
                 let committer = draft.apply_path(path.leaf_node.clone(), &path.keys()?, judge)?;

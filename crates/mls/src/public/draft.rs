@@ -26,6 +26,7 @@ pub(crate) struct Draft<'a> {
     group: &'a PublicGroup,
     /// The author's leaf before the commit, if it had one.
     author: Option<LeafIndex>,
+    records_seniority: bool,
     requirements: Requirements,
     /// Each leaf that has changed, with its occupant before.
     former: BTreeMap<LeafIndex, Option<Member>>,
@@ -47,11 +48,13 @@ impl<'a> Draft<'a> {
         group: &'a PublicGroup,
         author: Option<LeafIndex>,
         items: &[&Item],
+        judge: Judge<'_>,
         mut refuse: impl FnMut(usize, Error) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let mut draft = Self {
             group,
             author,
+            records_seniority: judge.check.records_seniority(),
             requirements: Requirements::of(group.extensions())?,
             former: BTreeMap::new(),
             psks_seen: BTreeSet::new(),
@@ -112,6 +115,7 @@ impl<'a> Draft<'a> {
             }
             Change::Add(id, package) => {
                 let member = Member::new(self.tree.vacancy()?, *id, package.leaf_node.clone())?;
+                let member = self.with_seniority(member);
                 self.check_fits(&member)?;
                 self.tree.add(member.clone());
                 self.note_change(member.leaf());
@@ -135,6 +139,16 @@ impl<'a> Draft<'a> {
             }
         }
         Ok(())
+    }
+
+    /// A newcomer ranks behind every member, and a member that takes a new leaf keeps its rank.
+    fn with_seniority(&self, member: Member) -> Member {
+        if !self.records_seniority {
+            return member;
+        }
+        let next = Epoch(self.group.epoch().0.saturating_add(1));
+        let since = self.group.member_by_id(member.id()).map_or(next, Member::since);
+        member.joined_in(since)
     }
 
     fn check_untouched(&self, leaf: LeafIndex, if_author: Violation) -> Result<(), Violation> {
@@ -185,7 +199,7 @@ impl<'a> Draft<'a> {
                 if let Some(old) = self.removed.first() {
                     judge.check_succession(&old.member, &joiner)?;
                 }
-                joiner
+                self.with_seniority(joiner)
             }
         };
         self.check_fits(&author)?;

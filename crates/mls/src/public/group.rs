@@ -12,7 +12,7 @@ use crate::suite::{CIPHER_SUITE, Digest, SignaturePublicKey, hash};
 use crate::tree::Tree;
 use crate::wire::{Epoch, Extension, Extensions, GroupContext, GroupInfo, LeafIndex};
 
-const CHECKPOINT_VERSION: u16 = 1;
+const CHECKPOINT_VERSION: u16 = 2;
 
 /// The public state of a group in one epoch. It never changes, and cloning it is O(1).
 /// Successive epochs share all of the tree that the commits between them left alone.
@@ -55,6 +55,9 @@ impl PublicGroup {
             return Err(Violation::TreeHash.into());
         }
         tree.verify()?;
+        if tree.members().any(|member| member.since() > context.epoch) {
+            return Err(Violation::GroupInfoMismatch.into());
+        }
         let tag = Reader::whole(&info.confirmation_tag, Reader::array)?;
         let group = Self::assemble(Context::new(context.clone()), tree, tag);
         group.verify_group_info(info)?;
@@ -65,7 +68,10 @@ impl PublicGroup {
     /// that member. Whether its external public key is the right one, only members can tell.
     pub fn verify_group_info(&self, info: &GroupInfo) -> Result<&Member, Error> {
         self.check_address(&info.context.group_id, info.context.epoch)?;
-        if info.context != **self.0.context || info.confirmation_tag != self.0.confirmation_tag {
+        if info.context != **self.0.context
+            || info.confirmation_tag != self.0.confirmation_tag
+            || info.extensions.get(Extension::SENIORITY) != self.seniority_hash()
+        {
             return Err(Violation::GroupInfoMismatch.into());
         }
         let signer = self.member(info.signer).ok_or(Violation::UnknownSender)?;
@@ -112,7 +118,8 @@ impl PublicGroup {
         Ok(Self::assemble(Context::new(context), tree, tag))
     }
 
-    /// The tree in the RFC's encoding (§12.4.3.3), for joiners.
+    /// The tree in the RFC's encoding (§12.4.3.3), for joiners. If the group records
+    /// [seniority](Member::since), that follows it.
     pub fn export_tree(&self) -> Vec<u8> {
         self.tree().export()
     }
@@ -140,7 +147,8 @@ impl PublicGroup {
     /// A hash of this whole state and the history that led to it. Two groups with the same one
     /// are interchangeable, so it can key a cache.
     pub fn state_hash(&self) -> Digest {
-        hash(&[&self.0.context.digest, &self.0.confirmation_tag])
+        let seniority = self.seniority_hash().unwrap_or_default();
+        hash(&[&self.0.context.digest, &self.0.confirmation_tag, seniority])
     }
 
     /// How many members there are, in O(1).
@@ -193,6 +201,18 @@ impl PublicGroup {
     /// them blanks that node.
     pub fn leaves_under_key(&self, key: &[u8]) -> Option<Range<LeafIndex>> {
         Some(self.tree().node_with_key(key)?.leaves())
+    }
+
+    fn seniority_hash(&self) -> Option<&[u8]> {
+        self.tree().seniority_hash().map(|hash| &hash[..])
+    }
+
+    /// These extensions, and the one by which a group info's signer vouches for seniority.
+    pub(crate) fn with_seniority(&self, extensions: Extensions) -> Extensions {
+        match self.seniority_hash() {
+            Some(hash) => extensions.with(Extension::SENIORITY, hash),
+            None => extensions,
+        }
     }
 
     pub(crate) fn check_address(&self, group_id: &[u8], epoch: Epoch) -> Result<(), Error> {

@@ -70,7 +70,7 @@ impl Judge<'_> {
         let key = self.check_signed_form(&node, group_id, old.leaf())?;
         let unchanged = key == old.signature_key() && node.credential() == old.credential();
         let id = if unchanged { old.id() } else { self.identify(node.credential(), &key)? };
-        let new = Member::new(old.leaf(), id, node)?;
+        let new = Member::new(old.leaf(), id, node)?.joined_in(old.since());
         self.check_succession(old, &new)?;
         Ok(new)
     }

@@ -1,5 +1,6 @@
 //! A tree's three encodings: the RFC's (§12.4.3.3), a checkpoint, and one saved record a node.
 //!
+//! The first is followed by a vector of the epochs in which the members joined, unless all are 0.
 //! The last two hold each member's id as well, so that loading them asks nobody anything.
 
 use std::sync::Arc;
@@ -89,7 +90,8 @@ impl Tree {
         bytes: &[u8],
         mut admit: impl FnMut(LeafIndex, LeafNode) -> Result<Member, Error>,
     ) -> Result<Self, Error> {
-        let mut reader = Reader::new(Reader::whole(bytes, Reader::opaque)?);
+        let mut rest = Reader::new(bytes);
+        let mut reader = Reader::new(rest.opaque()?);
         let (mut nodes, mut at) = (Nodes::default(), NodeIndex(0));
         while !reader.is_empty() {
             check_size(at)?;
@@ -102,6 +104,14 @@ impl Tree {
                 _ => return Err(Malformed::TreeLayout.into()),
             }
             at.0 += 1;
+        }
+        if !rest.is_empty() {
+            let mut epochs = Reader::new(rest.opaque()?);
+            let dated = nodes.members.into_iter().map(|it| Ok(it.joined_in(epochs.read()?)));
+            nodes.members = dated.collect::<Result<_, Error>>()?;
+            if !(epochs.is_empty() && rest.is_empty()) {
+                return Err(Malformed::TreeLayout.into());
+            }
         }
         nodes.into_tree()
     }
@@ -120,6 +130,9 @@ impl Tree {
             });
             out.truncate(end);
         });
+        if self.seniority_hash().is_some() {
+            encode_vector(&mut out, |out| self.members().for_each(|it| it.since().encode(out)));
+        }
         out
     }
 
@@ -189,7 +202,10 @@ fn compare(
     write: &mut impl FnMut(NodeIndex, Option<Vec<u8>>),
 ) {
     let [old_node, new_node] = [old, new].map(|view| view?.node(at));
-    if old_node.zip(new_node).is_some_and(|(old, new)| old.hash(at) == new.hash(at)) {
+    let is_same = |(old, new): (&Subtree, &Subtree)| {
+        old.hash(at) == new.hash(at) && old.seniority_hash() == new.seniority_hash()
+    };
+    if old_node.zip(new_node).is_some_and(is_same) {
         return;
     }
     let descend = |side, write: &mut _| {

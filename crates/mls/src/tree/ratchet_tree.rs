@@ -46,6 +46,11 @@ impl Tree {
         self.root.hash(self.top())
     }
 
+    /// `None` unless some member is recorded as having joined after epoch 0.
+    pub(crate) fn seniority_hash(&self) -> Option<&Digest> {
+        Some(self.root.seniority_hash()).filter(|hash| **hash != Digest::default())
+    }
+
     pub(crate) fn member_count(&self) -> usize {
         self.root.sums.members as usize
     }

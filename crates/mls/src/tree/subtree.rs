@@ -14,6 +14,7 @@ use crate::wire::LeafIndex;
 pub(crate) struct Subtree {
     /// Computed when first wanted, so a commit of many changes hashes each node once.
     hash: OnceLock<Digest>,
+    seniority_hash: OnceLock<Digest>,
     pub(super) sums: Sums,
     pub(super) body: Body,
 }
@@ -62,7 +63,12 @@ impl Body {
 
 impl Subtree {
     fn new(body: Body) -> Arc<Self> {
-        Arc::new(Self { hash: OnceLock::new(), sums: body.sums(), body })
+        Arc::new(Self {
+            hash: OnceLock::new(),
+            seniority_hash: OnceLock::new(),
+            sums: body.sums(),
+            body,
+        })
     }
 
     pub(crate) fn leaf(member: Option<Member>) -> Arc<Self> {
@@ -120,6 +126,27 @@ impl Subtree {
         })
     }
 
+    /// A Merkle hash of [when each member joined](Member::since), which the tree hash does not
+    /// cover. It is all zeros if all of those epochs are.
+    pub(crate) fn seniority_hash(&self) -> &Digest {
+        self.seniority_hash.get_or_init(|| {
+            let mut digest = Digest::default();
+            match &self.body {
+                Body::Leaf(member) => {
+                    let since = member.as_ref().map_or(0, |member| member.since().0);
+                    digest[..8].copy_from_slice(&since.to_be_bytes());
+                }
+                Body::Parent(_, children) => {
+                    let [left, right] = children.each_ref().map(|child| child.seniority_hash());
+                    if [left, right] != [&digest; 2] {
+                        digest = hash(&[left, right]);
+                    }
+                }
+            }
+            digest
+        })
+    }
+
     /// Puts `member` at `leaf`, and lets `edit` change each parent above it. Only nodes that are
     /// shared with another tree are copied.
     pub(super) fn rewrite(
@@ -139,6 +166,7 @@ impl Subtree {
             }
         }
         this.hash.take();
+        this.seniority_hash.take();
         this.sums = this.body.sums();
     }
 

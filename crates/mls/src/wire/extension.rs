@@ -19,6 +19,8 @@ impl Extension {
     pub const EXTERNAL_SENDERS: u16 = 5;
     /// Marks a key package that may be used again (draft-ietf-mls-extensions).
     pub const LAST_RESORT: u16 = 10;
+    /// In a group info, the hash of [when each member joined](crate::Member::since). It is our own.
+    pub const SENIORITY: u16 = 0xF0A5;
 
     /// Whether every client supports this type without listing it (§7.2).
     pub fn is_default(extension_type: u16) -> bool {

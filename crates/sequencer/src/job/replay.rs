@@ -34,6 +34,10 @@ impl CredentialCheck for Logged {
     ) -> Option<MemberId> {
         Some(Certificate::from_credential(credential, key.as_bytes()).ok()?.device().into())
     }
+
+    fn records_seniority(&self) -> bool {
+        true
+    }
 }
 
 pub(super) fn tree(base: Base, commits: &[Bytes]) -> Result<Tree, Denial> {

@@ -116,9 +116,7 @@ fn a_dismissed_admin_cannot_stay_by_leaving_while_an_accomplice_adds_her_next_ph
     }
 }
 
-/// Bug A13.
 #[test]
-#[should_panic(expected = "a member has chosen the successor")]
 fn a_member_who_may_add_cannot_choose_the_last_admins_successor() {
     let mut dock = with_admins(&[0]);
     let account = |dock: &Dock, phone: usize| dock.phones[phone].identity.account();

@@ -5,7 +5,7 @@ use std::ops::Range;
 use hawser_client::{GapCause, GroupEvent, Via, Wish};
 use hawser_mls::codec::Encode;
 use hawser_mls::dealer::Poison;
-use hawser_mls::{CommitRequest, Extension, Extensions, GroupInfo, KeyPackage, Proposal};
+use hawser_mls::{CommitRequest, Extension, GroupInfo, KeyPackage, Proposal};
 use hawser_protocol::wire::{Ask, Commit, Need, notice::Kind, record::Body, request};
 
 use super::quay::Quay;
@@ -125,7 +125,7 @@ fn a_bad_group_info_costs_everyone_a_gap_once_it_is_used() {
         let commit = quay.build(&quay.keys(0), CommitRequest::default());
         let mut info = GroupInfo::from_bytes(&commit.group_info).unwrap();
         let wrong_key = quay.keys(0).own_member().encryption_key().encoded();
-        info.extensions = Extensions::default().with(Extension::EXTERNAL_PUB, wrong_key);
+        info.extensions = info.extensions.with(Extension::EXTERNAL_PUB, wrong_key);
         let signed = ((&info.context, &info.extensions), (&info.confirmation_tag, info.signer));
         let key = quay.handsets[0].identity.key();
         info.signature = key.sign("GroupInfoTBS", &signed.encoded()).into();
