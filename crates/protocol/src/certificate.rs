@@ -22,6 +22,9 @@ pub enum BadCredential {
          the marks . - _ ' between them"
     )]
     BadHandle,
+    /// A handle has a letter whose two cases look like different letters, in the wrong case.
+    #[error("write each word of this handle with one capital, followed by small letters")]
+    HandleCase,
     #[error("a signature does not lead back to this federation's authority")]
     Forged,
     #[error("only the authority or the same account may revoke a device")]

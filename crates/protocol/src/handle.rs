@@ -17,6 +17,9 @@ pub fn normalize(typed: &str) -> String {
 
 /// Checks that a handle is normalised, and has only visible characters that UTS 39 allows in
 /// identifiers, with single spaces between words, and that it is written in one direction.
+///
+/// It must also have the skeleton of its title case, so that all its spellings that differ only in
+/// case have one skeleton. That fixes the case of the few letters that [`skeleton`] cannot fold.
 pub fn check(handle: &str) -> Result<(), BadCredential> {
     let is_visible = |it: char| unicode_security::skeleton(it.encode_utf8(&mut [0; 4])).count() > 0;
     let is_word = |word: &str| {
@@ -28,7 +31,24 @@ pub fn check(handle: &str) -> Result<(), BadCredential> {
         && handle.split(' ').all(is_word)
         && unicode_normalization::is_nfkc(handle)
         && has_one_direction(handle);
-    if is_sound { Ok(()) } else { Err(BadCredential::BadHandle) }
+    if !is_sound {
+        return Err(BadCredential::BadHandle);
+    }
+    let is_folded = skeleton(handle) == skeleton(&title_case(handle));
+    if is_folded { Ok(()) } else { Err(BadCredential::HandleCase) }
+}
+
+/// The same for every case of a handle: each run of letters has a capital, and then small letters.
+fn title_case(handle: &str) -> String {
+    let (mut titled, mut is_in_word) = (String::new(), false);
+    for it in handle.to_lowercase().to_uppercase().chars() {
+        match is_in_word {
+            true => titled.extend(it.to_lowercase()),
+            false => titled.push(it),
+        }
+        is_in_word = it.is_alphabetic() || (is_in_word && is_combining_mark(it));
+    }
+    normalize(&titled)
 }
 
 /// The blocks of Hebrew, Arabic and Thaana. Identifiers allow no other right-to-left script.
