@@ -2,21 +2,47 @@
 
 Bug: A25
 
-Open: Someone who holds both a relay and a revoked phone can hide the revocation from other people, so that the phone is added to groups in its owner's name and reads them.
+Open: Someone who holds both a relay and a revoked phone can pose as the phone's owner to a device that has never been shown a device list with that revocation, and so read what that device writes.
 
-**How it showed.** It had only been read. In the test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from
+**How it showed.** It had only been read. In the first test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from
 before that. A member who has not seen her list adds "ana" to a group, and the stolen phone reads the next message.
 
-**Cause.** A device list is signed and hash-chained, so a relay cannot forge an entry. But every prefix of the list is a valid list too, and
-only the relay says which is the latest.
+A device that knew of the revocation already refused that phone, and any list in which it was valid. But the thief could get round that too, in two ways.
 
-**Why it is not fixed.** The member that adds Ana receives exactly the bytes that it would have received had she revoked nothing. So no
-check on that device can tell the two apart. It needs word from a party that the relay does not control: an independent witness that co-signs
+- The stolen phone links a new one, which then revokes it. The list shows the revocation that the device expects, and one more valid phone.
+- Every device keeps the secret of its owner's first invitation. The thief enrols a new phone with that, in a list that starts again from nothing.
+
+The thief could also revoke Ana's real phone in such a list, and a device that looked her up believed it for good.
+
+**Cause.** A device list is signed and hash-chained, so a relay cannot forge an entry. But every prefix of the list is a valid list too, the keys of a revoked phone
+can continue that prefix, and only the relay says which list is the latest. Devices remembered revocations, and not the lists that held them.
+
+**Fix.** Once a device has seen a revocation in an account's list, it remembers that account's devices, their invitations, and which are revoked. In any later list, a new device is an
+*impostor* if a revoked device or an impostor linked it, or if its invitation was another's. A revocation that one of those signed is not believed.
+
+- An adder leaves impostors out, and raises an alarm, as it does for a list in which the revoked phone is valid.
+- A leaf does not say who enrolled its device. So before a member encrypts to a device of such an account that it has not seen listed, it looks the account up. If the device is an impostor,
+  the member raises an alarm, holds its messages, and removes the device if the policy lets it. If the list only lacks the device, it does the same but for the removal, which the relay's word must not cause.
+- The owner's other devices revoke an impostor as soon as they are shown one.
+- A member that reads of a revocation in a group's log fetches the owner's list, so it is protected in all its groups from then on. In a group of more than 256 it does so when it next writes there, unless it restarts first.
+
+Pinning each list's head would have been simpler. But a list also forks when the relays are restored from a backup, and its owner could then never be added again.
+A shorter or forked list in which no dead credential is valid or has acted gains a thief nothing.
+
+**What cannot be fixed.** A device that has never heard of the revocation receives exactly the bytes that it would have received had Ana revoked nothing. A captured relay
+can keep it so, by dropping every message of those who know. No check on that device can tell the two cases apart. It needs word from a party that the relay does not control: an independent witness that co-signs
 the heads of lists, or a recent signature by each of Ana's valid devices. The first is a new service. The second would keep a person from being added
 while any device of theirs is offline, and the stolen phone could sign a list in which the others are revoked.
 
-The README said without qualification that relays cannot mint a member, and now states this limit.
+**What was not built.** A device that has the evidence of the revocation, and was never shown the true list, refuses the revoked phone but not an impostor. The evidence does not say which devices
+the phone had linked by then. A member that finds an impostor and may not remove it does not tell the others. Either would need lists to travel inside groups, and would help only while the captured relay carries those messages.
 
-**Cost.** None.
+**Cost.** Each revocation causes up to one Lookup by each member that reads of it. A member's first message to a new device of such an account waits for one more, and so needs every shard to have a leader.
+A device stores about 50 bytes for each device of up to 1,024 such accounts. If a restore from a backup loses an enrolment, and its invitation is used again for another device, those who remember the first
+take the second for an impostor. It then needs a new invitation.
 
-**Test.** `a_captured_relay_with_a_revoked_phone_cannot_add_a_reader` is expected to fail.
+**Tests.** `a_device_that_has_seen_a_revocation_adds_nobody_from_a_list_that_lacks_it`, `a_device_that_has_seen_a_revocation_adds_no_phone_that_the_thief_has_enrolled_since`,
+`a_member_that_has_seen_a_revocation_removes_the_thiefs_new_phone_before_it_writes`, `a_member_that_the_list_lacks_is_not_written_to_and_not_removed_on_the_relays_word`,
+`the_owner_revokes_the_thiefs_new_phone_as_soon_as_she_is_shown_it` and `a_device_that_has_seen_a_revocation_does_not_believe_one_that_the_thief_has_made_since`.
+`a_replacement_phone_is_written_to_even_after_the_relays_have_been_restored_from_a_backup` is the control.
+`a_captured_relay_with_a_revoked_phone_cannot_add_a_reader`, in which no member has heard of the revocation, is expected to fail.

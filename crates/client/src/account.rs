@@ -189,7 +189,7 @@ impl OwnAccount {
         if list.account == self.list.id() && !self.extend(list, cx) {
             self.doubt(cx);
         }
-        cx.revoked.learn_from(&self.list, known, &mut cx.outlet);
+        self.learn(known, cx);
         self.review(cx);
     }
 
@@ -245,10 +245,21 @@ impl OwnAccount {
                 |id: &DeviceId| self.list.device(*id).is_some_and(|it| it.ended.is_some());
             self.saved.revocations.extend(list.valid_devices().map(|it| it.id).filter(was_ended));
             self.list = list;
-            cx.revoked.learn_from(&self.list, 0, &mut cx.outlet);
+            self.learn(0, cx);
         }
         cx.outlet.touch(Key::Account);
         self.review(cx);
+    }
+
+    /// Learns from the list from this position on, and revokes whatever a dead credential has enrolled.
+    fn learn(&mut self, from: u64, cx: &mut Context) {
+        let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.outlet).impostors;
+        let valid = self.list.valid_devices().map(|it| it.id);
+        for device in valid.filter(|it| impostors.contains(it) && *it != cx.id) {
+            if self.saved.revocations.insert(device) {
+                cx.outlet.touch(Key::Account);
+            }
+        }
     }
 
     /// Ends whatever the list now shows to be done.

@@ -1,19 +1,22 @@
 //! Looking people up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::Account;
 use hawser_protocol::limits::FOUND_ACCOUNTS;
 use hawser_protocol::wire::{Found, Lookup, Refusal};
+use hawser_protocol::{Account, Denial, DeviceId};
 
 use crate::context::Context;
 use crate::event::{Event, Listing, LookupId, Peer};
+use crate::lists::Suspicion;
 use crate::repeat::Repeat;
 
 #[derive(Debug, Default)]
 pub(crate) struct Directory {
     /// Each with whether it has been sent on this connection.
     lookups: BTreeMap<LookupId, (Lookup, bool)>,
+    /// Those of them that no user asked for, each with the devices that its list should have.
+    checks: BTreeMap<LookupId, BTreeSet<DeviceId>>,
     pub(crate) repeat: Repeat,
 }
 
@@ -33,6 +36,15 @@ impl Directory {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
+        for (handle, devices) in std::mem::take(&mut cx.revoked.lists.wanted) {
+            let is_same = |(id, asked): (&LookupId, &BTreeSet<DeviceId>)| {
+                *asked == devices && self.lookups[id].0.handle == handle
+            };
+            if !self.checks.iter().any(is_same) {
+                let id = self.look_up(&handle, false, cx);
+                self.checks.insert(id, devices);
+            }
+        }
         for (lookup, sent) in self.lookups.values_mut().filter(|(_, sent)| !sent) {
             *sent = true;
             cx.outlet.request(lookup.clone().into());
@@ -43,10 +55,15 @@ impl Directory {
     }
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
-        if let Some((lookup, _)) = self.lookups.remove(&found.id) {
-            let result = Ok(listing(found, &lookup.handle, lookup.prefix, cx));
-            self.answered(Event::Found { id: found.id, result }, cx);
+        let Some((lookup, _)) = self.lookups.remove(&found.id) else { return };
+        let (listing, _) = listing(found, &lookup.handle, lookup.prefix, cx);
+        // Suspicion counts only against a device that no sound list has shown.
+        for device in self.checks.get(&found.id).into_iter().flatten() {
+            if listing.devices.iter().all(|it| it.device != *device) {
+                cx.revoked.lists.suspect(*device, Suspicion::Absent);
+            }
         }
+        self.answered(found.id, Ok(listing), cx);
     }
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
@@ -54,36 +71,53 @@ impl Directory {
         if !denial.reason.is_final() {
             cx.put_off(refusal, &mut self.repeat);
         } else if self.lookups.remove(&id).is_some() {
-            self.answered(Event::Found { id, result: Err(denial) }, cx);
+            self.answered(id, Err(denial), cx);
         }
     }
 
-    fn answered(&mut self, event: Event, cx: &mut Context) {
+    fn answered(&mut self, id: LookupId, result: Result<Listing, Denial>, cx: &mut Context) {
         self.repeat.progress();
-        cx.outlet.event(event);
+        if self.checks.remove(&id).is_none() {
+            cx.outlet.event(Event::Found { id, result });
+        }
     }
 }
 
 /// The valid devices of the accounts in an answer that were asked for, and whose lists are sound.
+/// With them goes whether a list contradicts a revocation that this device knows of.
 ///
-/// A list is not sound if it lacks a revocation that this device knows of: its revoked device could
-/// have signed anything from there on.
-pub(crate) fn listing(found: &Found, handle: &str, prefix: bool, cx: &mut Context) -> Listing {
+/// A list is not sound if it lacks such a revocation: its revoked device could have signed anything
+/// from there on. From one that has it, whatever a dead credential has enrolled is left out.
+pub(crate) fn listing(
+    found: &Found,
+    handle: &str,
+    prefix: bool,
+    cx: &mut Context,
+) -> (Listing, bool) {
     let lists = found.lists.iter().take(if prefix { FOUND_ACCOUNTS } else { 1 });
     let mut accounts =
         Vec::from_iter(lists.filter_map(|list| Account::verify(list, &cx.trust).ok()));
     accounts.retain(|it| it.handle() == handle || (prefix && it.handle().starts_with(handle)));
-    accounts.retain(|it| !it.valid_devices().any(|device| cx.revoked.contains(&device.id)));
-    // A search shows many accounts that the user has nothing to do with.
-    if !prefix {
-        accounts.iter().for_each(|list| cx.revoked.learn_from(list, 0, &mut cx.outlet));
-    }
+    let (mut impostors, mut is_false) = (BTreeSet::new(), false);
+    accounts.retain(|list| {
+        let revives = list.valid_devices().any(|device| cx.revoked.contains(&device.id));
+        // A search shows many accounts that the user has nothing to do with.
+        let fork = match prefix || revives {
+            true => cx.revoked.lists.judge(list),
+            false => cx.revoked.learn_from(list, 0, &mut cx.outlet),
+        };
+        is_false |= revives || list.valid_devices().any(|it| fork.impostors.contains(&it.id));
+        impostors.extend(fork.impostors);
+        !revives
+    });
     accounts.sort_by(|one, two| one.handle().cmp(two.handle()));
     let devices = accounts.iter().flat_map(Account::valid_devices);
+    let devices = devices.filter(|device| !impostors.contains(&device.id));
     let named = accounts.iter().filter(|account| !account.display_name().is_empty());
-    Listing {
+    let listing = Listing {
         devices: devices.map(|device| Peer::from(device.certificate.clone())).collect(),
         display_names: named.map(|it| (it.id(), it.display_name().into())).collect(),
         more: found.more,
-    }
+    };
+    (listing, is_false)
 }

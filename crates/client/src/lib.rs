@@ -34,6 +34,7 @@ pub mod history;
 mod inbox;
 mod isolation;
 mod label;
+mod lists;
 #[cfg(feature = "native")]
 pub mod native;
 mod outlet;

@@ -9,6 +9,7 @@ use hawser_protocol::wire::Revocation;
 use hawser_protocol::{Account, DeviceId};
 use serde::{Deserialize, Serialize};
 
+use crate::lists::{Fork, SeenLists};
 use crate::outlet::Outlet;
 use crate::store::{Key, LoadError, decode, encode};
 
@@ -28,6 +29,7 @@ pub(crate) struct Revocations {
     known: BTreeMap<DeviceId, Known>,
     /// The number of the latest. It changes whenever the set grows.
     latest: u64,
+    pub(crate) lists: SeenLists,
 }
 
 impl Revocations {
@@ -44,8 +46,9 @@ impl Revocations {
         self.known.get(&device)?.evidence.as_ref()
     }
 
+    /// It changes whenever something is learnt, of a revocation or of a list.
     pub(crate) fn latest(&self) -> u64 {
-        self.latest
+        self.latest + self.lists.latest()
     }
 
     /// Notes a revocation. Its evidence, if any, must have been checked.
@@ -70,14 +73,16 @@ impl Revocations {
     }
 
     /// Notes the revocations in a device list that has been checked, from this position on. An expiry
-    /// is only the relay's word, so it is left to the relay.
-    pub(crate) fn learn_from(&mut self, list: &Account, from: u64, outlet: &mut Outlet) {
+    /// is only the relay's word, so it is left to the relay. Nor is what a dead credential did believed.
+    pub(crate) fn learn_from(&mut self, list: &Account, from: u64, outlet: &mut Outlet) -> Fork {
+        let fork = self.lists.take(list, outlet);
         let ended = list.devices().iter().filter(|it| it.ended.is_some_and(|(_, at)| at >= from));
         for revocation in ended.filter_map(|device| list.revocation(device.id)) {
-            if revocation.amendment.is_some() {
+            if revocation.amendment.is_some() && !fork.victims.contains(&revocation.device) {
                 self.learn(revocation.device, Some(revocation), outlet);
             }
         }
+        fork
     }
 
     pub(crate) fn save(&self, device: DeviceId) -> Option<Vec<u8>> {

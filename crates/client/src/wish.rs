@@ -64,7 +64,8 @@ pub enum Hold {
     /// Devices are to be removed first, so that they cannot.
     Removal,
     /// A member has been revoked, or this device has asked for that, and
-    /// the group has yet to remove it.
+    /// the group has yet to remove it. Or a member's account has had a revocation, and its device
+    /// list has yet to show that member.
     Revocation,
 }
 

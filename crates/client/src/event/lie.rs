@@ -59,6 +59,16 @@ pub enum Lie {
         "the relays have lost messages that this device has already read, so this group has stopped"
     )]
     RolledBack,
+    /// Neither the revoked device nor any that it has enrolled since is added.
+    #[error("the relay showed a device list that undoes a revocation")]
+    FalseDeviceList,
+    /// The device encrypts nothing in the group until that member has gone, or a sound list shows
+    /// it. If a revoked device enrolled it, and this device may remove it, it does.
+    #[error("member {device} is not in its owner's device list, or a revoked device put it there")]
+    UnlistedMember {
+        /// Which.
+        device: DeviceId,
+    },
     /// The device is not added.
     #[error("the relay offered a key package that is not a valid one of {device}")]
     WrongKeyPackage {

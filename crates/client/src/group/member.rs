@@ -12,6 +12,7 @@ use super::content::Content;
 use super::newcomers::Memory;
 use super::outbox::{Outbox, REORDERING};
 use super::revoked::RevokedMembers;
+use super::unlisted::UnlistedMembers;
 use crate::context::Scope;
 use crate::event::{Entered, Failure, GroupEvent, Via};
 use crate::roster::Roster;
@@ -33,6 +34,7 @@ pub(super) struct Member {
     pub(super) rotate_ms: Option<u64>,
     pub(super) memory: Memory,
     pub(super) revoked: RevokedMembers,
+    pub(super) unlisted: UnlistedMembers,
     /// The senders, each with an epoch, that have had their allowance for skipped records.
     allowed: BTreeSet<(DeviceId, u64)>,
     /// How much of its budget for skipped keys each sender has spent in each epoch, if any.
@@ -107,6 +109,7 @@ impl Member {
             rotate_ms: None,
             memory,
             revoked: RevokedMembers::default(),
+            unlisted: UnlistedMembers::default(),
             allowed: BTreeSet::new(),
             skips: BTreeMap::new(),
         };

@@ -102,7 +102,11 @@ impl Group {
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
         let Some(Question::Devices(person)) = self.claims.answered(found.id) else { return };
-        let peers = directory::listing(found, &person, false, cx.device).devices;
+        let (listing, is_false) = directory::listing(found, &person, false, cx.device);
+        if is_false {
+            cx.alarm(self.feed.cursor, Lie::FalseDeviceList);
+        }
+        let peers = listing.devices;
         let unknown = || Reason::UnknownDevice.because(format!("{person} has no device"));
         let result = if peers.is_empty() { Err(unknown()) } else { Ok(peers) };
         if let Standing::Member(member) = &self.standing {

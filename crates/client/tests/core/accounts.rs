@@ -419,7 +419,7 @@ fn a_device_list_that_has_lost_an_entry_is_announced() {
     assert!(world.requests[before..].iter().any(revokes_again));
 }
 
-/// Bug A25. The captured relay goes back to its state from before the revocation.
+/// Bug A25. The captured relay goes back to its state from before the revocation, of which no member has heard.
 #[test]
 #[should_panic(expected = "the thief reads")]
 fn a_captured_relay_with_a_revoked_phone_cannot_add_a_reader() {

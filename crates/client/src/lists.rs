@@ -1,0 +1,167 @@
+//! What this device has seen of the device lists in which somebody is revoked.
+//!
+//! A revoked phone keeps its keys. With a captured relay, it can sign another continuation of its
+//! account's list, in which it enrols a new device or revokes its owner's. Such a fork is known by
+//! what the dead credential does in it. It is not known by its head, since a list may also fork
+//! because the relays were restored from a backup, and the account must stay usable after that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use hawser_protocol::{Account, AccountId, DeviceId, Ending, ListedDevice};
+use serde::{Deserialize, Serialize};
+
+use crate::event::Peer;
+use crate::outlet::Outlet;
+use crate::store::{Key, LoadError, decode, encode};
+
+/// Beyond this many accounts, the one that changed longest ago is forgotten.
+const KEPT: usize = 1024;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Seen {
+    /// Counts the accounts in the order in which they last changed.
+    number: u64,
+    devices: BTreeMap<DeviceId, SeenDevice>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct SeenDevice {
+    invitation: Bytes,
+    is_revoked: bool,
+}
+
+/// What dead credentials have done in a list.
+#[derive(Debug, Default)]
+pub(crate) struct Fork {
+    /// The devices that they have enrolled, and those that these have.
+    pub(crate) impostors: BTreeSet<DeviceId>,
+    /// The devices that they have revoked.
+    pub(crate) victims: BTreeSet<DeviceId>,
+}
+
+/// Why a device that has been looked up is not believed to be its account's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Suspicion {
+    /// The list lacks it, which is only the relay's word.
+    Absent,
+    /// A dead credential enrolled it.
+    Impostor,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct SeenLists {
+    accounts: BTreeMap<AccountId, Seen>,
+    /// The number of the latest change to `accounts` or `suspects`.
+    latest: u64,
+    /// These are not saved, as they can be found out again.
+    suspects: BTreeMap<DeviceId, Suspicion>,
+    /// Handles to look up, each with the devices that its list should have.
+    pub(crate) wanted: BTreeMap<String, BTreeSet<DeviceId>>,
+}
+
+impl SeenLists {
+    pub(crate) fn latest(&self) -> u64 {
+        self.latest
+    }
+
+    /// The partitions of the accounts that are remembered.
+    pub(crate) fn partitions(&self) -> BTreeSet<u16> {
+        self.accounts.keys().map(|account| account.partition()).collect()
+    }
+
+    /// Whether its account has had a revocation, and no sound list has shown this device.
+    pub(crate) fn is_unlisted(&self, peer: &Peer) -> bool {
+        self.accounts.get(&peer.account).is_some_and(|it| !it.devices.contains_key(&peer.device))
+    }
+
+    /// Whether a list has shown this device as revoked.
+    pub(crate) fn has_revoked(&self, peer: &Peer) -> bool {
+        self.accounts.get(&peer.account).is_some_and(|it| it.has_revoked(peer.device))
+    }
+
+    pub(crate) fn suspicion(&self, device: DeviceId) -> Option<Suspicion> {
+        self.suspects.get(&device).copied()
+    }
+
+    pub(crate) fn suspect(&mut self, device: DeviceId, suspicion: Suspicion) {
+        if self.suspects.len() >= KEPT {
+            self.suspects.clear();
+        }
+        if ![Some(suspicion), Some(Suspicion::Impostor)].contains(&self.suspicion(device)) {
+            self.suspects.insert(device, suspicion);
+            self.latest += 1;
+        }
+    }
+
+    /// Holds a list, whose signatures have been checked, against those that were seen before.
+    pub(crate) fn judge(&mut self, list: &Account) -> Fork {
+        let mut fork = Fork::default();
+        let Some(seen) = self.accounts.get(&list.id()) else { return fork };
+        let used = BTreeSet::from_iter(seen.devices.values().map(|it| &it.invitation));
+        let is_dead = |id, fork: &Fork| seen.has_revoked(id) || fork.impostors.contains(&id);
+        for device in list.devices().iter().filter(|it| !seen.devices.contains_key(&it.id)) {
+            if used.contains(&device.invitation)
+                || device.sponsor.is_some_and(|sponsor| is_dead(sponsor, &fork))
+            {
+                fork.impostors.insert(device.id);
+            }
+        }
+        for id in list.devices().iter().map(|it| it.id).filter(|id| !seen.has_revoked(*id)) {
+            let revoker = list.revocation(id).and_then(|it| it.amendment?.signer());
+            if revoker.is_some_and(|revoker| is_dead(revoker, &fork)) {
+                fork.victims.insert(id);
+            }
+        }
+        fork.impostors.iter().for_each(|device| self.suspect(*device, Suspicion::Impostor));
+        fork
+    }
+
+    /// The same, and remembers all of the list that is not a dead credential's doing.
+    pub(crate) fn take(&mut self, list: &Account, outlet: &mut Outlet) -> Fork {
+        let (id, fork) = (list.id(), self.judge(list));
+        let is_revoked = |it: &ListedDevice| {
+            matches!(it.ended, Some((Ending::Revoked, _))) && !fork.victims.contains(&it.id)
+        };
+        if !self.accounts.contains_key(&id) && !list.devices().iter().any(is_revoked) {
+            return fork;
+        }
+        let seen = self.accounts.entry(id).or_default();
+        for device in list.devices().iter().filter(|it| !fork.impostors.contains(&it.id)) {
+            let is_known = seen.devices.contains_key(&device.id);
+            if !is_known || (is_revoked(device) && !seen.has_revoked(device.id)) {
+                // A copy, so that keeping it does not keep the whole notice.
+                let invitation = Bytes::copy_from_slice(&device.invitation);
+                let is_revoked = is_revoked(device);
+                seen.devices.insert(device.id, SeenDevice { invitation, is_revoked });
+                self.latest += 1;
+                seen.number = self.latest;
+                outlet.touch(Key::SeenList(id));
+            }
+        }
+        if self.accounts.len() > KEPT
+            && let Some((&oldest, _)) = self.accounts.iter().min_by_key(|(_, it)| it.number)
+        {
+            self.accounts.remove(&oldest);
+            outlet.touch(Key::SeenList(oldest));
+        }
+        fork
+    }
+
+    pub(crate) fn save(&self, account: AccountId) -> Option<Vec<u8>> {
+        self.accounts.get(&account).map(encode)
+    }
+
+    pub(crate) fn load(&mut self, account: AccountId, bytes: &[u8]) -> Result<(), LoadError> {
+        let seen: Seen = decode(bytes)?;
+        self.latest = self.latest.max(seen.number);
+        self.accounts.insert(account, seen);
+        Ok(())
+    }
+}
+
+impl Seen {
+    fn has_revoked(&self, device: DeviceId) -> bool {
+        self.devices.get(&device).is_some_and(|it| it.is_revoked)
+    }
+}

@@ -1,0 +1,202 @@
+//! A captured relay and a revoked phone, against a device that has seen the revocation.
+
+use hawser_client::{Announcement, GroupEvent, Hold, Lie, Outcome, Wish};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::{Policy, notice};
+
+use crate::world::World;
+
+/// Phone 0 has read of the revocation in another group, and phones 1 and 2 have not heard of it.
+const AWARE: usize = 0;
+const ANA: usize = 3;
+const STOLEN: usize = 4;
+
+/// The state of Ana's list to which the relay goes back.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Rewind {
+    Never,
+    BeforeRevocation,
+    BeforeEnrolment,
+}
+
+fn revoke(world: &mut World, by: usize, target: usize) {
+    let device = world.id(target);
+    world.phones[by].device.revoke(device, world.now_ms);
+    world.run(5000);
+}
+
+/// Returns what takes the relay back to its present state.
+fn back_up(world: &mut World) -> impl FnOnce(&mut World) + use<> {
+    let host = &mut world.relay.host;
+    let (state, history) = (host.sequencer.snapshot(0), host.history.clone());
+    move |world| {
+        let host = &mut world.relay.host;
+        host.sequencer.restore(host.now, 0, state);
+        host.history = history;
+        world.relay.fail_over();
+    }
+}
+
+/// Ana has revoked a phone and gone offline. The group has three other people, and phone 0 as its admin.
+fn after_revocation(rewind: Rewind) -> (World, GroupId) {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.run(10_000);
+    let mut restore = back_up(&mut world);
+    world.enrol("ana");
+    world.settle();
+    world.enrol_sibling(ANA);
+    let other = world.phones[AWARE].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.grant(AWARE, other, add_ana());
+    world.run(10_000);
+    world.go_offline(STOLEN);
+    if rewind == Rewind::BeforeRevocation {
+        restore = back_up(&mut world);
+    }
+    revoke(&mut world, ANA, STOLEN);
+    world.go_offline(ANA);
+    world.crash(AWARE);
+    world.run(5000);
+    if rewind != Rewind::Never {
+        restore(&mut world);
+    }
+    (world, group)
+}
+
+/// The same once the thief has enrolled a new phone, in a list that shows no revoked device as valid.
+fn with_impostor(rewind: Rewind) -> (World, GroupId, usize) {
+    let (mut world, group) = after_revocation(rewind);
+    let impostor = if rewind == Rewind::BeforeEnrolment {
+        // Every device keeps the secret of the invitation with which its owner first enrolled.
+        let invitation = world.invitations[ANA].clone();
+        assert_eq!(world.phones[STOLEN].device.identity().grant_secret(), invitation.secret);
+        world.unbox(invitation)
+    } else {
+        world.go_online(STOLEN);
+        world.run(5000);
+        let invitation = world.phones[STOLEN].device.sponsor(60_000, world.now_ms);
+        world.unbox(invitation)
+    };
+    world.go_online(impostor);
+    world.run(5000);
+    if rewind == Rewind::BeforeRevocation {
+        revoke(&mut world, impostor, STOLEN);
+        world.go_offline(STOLEN);
+    }
+    (world, group, impostor)
+}
+
+fn add_ana() -> Wish {
+    Wish::AddPeople(vec!["ana".into()])
+}
+
+fn lies(world: &World, phone: usize, group: GroupId) -> Vec<Lie> {
+    let lie = |event: &GroupEvent| match event {
+        GroupEvent::Alarm { lie, .. } => Some(lie.clone()),
+        _ => None,
+    };
+    world.phones[phone].events(group).filter_map(lie).collect()
+}
+
+#[test]
+fn a_device_that_has_seen_a_revocation_adds_nobody_from_a_list_that_lacks_it() {
+    let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
+    world.wish(AWARE, group, add_ana());
+    world.run(10_000);
+    assert_eq!(world.view(1, group).member_count(), 3);
+    assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
+}
+
+#[test]
+fn a_device_that_has_seen_a_revocation_adds_no_phone_that_the_thief_has_enrolled_since() {
+    for rewind in [Rewind::BeforeRevocation, Rewind::BeforeEnrolment] {
+        let (mut world, group, impostor) = with_impostor(rewind);
+        world.wish(AWARE, group, add_ana());
+        world.run(10_000);
+        assert_eq!(world.view(1, group).member(world.id(impostor)), None, "{rewind:?}");
+        assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
+    }
+}
+
+#[test]
+fn a_member_that_has_seen_a_revocation_removes_the_thiefs_new_phone_before_it_writes() {
+    for rewind in [Rewind::BeforeRevocation, Rewind::BeforeEnrolment] {
+        let (mut world, group, impostor) = with_impostor(rewind);
+        world.grant(1, group, add_ana());
+        let device = world.id(impostor);
+        assert!(world.view(1, group).member(device).is_some());
+        world.send(AWARE, group, "for Ana only");
+        world.run(10_000);
+        assert_eq!(world.phones[impostor].heard(group), [""; 0], "{rewind:?}");
+        assert_eq!(world.phones[1].heard(group), ["for Ana only"]);
+        assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device }]);
+    }
+}
+
+#[test]
+fn a_member_that_the_list_lacks_is_not_written_to_and_not_removed_on_the_relays_word() {
+    let (mut world, group) = after_revocation(Rewind::Never);
+    world.go_online(ANA);
+    let length = world.phones[ANA].device.device_list().entries().len();
+    let new = world.enrol_sibling(ANA);
+    world.grant(1, group, add_ana());
+    world.tamper = Box::new(move |_, mut notice| {
+        if let Some(notice::Kind::Found(found)) = &mut notice.kind {
+            found.lists[0].entries.truncate(length);
+        }
+        vec![notice]
+    });
+    let message = world.send(AWARE, group, "hello");
+    world.run(100_000);
+    assert_eq!(world.view(AWARE, group).hold(message), Some(Hold::Revocation));
+    assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device: world.id(new) }]);
+
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.run(60_000);
+    assert_eq!(world.phones[new].heard(group), ["hello"]);
+}
+
+#[test]
+fn the_owner_revokes_the_thiefs_new_phone_as_soon_as_she_is_shown_it() {
+    let (mut world, _, impostor) = with_impostor(Rewind::BeforeRevocation);
+    world.go_online(ANA);
+    world.run(10_000);
+    let ana = &world.phones[ANA].device;
+    assert!(ana.announcements().contains(&Announcement::ListRewritten));
+    assert!(ana.device_list().revocation(world.id(impostor)).is_some());
+}
+
+#[test]
+fn a_device_that_has_seen_a_revocation_does_not_believe_one_that_the_thief_has_made_since() {
+    let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
+    let restore = back_up(&mut world);
+    world.go_online(STOLEN);
+    world.run(5000);
+    revoke(&mut world, STOLEN, ANA);
+    revoke(&mut world, STOLEN, STOLEN);
+    world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+    world.run(5000);
+
+    restore(&mut world);
+    world.wish(AWARE, group, Wish::Add(vec![world.id(ANA)]));
+    world.run(10_000);
+    assert!(world.view(1, group).member(world.id(ANA)).is_some());
+}
+
+#[test]
+fn a_replacement_phone_is_written_to_even_after_the_relays_have_been_restored_from_a_backup() {
+    for rewind in [Rewind::Never, Rewind::BeforeRevocation] {
+        let (mut world, group) = after_revocation(rewind);
+        world.go_online(ANA);
+        world.run(10_000);
+        let invitation = world.phones[ANA].device.sponsor(60_000, world.now_ms);
+        let new = world.unbox(invitation);
+        world.go_online(new);
+        world.run(5000);
+        assert!(matches!(world.grant(1, group, add_ana()), Outcome::Done { .. }));
+        world.send(AWARE, group, "welcome back");
+        world.run(2000);
+        assert_eq!(world.phones[new].heard(group), ["welcome back"], "{rewind:?}");
+        assert_eq!(lies(&world, AWARE, group), []);
+    }
+}
