@@ -11,7 +11,7 @@ Such a removal is now [refused](a3-a-queued-addition-undid-a-removal.md), and th
 
 **Cost.** After such a refusal, that phone sends one message at a time in that group until one is saved.
 
-**Test.** That workload, which `make promises` plays. In four runs after the fix, two of them with that seed, 6 to 17 messages were sent again, and every promise held.
+**Tests.** `only_messages_that_were_refused_with_their_removal_are_sent_again` gives the generator those events in that order. The other is that workload, which `make promises` plays. In four runs after the fix, two of them with that seed, 6 to 17 messages were sent again, and every promise held.
 
 This was checked independently, by reading. Only a message that the device itself failed as `WRONG_EPOCH` is sent again, and only from such a refusal of a removal until the next message is saved.
 It keeps its number, so the checkers would see it twice if it had been delivered after all. No loss of an acknowledged message can be hidden. A needless refusal of that kind within that short time would be.

@@ -97,6 +97,7 @@ impl Keys {
 }
 
 /// Translates between the plan's numbers and the protocol's ids, for all that a crowd can meet.
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct Names {
     device_ids: HashMap<DeviceId, protocol::DeviceId>,
     devices: HashMap<protocol::DeviceId, DeviceId>,

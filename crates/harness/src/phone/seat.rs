@@ -387,3 +387,6 @@ fn take<T>(pending: &mut VecDeque<(u64, T)>, id: u64) -> Option<T> {
     let place = pending.iter().position(|(pending, _)| *pending == id)?;
     pending.remove(place).map(|(_, value)| value)
 }
+
+#[cfg(test)]
+mod tests;
