@@ -24,9 +24,9 @@ Each answer checks at most 32,768 more memberships to see whether the ended devi
 
 ## Tests
 
-`a_person_in_many_groups_can_be_revoked_and_off_boarded` runs the commands on a real relay as before. It now repeats one that says "repeat it", since
-that depends on the machine's speed, and it tries all 64 devices afterwards. `an_operators_report_of_the_largest_account_is_bounded_and_says_what_it_leaves_out`
+`a_person_in_many_groups_can_be_revoked_and_off_boarded` runs the commands on a real relay as before. After one run of each, every device that it ends
+must be refused as revoked. Only then is a command that says "repeat it" repeated, since whether it waits long enough to confirm depends on the machine's speed. `an_operators_report_of_the_largest_account_is_bounded_and_says_what_it_leaves_out`
 counts the work.
 
 The changed test was checked independently. Only the complaint "has not confirmed this; repeat it" is passed over, so the original failure is still caught, and all 64 devices are tried.
-It no longer shows that one run of a command is enough for so large an account, which depends on the machine's speed.
+That version did not show that one run of a command has its effect, so the check between the runs was added later.

@@ -20,6 +20,6 @@ Nothing.
 
 ## The test
 
-The same test. The fault was in the test alone, so it has no other.
+The same test, as the fault was in it alone. Its relay now always starts two seconds late, so it fails every time if it does not wait.
 
 This was checked independently. The change is one line, which waits for readiness before the flood and under the same limit on descriptors, so the test is as strict.

@@ -7,12 +7,12 @@ of its own ciphertext, but the original had encrypted it again in the next.
 
 **Cause.** The device named the epoch whenever it had made only one ciphertext itself.
 
-**Fix.** It names none for a message that another copy may have had.
+**Fix.** At first it named no epoch for a message that another copy may have had. But the copy cannot know that the message was saved at all, which is
+[N22](n22-a-backup-called-an-unsent-message-saved.md). Such a message now ends as being of unknown fate, and that one rule fixes both bugs. The first fix is no longer in the code.
 
-**Cost.** None.
+**Cost.** That of N22.
 
-**Test.** `a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_encrypted_again`.
+**Test.** `a_restored_device_names_no_epoch_for_a_message_that_the_original_may_have_encrypted_again`. If the rule is not applied to a message that the copy had encrypted, the test fails just as
+the bug showed: the copy reports epoch 1, and the original epoch 2.
 
-The copy cannot know that the message was saved at all, which is [N22](n22-a-backup-called-an-unsent-message-saved.md). So this test now expects an unknown fate, and still no epoch.
-
-That change was checked independently. It is stricter, as the copy may now report no `Saved` at all. N22's rule comes first, so the test would pass without this bug's own fix.
+The test was changed to expect an unknown fate, and still no epoch. That change was checked independently. It is stricter, as the copy may now report no `Saved` at all.

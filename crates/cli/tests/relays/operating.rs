@@ -95,7 +95,8 @@ fn sigterm_hands_over_leadership_and_devices() {
 #[test]
 fn a_flood_of_silent_connections_takes_no_descriptor_that_the_relay_needs() {
     let mut fleet = Fleet::init(1, "[archive]\nseal_kib = 1");
-    fleet.launch_after(0, "ulimit -n 256");
+    // The relay is slow to start, as on a busy machine.
+    fleet.launch_after(0, "ulimit -n 256 && sleep 2");
     fleet.await_ready(0);
     let [mut ana, mut ben] = Phone::crew(&fleet, [0; 2]);
     let address = &fleet.federation.nodes[0].address;

@@ -68,19 +68,27 @@ fn a_person_in_many_groups_can_be_revoked_and_off_boarded() {
     fleet.admin(&["device", &thief]);
 
     found_groups(&fleet, &devices, 2600);
-    let commands: [&[&str]; 4] =
-        [&["person", "eve"], &["people"], &["revoke", &thief], &["offboard", "eve"]];
-    // A command stops waiting after a while, which on a busy machine may be before every group has
-    // logged its departures. It is then repeated as it says, and may have no other complaint.
     let run = |args: &[&str]| {
         String::from_utf8(fleet.hawser(&[&["admin"], args].concat()).stderr).unwrap()
     };
-    let complaints = commands.map(|args| {
-        (0..10).map(|_| run(args)).find(|said| !said.contains("has not confirmed this; repeat it"))
-    });
-    let is_let_in = |who| Line::dial(&fleet, 0).unwrap().greet(who, Vec::new()).is_ok();
-    let silent = [(); 4].map(|()| Some(String::new()));
-    assert_eq!((complaints, devices.iter().any(is_let_in)), (silent, false));
+    assert_eq!([run(&["person", "eve"]), run(&["people"])], ["", ""]);
+    let is_refused = |who| {
+        let answer = Line::dial(&fleet, 0).unwrap().greet(who, Vec::new());
+        answer.is_err_and(|refusal| refusal == Reason::Revoked)
+    };
+    let orders: [(&[&str], _); 2] =
+        [(&["revoke", &thief], &devices[..1]), (&["offboard", "eve"], &devices[..])];
+    for (args, ended) in orders {
+        // One run must have the effect. On a busy machine it may stop waiting before every group has
+        // logged its departures. Only once the devices are refused is it then repeated, as it says.
+        let first = run(args);
+        for who in ended {
+            eventually("the effect of one run", || is_refused(who).then_some(()));
+        }
+        let mut complaints = [first].into_iter().chain((1..10).map(|_| run(args)));
+        let complaint = complaints.find(|said| !said.contains("has not confirmed this; repeat it"));
+        assert_eq!(complaint.as_deref(), Some(""), "{args:?}");
+    }
 }
 
 /// Only the backlog samples this stage, and no device is connected to the leader.
