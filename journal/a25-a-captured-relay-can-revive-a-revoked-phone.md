@@ -45,4 +45,5 @@ take the second for an impostor. It then needs a new invitation.
 `a_member_that_has_seen_a_revocation_removes_the_thiefs_new_phone_before_it_writes`, `a_member_that_the_list_lacks_is_not_written_to_and_not_removed_on_the_relays_word`,
 `the_owner_revokes_the_thiefs_new_phone_as_soon_as_she_is_shown_it` and `a_device_that_has_seen_a_revocation_does_not_believe_one_that_the_thief_has_made_since`.
 `a_replacement_phone_is_written_to_even_after_the_relays_have_been_restored_from_a_backup` is the control.
+`a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm` covers a race with an honest relay, after which the device asks again.
 `a_captured_relay_with_a_revoked_phone_cannot_add_a_reader`, in which no member has heard of the revocation, is expected to fail.

@@ -15,8 +15,9 @@ use crate::repeat::Repeat;
 pub(crate) struct Directory {
     /// Each with whether it has been sent on this connection.
     lookups: BTreeMap<LookupId, (Lookup, bool)>,
-    /// Those of them that no user asked for, each with the devices that its list should have.
-    checks: BTreeMap<LookupId, BTreeSet<DeviceId>>,
+    /// Those of them that no user asked for, each with the devices that its list should have, and
+    /// the latest revocation that was known then.
+    checks: BTreeMap<LookupId, (BTreeSet<DeviceId>, u64)>,
     pub(crate) repeat: Repeat,
 }
 
@@ -37,12 +38,12 @@ impl Directory {
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
         for (handle, devices) in std::mem::take(&mut cx.revoked.lists.wanted) {
-            let is_same = |(id, asked): (&LookupId, &BTreeSet<DeviceId>)| {
+            let is_same = |(id, (asked, _)): (&LookupId, &(BTreeSet<DeviceId>, u64))| {
                 *asked == devices && self.lookups[id].0.handle == handle
             };
             if !self.checks.iter().any(is_same) {
                 let id = self.look_up(&handle, false, cx);
-                self.checks.insert(id, devices);
+                self.checks.insert(id, (devices, cx.revoked.latest()));
             }
         }
         for (lookup, sent) in self.lookups.values_mut().filter(|(_, sent)| !sent) {
@@ -56,12 +57,21 @@ impl Directory {
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
         let Some((lookup, _)) = self.lookups.remove(&found.id) else { return };
-        let (listing, _) = listing(found, &lookup.handle, lookup.prefix, cx);
-        // Suspicion counts only against a device that no sound list has shown.
-        for device in self.checks.get(&found.id).into_iter().flatten() {
-            if listing.devices.iter().all(|it| it.device != *device) {
-                cx.revoked.lists.suspect(*device, Suspicion::Absent);
+        let latest = cx.revoked.latest();
+        let (listing, is_false) = listing(found, &lookup.handle, lookup.prefix, cx);
+        match self.checks.get(&found.id) {
+            // News of a revocation may have overtaken a true answer.
+            Some((devices, known)) if is_false && *known != latest => {
+                cx.revoked.lists.wanted.entry(lookup.handle).or_default().extend(devices);
             }
+            // Suspicion counts only against a device that no sound list has shown.
+            Some((devices, _)) => {
+                let is_absent = |id: &&DeviceId| listing.devices.iter().all(|it| it.device != **id);
+                for device in devices.iter().filter(is_absent) {
+                    cx.revoked.lists.suspect(*device, Suspicion::Absent);
+                }
+            }
+            None => {}
         }
         self.answered(found.id, Ok(listing), cx);
     }

@@ -42,6 +42,8 @@ pub(super) struct Claims {
     /// The first few claims' ids, and whether the relay has their Additions.
     standing: BTreeMap<DeviceId, (u64, bool)>,
     denied: BTreeMap<DeviceId, Denial>,
+    /// For each person, the latest revocation that was known when they were last looked up.
+    pub(super) revocations_known: BTreeMap<String, u64>,
     /// Whether the open questions have been put on this connection.
     sent: bool,
     pub(super) repeat: Repeat,
@@ -78,9 +80,12 @@ impl Claims {
         for question in fresh {
             let id = cx.device.chance.number();
             put(id, &question, cx);
-            if let Question::Package(device) = question {
-                self.claimed_ms.insert(device, cx.device.log_ms());
-            }
+            match &question {
+                Question::Package(device) => self.claimed_ms.insert(*device, cx.device.log_ms()),
+                Question::Devices(person) => {
+                    self.revocations_known.insert(person.clone(), cx.device.revoked.latest())
+                }
+            };
             if let Question::Package(device) = question
                 && (self.standing.len() < ASK_ADDITIONS || self.standing.contains_key(&device))
             {

@@ -102,8 +102,13 @@ impl Group {
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
         let Some(Question::Devices(person)) = self.claims.answered(found.id) else { return };
+        let known = self.claims.revocations_known.remove(&person);
+        let is_overtaken = known != Some(cx.device.revoked.latest());
         let (listing, is_false) = directory::listing(found, &person, false, cx.device);
-        if is_false {
+        if is_false && is_overtaken {
+            // News of a revocation may have overtaken a true answer, so the person is looked up again.
+            return;
+        } else if is_false {
             cx.alarm(self.feed.cursor, Lie::FalseDeviceList);
         }
         let peers = listing.devices;

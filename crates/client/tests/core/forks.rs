@@ -200,3 +200,41 @@ fn a_replacement_phone_is_written_to_even_after_the_relays_have_been_restored_fr
         assert_eq!(lies(&world, AWARE, group), []);
     }
 }
+
+#[test]
+fn a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm() {
+    for is_adding in [true, false] {
+        let (mut world, group) = after_revocation(Rewind::Never);
+        world.go_online(ANA);
+        let [new, lost] = [(); 2].map(|()| world.enrol_sibling(ANA));
+        let other = world.phones[1].device.create_group("", Policy::open(), world.now_ms).unwrap();
+        world.grant(1, other, Wish::Add(vec![world.id(AWARE), world.id(lost)]));
+        if !is_adding {
+            world.grant(1, group, Wish::Add(vec![world.id(new)]));
+        }
+        let (delayed, arrived) = std::sync::mpsc::channel();
+        world.tamper = Box::new(move |phone, notice| match (phone, &notice.kind) {
+            (AWARE, Some(notice::Kind::Found(_))) => {
+                delayed.send(notice).unwrap();
+                vec![]
+            }
+            _ => vec![notice],
+        });
+        if is_adding {
+            world.wish(AWARE, group, add_ana());
+        }
+        world.send(AWARE, group, "hello");
+        world.run(500);
+        world.go_offline(lost);
+        let device = world.id(lost);
+        world.phones[ANA].device.revoke(device, world.now_ms);
+        world.run(1000);
+        assert_eq!(world.view(AWARE, other).member(device), None);
+
+        world.tamper = Box::new(|_, notice| vec![notice]);
+        world.tell(AWARE, arrived.try_recv().unwrap());
+        world.run(10_000);
+        assert_eq!(lies(&world, AWARE, group), [], "{is_adding}");
+        assert_eq!(world.phones[new].heard(group), ["hello"]);
+    }
+}
