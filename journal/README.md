@@ -295,3 +295,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N57: Locating a cursor visited every past seat of its device](n57-a-cursor-visited-every-past-seat.md)
 - [N55: A relay's reason for a refusal had no limit](n55-a-relays-reason-had-no-limit.md)
 - [N56: Tiny pictures took hundreds of megabytes](n56-tiny-pictures-took-much-memory.md)
+- [N45: A device left a relay that had just resumed](n45-a-device-left-a-relay-that-had-resumed.md)
+- [N46: One round of dials to closed relays could take too long](n46-one-round-of-closed-relays-took-too-long.md)
