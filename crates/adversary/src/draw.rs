@@ -45,6 +45,28 @@ impl Tactic {
         tactics
     }
 
+    /// Keeps asking for turns, and spoils the commit of each.
+    pub fn draw_poison(seed: u64) -> Vec<Self> {
+        use Spoil::*;
+        let rng = &mut Rng::with_seed(seed);
+        let spoils = [MembershipTag, ConfirmationTag, PathSecret, PathSecret, Welcome, ExternalPub];
+        let (spoil, external) = (Some(one_of(rng, spoils)), chance(rng, 25));
+        let adds = !external && chance(rng, 50);
+        let changes = adds.then_some(Change::Add(Whom::HonestOutsiders, 2, Package::Sound));
+        let changes = Vec::from_iter(changes);
+        let commit = Commit { external, changes, obeys: true, spoil, ..Commit::default() };
+        let ask = Ask { need: if external { Need::Rejoin } else { Need::Turn }, ..Ask::default() };
+        let period = Trigger::Every(one_of(rng, [100, 1000, 3000]));
+        let actors = one_of(rng, [Actors::First, Actors::InRotation]);
+        let claim = Action::Claim(Whom::HonestOutsiders, 2);
+        let mut tactics = vec![
+            Self::new(period, actors, Action::Ask(ask)),
+            Self::new(Trigger::Turn(0), Actors::First, Action::Commit(commit)),
+        ];
+        tactics.extend(adds.then(|| Self::new(Trigger::Every(1000), actors, claim)));
+        tactics
+    }
+
     fn draw(rng: &mut Rng) -> Self {
         use {Actors::*, Trigger::*};
         let period = Every(one_of(rng, [10, 30, 30, 100, 300, 1000, 3000]));
