@@ -3,10 +3,15 @@
 //! A gap excuses nothing by itself. Each excuse is found in the log, for one message and one reader.
 
 use hawser_client::{GapCause, GroupEvent};
+use hawser_protocol::Purpose;
+use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::wire::{CommitBody, Record, record::Body};
 
 use super::diary::Diary;
 use super::epochs::Epochs;
+
+/// How long a device waits for the keys of a poisoned epoch.
+pub(crate) const LONGEST_DELAY_MS: u64 = 2 * DEFAULT_RETENTION_MS;
 
 /// A message that a member of its epoch has not read by the end of the drain.
 pub(super) struct Unread<'a> {
@@ -19,30 +24,73 @@ pub(super) struct Unread<'a> {
     pub(super) now_ms: u64,
 }
 
-impl Unread<'_> {
+impl<'a> Unread<'a> {
     pub(super) fn is_excused(&self) -> bool {
+        self.cannot_be_had() || self.waits_for_its_turn()
+    }
+
+    /// Whether it is held behind an earlier message of its sender's that cannot be had, and that the
+    /// reader may still be hoping for.
+    fn waits_for_its_turn(&self) -> bool {
+        let Self { epochs: &Epochs { group, ledger, .. }, diary, .. } = *self;
+        let message = |record: &'a Record| match &record.body {
+            Some(Body::Message(it)) => Some((record, it)),
+            _ => None,
+        };
+        let Some((_, own)) = ledger.records(group, self.record).find_map(message) else {
+            return false;
+        };
+        let log = ledger.records(group, 0).take_while(|it| it.number < self.record);
+        log.filter_map(message).any(|(record, it)| {
+            let earlier = Self { epoch: it.epoch, record: record.number, ..*self };
+            it.sender == own.sender
+                && Purpose::of(&it.ciphertext) == Purpose::Message
+                && self.now_ms < record.time_ms + LONGEST_DELAY_MS
+                && ledger.was_member(group, diary.device, it.epoch)
+                && earlier.is_poisoned()
+                && !earlier.has_ended()
+                && !earlier.has_supplier()
+        })
+    }
+
+    fn cannot_be_had(&self) -> bool {
         let Self { epochs, diary, record, now_ms, .. } = *self;
         if epochs.paths[self.reader].is_in_gap(record) && self.had_expired(record) {
             return true;
         }
         let missed = self.missed_commits();
-        let Some(first) = missed.first() else { return false };
+        if missed.is_empty() {
+            return false;
+        }
         epochs.is_forgotten(diary, record, now_ms)
             || missed.iter().any(|it| self.had_expired(it.number))
             || diary.restored && missed.iter().any(|it| self.needs_the_originals_key(it))
-            || epochs.ledger.may_be_poisoned(epochs.group, first.number, diary.device)
-                && self.is_beyond_recovery()
+            // The reader has to ask for a poisoned epoch's secret in the group.
+            || self.is_poisoned()
+                && (!self.has_supplier() || !self.has_stayed(diary) && self.has_ended())
     }
 
-    /// Whether a poisoned epoch's secret cannot reach the reader, who has to ask for it in the group.
-    fn is_beyond_recovery(&self) -> bool {
-        let Self { epochs, diary, record, .. } = *self;
-        let is_told = diary.seen_in(epochs.group).any(
-            |(_, event)| matches!(event, GroupEvent::Undecryptable { record: it, .. } if *it == record),
-        );
-        let supplies =
-            |it: &&Diary| epochs.has(self.epoch, it.device) && !it.restored && self.has_stayed(it);
-        !self.has_stayed(diary) && is_told || !self.diaries.iter().any(supplies)
+    fn is_poisoned(&self) -> bool {
+        let Epochs { group, ledger, .. } = *self.epochs;
+        let first = self.missed_commits().first().map(|it| it.number);
+        first.is_some_and(|it| ledger.may_be_poisoned(group, it, self.diary.device))
+    }
+
+    /// Whether the reader has shown it, if only as undecryptable.
+    fn has_ended(&self) -> bool {
+        self.diary.seen_in(self.epochs.group).any(|(_, event)| match event {
+            GroupEvent::Received(it) => it.record == self.record,
+            GroupEvent::Undecryptable { record, .. } => *record == self.record,
+            _ => false,
+        })
+    }
+
+    /// Whether an honest device that entered the message's epoch must still have it in escrow.
+    fn has_supplier(&self) -> bool {
+        let supplies = |it: &&Diary| {
+            self.epochs.has(self.epoch, it.device) && !it.restored && self.has_stayed(it)
+        };
+        self.diaries.iter().any(supplies)
     }
 
     /// Whether a device has kept the seat that it had at the message, with no record expiring unread.

@@ -19,6 +19,7 @@ use hawser_client::Event;
 
 pub(crate) use self::diary::{Command, Diary, Fetch, Order};
 use self::epochs::Epochs;
+pub(crate) use self::excuses::LONGEST_DELAY_MS;
 pub(crate) use self::files::file_content;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::messages::follows_failed_removal;
