@@ -134,7 +134,7 @@ impl Delayed {
     pub(super) fn resume(&mut self, cx: &mut Scope) {
         if self.window.take().is_some() || self.request.is_some() {
             if let Some(request) = &mut self.request {
-                (request.due_ms, request.exhausted) = Default::default();
+                (request.due_ms, request.repeats, request.exhausted) = Default::default();
                 request.want.tried.clear();
             }
             self.forget_needless(cx);
@@ -331,7 +331,8 @@ impl Delayed {
 
     /// The messages that wait for nothing any more, in the log's order. One that is still unread is
     /// given up. That is so of `all`, of one that has waited for twice the retention period or has
-    /// no room, and of one that holds up later ones although its own sender cannot supply its keys.
+    /// no room, and of one that holds up later ones although its own sender cannot supply its keys,
+    /// once others have had until the request was repeated to do so.
     /// Only the queues of these senders are looked at for other reasons than age and room.
     pub(super) fn release(
         &mut self,
@@ -342,8 +343,10 @@ impl Delayed {
         let (mut senders, mut gone) = (Vec::from_iter(senders), Vec::new());
         loop {
             while let Some(sender) = senders.pop() {
-                let is_futile =
-                    self.request.as_ref().is_some_and(|it| it.exhausted.contains(&sender));
+                let is_futile = self
+                    .request
+                    .as_ref()
+                    .is_some_and(|it| it.repeats > 0 && it.exhausted.contains(&sender));
                 while let Some(&record) = self.queues.get(&sender).and_then(VecDeque::front)
                     && (!self.held[&record].is_unread() || (is_futile && self.holds_up(sender)))
                 {

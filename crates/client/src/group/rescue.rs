@@ -275,7 +275,11 @@ impl Group {
         }
         let content = match asker.filter(|_| !wants) {
             Some(asker) => self.escrow.answer(asker, cx).map(Content::Answer),
-            None => Some(Content::Want(self.delayed.want(cx))),
+            None => {
+                let want = self.delayed.want(cx);
+                self.release(self.delayed.senders(), false, cx);
+                Some(Content::Want(want))
+            }
         };
         match content {
             Some(content) => !self.outbox.push_ahead(content, cx),
