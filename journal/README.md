@@ -297,3 +297,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N56: Tiny pictures took hundreds of megabytes](n56-tiny-pictures-took-much-memory.md)
 - [N45: A device left a relay that had just resumed](n45-a-device-left-a-relay-that-had-resumed.md)
 - [N46: One round of dials to closed relays could take too long](n46-one-round-of-closed-relays-took-too-long.md)
+- [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](n44-a-relay-resumed-with-its-memory.md)

@@ -24,7 +24,7 @@ replicas is keeping up. And since no voter survives a restart, no vote is ever w
 A restart is a loss until the swap. In simulation, with round trips of 70, 80 and 150 ms, a node served again 0.65-1.0 s
 after starting (nine restarts); a real one took 1.9 s in `failover.toml`. If a majority restart together, no election is
 possible, and the shard needs a [cold start](cold-starts-are-unanimous.md). With 19 of 40 lost and not yet declared dead,
-one more restart stops the cluster until the operator does declare them.
+one more restart stops the cluster until the operator does declare them. The restart of a process alone has since been [made an exception](r21-a-restart-stops-a-bare-majority.md).
 
 ## A damaged log is just an old one
 

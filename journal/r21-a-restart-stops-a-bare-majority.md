@@ -1,24 +1,49 @@
-# With the largest minority dead, one restart stops the cluster
+# With the largest minority dead, one restart stopped the cluster
 
 Bug: R21
 
-Open: While the largest minority of relays is down, restarting one more stops reads and writes until the missing relays are back or are declared dead, and so does one relay that stays down after a power cut to all; nothing is lost.
+Open: While the largest minority of relays is down, rebooting one more (or restarting it without its `run_dir`, as `systemctl stop` and containers do) stops reads and writes until the missing relays are back or are declared dead, and so does one relay that stays down after a power cut to all; nothing is lost.
 
-**How it shows.** With one relay of three down, `systemctl restart` of another leaves both waiting for the first.
+**How it showed.** With one relay of three down, `systemctl restart` of another left both waiting for the first.
 
-**Cause.** It is the design. A restarted node [cannot trust its disk](every-restart-is-suspect.md), so it has no vote until a leader has caught it
+**Cause.** A restarted node [cannot trust its disk](every-restart-is-suspect.md), so it had no vote until a leader had caught it
 up, and a [cold start](cold-starts-are-unanimous.md) waits for every node.
 
-**What was done.** The operator is warned. `hawser relay --check`, which the guide says to run before any restart, asks the running relay and warns if the
-cluster has no node to spare. A relay that is told to stop in that state logs an error. This costs one more field in the status, and is no fix.
+**Fix.** A process now keeps its replica ids if it can show that its log has lost nothing ([`witness.rs`](../crates/cluster/src/witness.rs)).
+
+- Each write bears a random stamp, and that of the write before. After the sync, and before anything is acknowledged, the stamp and the ids go in a *witness*: a file in
+  `cluster.run_dir`, which must be on a `tmpfs`. Serial numbers would not do, as they repeat after a disk is put back.
+- A new process keeps the ids if its log ends with the witness's write or the next one. Before it acts, it syncs the log and renews the witness, or clears it if it does not match.
+- Votes are still not written down. A replica that keeps its id casts none in the term that it finds.
+- A learner's id is not kept. A node that keeps its votes still serves nobody until it has checked its share of history.
+
+| What happened | What the next process does |
+|---|---|
+| A kill, at rest, or between a write and its sync or its answer | It keeps the ids. |
+| A reboot | It draws new ids. The file is gone, and a copy would fail its checksum, which covers the id of the boot. |
+| The disk or the directory is put back from a copy under a running machine | It draws new ids, unless the copy lacks nothing that was acted on. |
+| A write or a sync fails, or the log cannot be opened | It draws new ids. The witness is destroyed, since what can be read may not be on the disk. |
+| A second process starts on the directory, or on a copy | The witness is locked, so that process has no ids, and the first loses nothing. |
+| A snapshot of the machine is resumed **with its memory** | It keeps the ids, and that is not safe. See below. |
+
+**Snapshots with memory.** These were never safe, since the running process goes back with its ids. The witness would extend that to a snapshot that is taken while the relay is stopped.
+So the systemd unit keeps the directory only through a restart, and `systemctl stop` empties it. A restart used to cure such a node. Now it halts and destroys its witness when a leader's heartbeat shows
+that it has forgotten entries. If its vote is asked for first, it can fork a shard, [as before](n44-a-relay-resumed-with-its-memory.md). The guide says to boot from such a snapshot's disk.
 
 **Why a reboot cannot be made safe.** Of nodes A, B and C, let an entry be on B and C alone. C dies, and B reboots. If B's disk was put back from
 before that entry, then A and B hold exactly what they would if the entry had never been written, and hear the same. Resuming in the one case means resuming in
 the other, which loses the entry and can accept a second commit for its epoch. Anything that B writes to prove its disk current goes back with the disk. Dropping
-C automatically is unsafe too, as it may only be cut off.
+C automatically is unsafe too, as it may only be cut off. `hawser relay --check` warns if the cluster has no node to spare, and so does a relay that is told to stop.
 
-**What is left to try.** A restart of the process alone could be made safe. Each replica's id, term and vote, and the serial of the last write begun, would be kept in a
-file in memory, such as under `/run`, which no backup holds. The ids would be resumed only if the log ends at that serial or the one before. It was not attempted: it changes
-the argument that no voter survives a restart, so the model must be extended first, and a fork is worse than a wait.
+**The model** was extended first. A process may restart at rest, lose an entry or a commit index that it had not written, or be killed between a write and its answer, and a disk may go back under a running machine.
+It finds no fork in about a million states (two terms, two faults), and `make soak` tries three terms. Without the comparison of stamps, the renewal on opening, or the rule on votes, it finds one (`each_rule_of_the_witness_is_needed`).
 
-**Tests.** `a_bare_majority_outlasts_the_restart_of_one_of_its_processes` is an expected failure. `a_restart_that_would_stop_the_cluster_is_warned_of` shows the warning.
+**Cost.** There is one more setting, about 30 more bytes in each write to the log, and one write to a file in memory after each sync. A node that keeps its votes may vote, and lead, before it has checked its share of history, as in a cold start.
+
+**Tests.** `a_bare_majority_outlasts_the_restart_of_one_of_its_processes` now passes, and `two_relays_of_three_outlast_restarts_of_their_processes` shows it on real relays.
+The rest of `bare_majority.rs` tries the rows above in the simulator, and `witnesses.rs` tries them on real files, but for the reboot and the failed write.
+`every_fault_leaves_one_history_when_processes_keep_their_ids` mixes them with all other faults, and so does `HAWSER_HARSH=witness` in the whole system's simulator.
+`the_checker_catches_a_witness_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines` and
+`a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.
+
+**Tests that changed.** The simulator's `kill` now leaves the witness. The older scenarios and seeds call `stop`, which does exactly what `kill` did, so they still try restarts under new ids.

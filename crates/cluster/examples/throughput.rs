@@ -50,6 +50,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let tls = Tls { authorities, chain, key: key.serialize_der().try_into()? };
         let site = Site {
             data_dir: dir.path().join(&node.name),
+            run_dir: None,
             listen: port.local_addr()?,
             dial: [].into(),
             tls,

@@ -7,7 +7,8 @@
 //! - **Every restart is suspect.** A disk put back from a backup looks like a good one, so a
 //!   replica's id lives only in memory. A restarted node catches up under a new id, and joint
 //!   consensus then swaps that id for the old. The application can make that wait for its own
-//!   [catching up](Completeness).
+//!   [catching up](Completeness). A process keeps its ids only if a [file in memory](Site::run_dir)
+//!   shows that its log has lost nothing.
 //! - **A cold start waits for everyone.** If too few ids survive to elect a leader, the node with
 //!   the best log takes over, once every node not declared dead has pledged to it. Founding a
 //!   cluster is the same thing with empty logs.
@@ -64,6 +65,7 @@ mod status;
 mod storage;
 mod strain;
 mod wire;
+mod witness;
 
 pub use cluster::{Cluster, Frame, Stall, StartError};
 pub use codec::Malformed;

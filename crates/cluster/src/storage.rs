@@ -12,7 +12,7 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use crate::codec::{Malformed, Reader, Writer};
-use crate::ids::ShardId;
+use crate::ids::{ReplicaId, ShardId};
 use crate::membership::Membership;
 
 /// Work for the disk.
@@ -95,7 +95,11 @@ impl From<Malformed> for DiskError {
 
 /// Changes to any number of shards, to be made all together or not at all.
 #[derive(Clone, Debug)]
-pub struct Write(pub(crate) Vec<(ShardId, ShardWrite)>);
+pub struct Write {
+    pub(crate) parts: Vec<(ShardId, ShardWrite)>,
+    /// Every shard's replica id. These are for the [witness](crate::witness), and never for the disk.
+    pub(crate) ids: Vec<ReplicaId>,
+}
 
 /// Changes to one shard, in the order of the fields.
 #[derive(Clone, Debug, Default)]
@@ -111,8 +115,8 @@ pub(crate) struct ShardWrite {
     pub(crate) state: ShardState,
 }
 
-/// What a replica remembers beside its log. There is no vote here, since no voter survives a
-/// restart.
+/// What a replica remembers beside its log. There is no vote here, since a voter that survives a
+/// restart casts none in the term that it finds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ShardState {
     pub(crate) term: u64,
@@ -145,6 +149,8 @@ pub trait LogReader: Send + Sync {
 pub struct Recovered {
     pub(crate) shards: BTreeMap<ShardId, StoredShard>,
     pub(crate) reader: Arc<dyn LogReader>,
+    /// Each shard's replica id, if a [witness](crate::witness) vouches for the log.
+    pub(crate) ids: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug, Default)]

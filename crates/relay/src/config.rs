@@ -105,6 +105,7 @@ table!(Threads, "The `[threads]` table.":
 
 table!(Cluster, "The `[cluster]` table.":
     may_found: bool = false,
+    run_dir: PathBuf = "/run/hawser".into(),
     balance: bool = true,
     nodes_per_leader: NonZeroU8 = const { NonZeroU8::new(3).unwrap() },
     pulse_ms: u32 = 5,
@@ -162,6 +163,7 @@ impl Config {
         {
             *relative = path.with_file_name("").join(&relative);
         }
+        file.cluster.run_dir = path.with_file_name("").join(&file.cluster.run_dir);
         let federation = load(&file.federation)?;
         let id = file.check(&federation).map_err(|problem| FileError::invalid(path, problem))?;
         let permit = Permit::new(path, &file.data_dir);

@@ -170,7 +170,7 @@ fn a_node_keeps_replicating_while_a_worker_decodes_its_snapshot_and_serves_only_
     run(&mut hardware, &mut nodes, 0, true);
     assert!(nodes.iter().all(|node| node.is_serving() && node.stats().snapshots > 0));
 
-    hardware.kill(NodeId(2));
+    hardware.stop(NodeId(2));
     let now = Now { instant: hardware.now(), ..start };
     nodes[2] = boot(&mut hardware, 2, 3, now);
     let before = nodes[0].stats().entries;

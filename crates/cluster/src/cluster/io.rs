@@ -171,7 +171,8 @@ impl Cluster {
             if !parts.is_empty() {
                 self.writing_since = Some(self.context.awake);
                 self.next_write = now + self.context.config.timing.sync_gap;
-                return Some(Job::Write(Write(parts)));
+                let ids = self.shards.iter().map(Shard::id).collect();
+                return Some(Job::Write(Write { parts, ids }));
             }
         }
         self.context.jobs.pop_front()

@@ -98,7 +98,8 @@ impl Cluster {
         let mut context = Context::new(config, seed, now);
         let shards = ids.map(|id| {
             let stored = recovered.shards.remove(&id).unwrap_or_default();
-            Shard::recover(id, stored, recovered.reader.clone(), &mut context)
+            let former = recovered.ids.get(usize::from(id.0)).copied();
+            Shard::recover(id, stored, former, recovered.reader.clone(), &mut context)
         });
         let mut cluster = Self {
             shards: shards.collect::<Result<_, _>>()?,

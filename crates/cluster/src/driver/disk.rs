@@ -21,10 +21,12 @@ use super::engine::{Engine, EngineWriter, failed};
 use super::identity;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
+use super::witness::WitnessFile;
 use crate::cluster::{Cluster, StartError};
 use crate::config::Config;
 use crate::ids::ShardId;
 use crate::storage::{DiskError, Done, Job, Recovered, StoredShard, Write};
+use crate::witness::Witness;
 
 const MARK_INTERVAL: Duration = Duration::from_millis(200);
 /// The engine rewrites live entries that survive ten purges, so these must not come too often.
@@ -35,18 +37,43 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Store {
     writer: EngineWriter,
     snapshots: SnapshotFiles,
+    witness: Option<Arc<WitnessFile>>,
 }
 
 /// Starts a node from its data directory, setting the log aside if it is damaged.
 pub(super) fn recover(
     dir: &Path,
+    run_dir: Option<&Path>,
     config: &Config,
     seed: u64,
 ) -> Result<(Store, Cluster), DiskError> {
     let (log, damaged) = (dir.join("log"), dir.join("damaged"));
-    let attempt = || {
-        let (store, recovered) = open(&log, config)?;
-        [log.as_path(), dir].into_iter().try_for_each(sync_dir).map_err(failed)?;
+    let open_witness = |run_dir: &Path| {
+        let without = |error: &io::Error| {
+            let run_dir = run_dir.display();
+            tracing::warn!(%error, %run_dir, "this node will lose its votes at every restart");
+        };
+        WitnessFile::open(run_dir, config).inspect_err(without).ok()
+    };
+    let (witness, mut found) = run_dir.and_then(open_witness).unzip();
+    let witness = witness.map(Arc::new);
+    let set = |to: &Witness| witness.iter().try_for_each(|file| file.set(to)).map_err(failed);
+    let mut attempt = || {
+        // If a sync fails here, the next process would not be told so.
+        let forget = |_: &DiskError| drop(set(&Witness::default()));
+        let found = found.take().unwrap_or_default();
+        let (mut store, mut recovered) = open(&log, config).inspect_err(forget)?;
+        [log.as_path(), dir]
+            .into_iter()
+            .try_for_each(sync_dir)
+            .map_err(failed)
+            .inspect_err(forget)?;
+        let renewed = found.on_opening(store.writer.stamps);
+        set(&renewed)?;
+        if !renewed.ids.is_empty() {
+            tracing::info!("the log is as the last process left it, so this node keeps its votes");
+        }
+        (store.witness, recovered.ids) = (witness.clone(), renewed.ids);
         // A node that has had a log knows that there has been a cluster.
         let config = Config { may_found: config.may_found && !damaged.exists(), ..config.clone() };
         match Cluster::new(config, recovered, seed, Instant::now()) {
@@ -101,7 +128,8 @@ fn open(dir: &Path, config: &Config) -> Result<(Store, Recovered), DiskError> {
             (engine.state(shard)?.unwrap_or_default(), engine.last_index(shard));
         shards.insert(shard, StoredShard { state, snapshot, last_index });
     }
-    Ok((Store { writer, snapshots }, Recovered { shards, reader: engine }))
+    let recovered = Recovered { shards, reader: engine, ids: Vec::new() };
+    Ok((Store { writer, snapshots, witness: None }, recovered))
 }
 
 pub(super) struct Disk {
@@ -109,6 +137,7 @@ pub(super) struct Disk {
     queues: Option<(Sender<Write>, Sender<Job>)>,
     done: Receiver<Done>,
     files: RetryingFiles,
+    witness: Option<Arc<WitnessFile>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -118,7 +147,7 @@ impl Disk {
         store: Store,
         wake: impl Fn() + Clone + Send + 'static,
     ) -> io::Result<Self> {
-        let Store { writer, snapshots } = store;
+        let Store { writer, snapshots, witness } = store;
         let (engine, files) = (writer.engine().clone(), writer.files().clone());
         files.set_retrying(true);
         let ((writes, write_queue), (jobs, job_queue)) = (mpsc::channel(), mpsc::channel());
@@ -128,9 +157,10 @@ impl Disk {
             let _ = sender.send(done);
             wake();
         };
-        let also_answer = answer.clone();
+        let (also_answer, also_witness) = (answer.clone(), witness.clone());
         let log = move || {
-            if let Err(error) = write_log(writer, &write_queue, &answer) {
+            if let Err(error) = write_log(writer, also_witness.as_deref(), &write_queue, &answer) {
+                also_witness.inspect(|file| file.destroy());
                 answer(Done::Failed(error));
             }
         };
@@ -143,7 +173,7 @@ impl Disk {
             thread::Builder::new().name("cluster-log".into()).spawn(log)?,
             thread::Builder::new().name("cluster-files".into()).spawn(tend)?,
         ];
-        Ok(Self { queues: Some((writes, jobs)), done, files, threads })
+        Ok(Self { queues: Some((writes, jobs)), done, files, witness, threads })
     }
 
     /// A thread that has ended has already reported why.
@@ -155,8 +185,10 @@ impl Disk {
         }
     }
 
-    /// Gives up waiting for the threads to end, as one may be in a sync that never does.
+    /// Gives up waiting for the threads to end, as one may be in a sync that never does. The next
+    /// process will start under new ids.
     pub(super) fn abandon(&mut self) {
+        self.witness.take().inspect(|file| file.destroy());
         self.threads.clear();
     }
 
@@ -176,12 +208,13 @@ impl Drop for Disk {
 
 fn write_log(
     mut writer: EngineWriter,
+    witness: Option<&WitnessFile>,
     queue: &Receiver<Write>,
     answer: &impl Fn(Done),
 ) -> Result<(), DiskError> {
     let mut marked = Instant::now();
     loop {
-        let write = match queue.recv_timeout(MARK_INTERVAL) {
+        let mut write = match queue.recv_timeout(MARK_INTERVAL) {
             Ok(write) => write,
             // The last writes before a pause must not stay unmarked for as long as it lasts.
             Err(_) => {
@@ -190,7 +223,11 @@ fn write_log(
                 write
             }
         };
+        let ids = std::mem::take(&mut write.ids);
         writer.write(write)?;
+        if let Some(file) = witness {
+            file.set(&Witness { stamp: writer.stamps.last, ids }).map_err(failed)?;
+        }
         answer(Done::Written);
         if marked.elapsed() > MARK_INTERVAL {
             marked = Instant::now();

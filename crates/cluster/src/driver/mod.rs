@@ -14,6 +14,7 @@ mod network;
 mod snapshots;
 mod space;
 mod tls;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -34,6 +35,9 @@ use crate::storage::DiskError;
 pub struct Site {
     /// A directory for the cluster's files alone. It is made if missing.
     pub data_dir: PathBuf,
+    /// A directory on a `tmpfs` that only this user can write. With it, the node keeps its votes when
+    /// its process restarts. It must never be put back from a copy.
+    pub run_dir: Option<PathBuf>,
     /// Where to listen for peers.
     pub listen: SocketAddr,
     /// Where to dial particular peers, by name, whatever addresses the cluster has for them.
@@ -95,7 +99,8 @@ impl Driver {
         let listener = mio::net::TcpListener::bind(site.listen)
             .map_err(|error| DriverError::Listen(site.listen, error))?;
         let network = Network::new(poll, listener, tls, &config, site.dial)?;
-        let (store, cluster) = disk::recover(&site.data_dir, &config, seed)?;
+        let (store, cluster) =
+            disk::recover(&site.data_dir, site.run_dir.as_deref(), &config, seed)?;
         let wake = waker.clone();
         let disk = Disk::start(store, move || wake.wake())?;
         Ok((Self { network, disk, waker }, cluster))

@@ -47,6 +47,8 @@ use crate::wire::{Position, ShardItem};
 pub(crate) struct Shard {
     shard: ShardId,
     node: RawNode<Log>,
+    /// The id that it took over from an earlier process, if any.
+    kept: Option<ReplicaId>,
     /// As of the last `Ready`, so never ahead of the entries given to `writes`.
     state: ShardState,
     /// How far Raft has applied, which is never beyond what is durable here.
@@ -74,10 +76,12 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
-    /// Starts from what the disk holds, under a new id that has no vote.
+    /// Starts from what the disk holds, under a new id that has no vote, unless a witness vouches
+    /// for a `former` one that has.
     pub(crate) fn recover(
         shard: ShardId,
         stored: StoredShard,
+        former: Option<ReplicaId>,
         reader: Arc<dyn LogReader>,
         context: &mut Context,
     ) -> Result<Self, DiskError> {
@@ -96,10 +100,14 @@ impl Shard {
         state.commit = state.commit.max(applied);
         context.learn(&log.membership_at(state.commit).roster);
 
-        let id = ReplicaId::fresh(context.config.id, &mut context.rng);
+        // A learner has nothing to keep, and must show afresh that it is complete.
+        let votes = |id: &ReplicaId| log.memberships_from(state.commit).any(|it| it.contains(*id));
+        let kept = former.filter(|id| id.node() == context.config.id).filter(votes);
+        let id = kept.unwrap_or_else(|| ReplicaId::fresh(context.config.id, &mut context.rng));
         let membership = log.membership_at(applied).clone();
-        Ok(Self {
+        let mut recovered = Self {
             shard,
+            kept,
             node: tracker::start(id, log, state, applied, &membership),
             state,
             applied,
@@ -116,7 +124,13 @@ impl Shard {
             unpolled_leadings: 0,
             leader: None,
             freshness: Freshness::default(),
-        })
+        };
+        if kept.is_some() {
+            // It may have voted in this term, and votes are not written down.
+            recovered.node.raft.vote = id.0;
+            recovered.follow_membership(context);
+        }
+        Ok(recovered)
     }
 
     pub(crate) fn leader(&self) -> Option<NodeId> {
@@ -175,6 +189,14 @@ impl Shard {
         if kind == MessageType::MsgTimeoutNow && installing {
             return;
         }
+        // Only a machine that was put back with its memory can come to this. Halting ends the witness.
+        let forgot = kind == MessageType::MsgHeartbeat
+            && message.term >= self.node.raft.term
+            && message.commit > log.last_index();
+        if forgot && self.kept == Some(self.id()) {
+            let error = format!("shard {} lacks entries that it acknowledged", self.shard);
+            return self.halt(DiskError::Damaged(error), context);
+        }
         let (term, index, caught_up) = (message.term, message.index, message.log_term > 0);
         // The only error is an answer from a replica that is no longer a member.
         let _ = self.node.step(message);
@@ -219,7 +241,7 @@ impl Shard {
         }
     }
 
-    fn id(&self) -> ReplicaId {
+    pub(crate) fn id(&self) -> ReplicaId {
         ReplicaId(self.node.raft.id)
     }
 

@@ -208,7 +208,7 @@ impl Shard {
     }
 
     /// Has Raft go by the applied membership, or by a later cold start's that names this replica.
-    fn follow_membership(&mut self, context: &mut Context) {
+    pub(super) fn follow_membership(&mut self, context: &mut Context) {
         let (id, log) = (self.id(), self.node.store());
         let applied = log.membership_at(self.applied);
         context.learn_from_log(&applied.roster);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -12,9 +13,13 @@ use crate::ids::ShardId;
 use crate::membership::Membership;
 use crate::storage::{DiskError, Done, Job, LogReader, Recovered, ShardState, ShardWrite};
 use crate::storage::{SnapshotMeta, StoredShard};
+use crate::witness::{Stamps, Witness};
 
 /// What a write or an entry takes besides its data.
 const RECORD_BYTES: u64 = 32;
+
+/// Stands in for random stamps. They are only compared for equality, so seeds still replay.
+static NEXT_STAMP: AtomicU64 = AtomicU64::new(1);
 
 /// One node's disk.
 pub struct Disk {
@@ -26,6 +31,12 @@ pub struct Disk {
     pub capacity_bytes: Option<u64>,
     /// A planted bug: answer writes at once, and sync them only every second.
     pub skips_sync: bool,
+    /// A planted bug: believe the witness, whatever the log's last write is.
+    pub skips_stamps: bool,
+    /// What its machine's memory holds. Putting this back is restoring a snapshot with memory.
+    pub memory: Memory,
+    /// The witness of a write that has happened, and has not been answered.
+    unanswered: Option<Witness>,
     /// What has been done to this disk.
     pub tally: Tally,
     platter: Arc<Platter>,
@@ -38,7 +49,12 @@ pub struct Disk {
 pub struct Backup {
     shards: BTreeMap<ShardId, ShardImage>,
     snapshots: BTreeMap<(ShardId, u64), Bytes>,
+    stamps: Stamps,
 }
+
+/// What a machine keeps outside its process and its disk. The default is that of one just booted.
+#[derive(Clone, Default)]
+pub struct Memory(Witness);
 
 /// How often a disk has seen each kind of recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,7 +89,19 @@ impl Default for Disk {
         let (tally, platter) = Default::default();
         let latency = Duration::from_millis(1);
         let (capacity_bytes, synced) = (None, None);
-        Self { latency, broken: false, capacity_bytes, skips_sync: false, tally, platter, synced }
+        let (broken, skips_sync, skips_stamps, memory, unanswered) = Default::default();
+        Self {
+            latency,
+            broken,
+            capacity_bytes,
+            skips_sync,
+            skips_stamps,
+            memory,
+            unanswered,
+            tally,
+            platter,
+            synced,
+        }
     }
 }
 
@@ -91,7 +119,7 @@ impl Disk {
 
     /// The size of the entries and snapshots that it holds.
     pub fn used_bytes(&self) -> u64 {
-        let Backup { shards, snapshots } = &self.platter.lock().0;
+        let Backup { shards, snapshots, .. } = &self.platter.lock().0;
         let entries = shards.values().flat_map(|shard| shard.entries.values());
         entries.map(entry_bytes).chain(snapshots.values().map(|data| data.len() as u64)).sum()
     }
@@ -100,7 +128,7 @@ impl Disk {
         let Some(capacity) = self.capacity_bytes else { return true };
         let bytes = match job {
             Job::Write(write) => {
-                let entries = write.0.iter().flat_map(|(_, part)| &part.entries);
+                let entries = write.parts.iter().flat_map(|(_, part)| &part.entries);
                 RECORD_BYTES + entries.map(entry_bytes).sum::<u64>()
             }
             Job::SaveSnapshot { data, .. } => data.len() as u64,
@@ -109,15 +137,28 @@ impl Disk {
         self.used_bytes() + bytes <= capacity
     }
 
+    /// The write in flight is about to be answered.
+    pub(super) fn answer(&mut self) {
+        if let Some(witness) = self.unanswered.take() {
+            self.memory.0 = witness;
+        }
+    }
+
     pub(super) fn cut_power(&mut self) {
+        self.memory = Memory::default();
         if let Some((_, synced)) = self.synced.take() {
             self.restore(synced);
         }
     }
 
     pub(super) fn recover(&mut self) -> Result<Recovered, DiskError> {
+        let mut found = std::mem::take(&mut self.memory.0);
         self.check()?;
         let image = &self.platter.lock().0;
+        if self.skips_stamps {
+            found.stamp = image.stamps.last;
+        }
+        (self.memory.0, self.unanswered) = (found.on_opening(image.stamps), None);
         let stored = |(id, shard): (&ShardId, &ShardImage)| {
             let with_data =
                 |meta: SnapshotMeta| (meta.clone(), image.snapshots[&(*id, meta.index)].clone());
@@ -128,6 +169,7 @@ impl Disk {
         Ok(Recovered {
             shards: image.shards.iter().map(stored).collect(),
             reader: self.platter.clone(),
+            ids: self.memory.0.ids.clone(),
         })
     }
 
@@ -144,11 +186,13 @@ impl Disk {
         if self.skips_sync && self.synced.as_ref().is_none_or(is_stale) {
             self.synced = Some((now, self.backup()));
         }
-        let Backup { shards, snapshots } = &mut self.platter.lock().0;
+        let Backup { shards, snapshots, stamps } = &mut self.platter.lock().0;
         match job {
             Job::Write(write) => {
                 self.tally.writes += 1;
-                for (id, part) in write.0 {
+                *stamps = stamps.then(NEXT_STAMP.fetch_add(1, Ordering::Relaxed));
+                self.unanswered = Some(Witness { stamp: stamps.last, ids: write.ids });
+                for (id, part) in write.parts {
                     let shard = shards.entry(id).or_default();
                     shard.write(part, &mut self.tally);
                     let saved = |meta: &SnapshotMeta| snapshots.contains_key(&(id, meta.index));

@@ -27,6 +27,7 @@
 //! - A disk job happens at one moment and is answered at a later one. A crash can fall before,
 //!   between or after. A write is atomic, as the real log's checksums make it.
 //! - A disk may be slow, full, fail, be emptied, or be put back from a backup of any age.
+//! - A process may end while its machine keeps its memory, and its disk may be put back meanwhile.
 //! - A node may be frozen, and then gets all that piled up meanwhile.
 //! - A machine's monotonic clock may leap either way, and then runs on from there.
 
@@ -37,7 +38,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-pub use self::disk::{Backup, Disk, Tally};
+pub use self::disk::{Backup, Disk, Memory, Tally};
 use crate::cluster::{Cluster, Frame, StartError};
 use crate::config::Config;
 use crate::ids::NodeId;
@@ -223,7 +224,14 @@ impl Hardware {
         (machine.running, machine.connected, machine.run) = (false, false, machine.run + 1);
     }
 
-    /// Like [`kill`](Self::kill), but the node's connections only fall silent.
+    /// Like [`kill`](Self::kill), but the witness goes too, as it does when the service is stopped or
+    /// the disk has failed. The next process starts under new ids.
+    pub fn stop(&mut self, node: NodeId) {
+        self.kill(node);
+        self.disk(node).memory = Memory::default();
+    }
+
+    /// Like [`stop`](Self::stop), but the node's connections only fall silent.
     pub fn cut_power(&mut self, node: NodeId) {
         self.kill(node);
         self.machine(node).connected = true;
@@ -279,6 +287,9 @@ impl Hardware {
                 }
                 (kind, Some(thaw)) => drop(self.agenda.insert((thaw, order), (node, run, kind))),
                 (kind, None) => {
+                    if matches!(kind, Kind::Done(Done::Written)) {
+                        machine.disk.answer();
+                    }
                     machine.timer.take_if(|_| matches!(kind, Kind::Timeout));
                     return Some((node, Input(kind)));
                 }

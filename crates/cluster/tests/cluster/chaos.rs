@@ -21,6 +21,8 @@ use crate::world::{World, ms, node, secs};
 #[derive(Clone, Copy, PartialEq)]
 enum Plant {
     Nothing,
+    /// No bug: processes mostly end without their machines, and disks go back under those.
+    Witnesses,
     VoteUnderOldId,
     AckBeforeSync,
 }
@@ -69,6 +71,7 @@ struct Chaos {
     backups: BTreeMap<NodeId, Backup>,
     /// The change that the operator is pressing for.
     change: Option<Change>,
+    witnesses: bool,
     outcome: Outcome,
 }
 
@@ -91,8 +94,9 @@ impl Chaos {
             world.hardware.disk(id).skips_sync = plant == Plant::AckBeforeSync;
             world.start(id);
         }
+        let witnesses = plant == Plant::Witnesses;
         let (damaged, backups, outcome) = Default::default();
-        Self { world, members, next_id: nodes, damaged, backups, change: None, outcome }
+        Self { world, members, next_id: nodes, damaged, backups, change: None, witnesses, outcome }
     }
 
     /// Each run has its own few kinds of fault and its own pace, so that rare mixtures come up.
@@ -131,15 +135,26 @@ impl Chaos {
         (0..count).map(|_| self.victim()).collect()
     }
 
+    /// Cuts a node's power, or only ends its process.
+    fn crash(&mut self, id: NodeId) {
+        if self.witnesses && self.world.rng.u8(..5) > 0 {
+            self.world.kill(id);
+        } else {
+            self.world.cut_power(id);
+        }
+    }
+
     fn inflict(&mut self, fault: Fault) -> Option<()> {
         let id = self.victim();
         match fault {
-            Fault::Kill => self.world.kill(id),
-            Fault::PowerCut => {
-                self.some_members().into_iter().for_each(|id| self.world.cut_power(id))
+            Fault::Kill if self.witnesses => {
+                self.world.kill(id);
+                self.world.start(id);
             }
+            Fault::Kill => self.world.stop(id),
+            Fault::PowerCut => self.some_members().into_iter().for_each(|id| self.crash(id)),
             Fault::CrashAtWrite => self.crash_at_write(id),
-            Fault::Blackout => self.members.iter().for_each(|id| self.world.cut_power(*id)),
+            Fault::Blackout => self.members.clone().into_iter().for_each(|id| self.crash(id)),
             Fault::Wipe => self.damage(id, Backup::default())?,
             Fault::Rollback => self.damage(id, self.backups.get(&id)?.clone())?,
             Fault::Freeze => self.world.hardware.freeze(id, ms(self.world.rng.u64(..4000))),
@@ -175,7 +190,7 @@ impl Chaos {
         for _ in 0..world.rng.u8(..4) {
             world.step(end);
         }
-        world.cut_power(id);
+        self.crash(id);
     }
 
     fn may_damage(&self, id: NodeId) -> bool {
@@ -185,7 +200,7 @@ impl Chaos {
 
     fn damage(&mut self, id: NodeId, backup: Backup) -> Option<()> {
         self.may_damage(id).then(|| {
-            self.world.cut_power(id);
+            self.crash(id);
             self.world.hardware.disk(id).restore(backup);
             self.damaged.insert(id);
         })
@@ -254,7 +269,7 @@ impl Chaos {
             self.world.config.nodes.retain(|it| it.id != subject);
             // A removed node may well be left running.
             if self.world.rng.bool() {
-                self.world.kill(subject);
+                self.world.stop(subject);
             }
         }
     }
@@ -327,8 +342,8 @@ impl Outcome {
     }
 }
 
-fn assert_all_pass(seeds: Range<u64>) -> Outcome {
-    let (total, failures) = sweep(seeds, Plant::Nothing);
+fn assert_all_pass(seeds: Range<u64>, plant: Plant) -> Outcome {
+    let (total, failures) = sweep(seeds, plant);
     println!("{total:?}");
     failures
         .iter()
@@ -346,13 +361,18 @@ fn assert_caught(plant: Plant, seeds: Range<u64>, symptom: &str) {
 
 #[test]
 fn every_fault_leaves_one_history_and_loses_nothing() {
-    let Outcome { faults, disks, .. } = assert_all_pass(0..300);
+    let Outcome { faults, disks, .. } = assert_all_pass(0..300, Plant::Nothing);
     assert_eq!(faults.len(), FAULTS.len(), "some fault never happened");
     assert!(
         [disks.cold_starts, disks.swaps, disks.truncations, disks.installs]
             .iter()
             .all(|it| *it > 50)
     );
+}
+
+#[test]
+fn every_fault_leaves_one_history_when_processes_keep_their_ids() {
+    assert_all_pass(0..200, Plant::Witnesses);
 }
 
 #[test]
@@ -384,5 +404,6 @@ fn soak() {
     let fresh = fastrand::u64(..1 << 48);
     let seeds = given.unwrap_or(fresh..fresh + 10_000);
     println!("seeds {seeds:?}");
-    assert_all_pass(seeds);
+    assert_all_pass(seeds.clone(), Plant::Nothing);
+    assert_all_pass(seeds, Plant::Witnesses);
 }

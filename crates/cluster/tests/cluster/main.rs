@@ -6,4 +6,5 @@ mod history;
 mod model;
 mod rack;
 mod scenarios;
+mod witnesses;
 mod world;

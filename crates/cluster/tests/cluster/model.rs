@@ -5,8 +5,12 @@
 //! healthy leader. Any node may restart; one at a time may be emptied, rolled back or dead. A node
 //! that is not complete is left without its vote, so a swap or a cold start may pass over any one.
 //!
+//! A process may also restart while its machine runs on, at rest or in the middle of a write, and a
+//! disk may be put back under a running machine. A *witness* in the machine's memory then decides
+//! whether the id is kept.
+//!
 //! The model is written apart from the code. It checks the rules, and the simulator the code. To
-//! show that it can fail, three rules are also taken away in turn.
+//! show that it can fail, six rules are also taken away in turn.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -54,6 +58,10 @@ struct Node {
     id: u8,
     disk: Disk,
     role: Role,
+    /// The term and log that the witness vouches for, if they are not those on the disk.
+    witness: Option<(u8, Vec<Entry>)>,
+    /// A term in which it may have voted, and would again.
+    forgot_vote: Option<u8>,
 }
 
 #[derive(Clone, Debug, Hash, PartialEq)]
@@ -73,13 +81,40 @@ enum Action {
     BackUp(usize),
     RollBack(usize),
     Wipe(usize),
+    /// The process alone restarts, and loses what it had not yet written.
+    Resume {
+        node: usize,
+        unwritten: bool,
+    },
+    /// A follower's process ends between a write and its answer, and restarts.
+    ResumeAtWrite {
+        leader: usize,
+        follower: usize,
+    },
+    /// The disk goes back, and the machine's memory does not.
+    RollBackLive(usize),
     DeclareDead(usize),
-    Elect { candidate: usize, voter: usize },
-    Replicate { leader: usize, follower: usize },
-    ChangeVoters { leader: usize, passed_over: Option<usize> },
+    Elect {
+        candidate: usize,
+        voter: usize,
+    },
+    Replicate {
+        leader: usize,
+        follower: usize,
+    },
+    ChangeVoters {
+        leader: usize,
+        passed_over: Option<usize>,
+    },
     Summon(usize),
-    Pledge { summoner: usize, node: usize },
-    TakeOver { summoner: usize, passed_over: Option<usize> },
+    Pledge {
+        summoner: usize,
+        node: usize,
+    },
+    TakeOver {
+        summoner: usize,
+        passed_over: Option<usize>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,6 +122,9 @@ enum Rule {
     NewIdOnRestart,
     WaitForAll,
     BestLog,
+    MatchTheWitness,
+    RenewTheWitnessOnOpening,
+    NoVoteInTheStoredTerm,
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +133,8 @@ struct Shard {
     max_faults: u8,
     /// Whether nodes may be slow to become complete.
     incomplete: bool,
+    /// Whether machines keep a witness.
+    witnesses: bool,
     without: Option<Rule>,
 }
 
@@ -144,7 +184,7 @@ impl Shard {
         (state.faults < self.max_faults).then(|| state.faults += 1)?;
         let node = &mut state.nodes[at];
         node.id += u8::from(self.keeps(Rule::NewIdOnRestart));
-        node.role = Role::Follower;
+        (node.role, node.witness, node.forgot_vote) = (Role::Follower, None, None);
         if let Some(disk) = disk {
             state.damaged.replace(at).is_none_or(|other| other == at).then_some(())?;
             node.disk = disk;
@@ -152,11 +192,48 @@ impl Shard {
         Some(())
     }
 
+    /// Starts a process that keeps its id.
+    fn resume(&self, state: &mut State, at: usize, unwritten: bool) -> Option<()> {
+        (state.faults < self.max_faults).then(|| state.faults += 1)?;
+        let Node { disk, role, forgot_vote, .. } = &mut state.nodes[at];
+        // A leader sends entries before it has written them, and a commit index is written late.
+        match role {
+            _ if !unwritten => {}
+            Role::Leader(_) if disk.commit < disk.log.len() => drop(disk.log.pop()),
+            _ if disk.commit == disk.log.len() && disk.commit > 1 => disk.commit -= 1,
+            _ => return None,
+        }
+        *role = Role::Follower;
+        *forgot_vote = (!self.keeps(Rule::NoVoteInTheStoredTerm)).then_some(disk.term);
+        Some(())
+    }
+
+    fn resume_at_write(&self, state: &mut State, leader: usize, at: usize) -> Option<()> {
+        let mut written = state.clone();
+        Self::replicate(&mut written, leader, at)?;
+        let node = &mut state.nodes[at];
+        let Disk { term, log, .. } =
+            std::mem::replace(&mut node.disk, written.nodes[at].disk.clone());
+        node.witness = (!self.keeps(Rule::RenewTheWitnessOnOpening)).then_some((term, log));
+        self.resume(state, at, false)
+    }
+
+    fn roll_back_live(&self, state: &mut State, at: usize, disk: Disk) -> Option<()> {
+        let node = &mut state.nodes[at];
+        let witness = node.witness.take().unwrap_or((node.disk.term, node.disk.log.clone()));
+        if witness != (disk.term, disk.log.clone()) && self.keeps(Rule::MatchTheWitness) {
+            return self.restart(state, at, Some(disk));
+        }
+        node.disk = disk;
+        self.resume(state, at, false)
+    }
+
     fn elect(&self, state: &mut State, at: usize, voter: usize) -> Option<()> {
         let (candidate, other) = (&state.nodes[at], &state.nodes[voter]);
         let membership = candidate.membership(at).filter(|it| it.contains(at, candidate.id))?;
         // Enough failed tries take a candidate to any term.
-        let term = candidate.disk.term.max(other.disk.term) + 1;
+        let votes_again = other.forgot_vote == Some(other.disk.term);
+        let term = (candidate.disk.term + 1).max(other.disk.term + u8::from(!votes_again));
         let votes = |node: usize, id| (node == at || node == voter) && state.nodes[node].id == id;
         let wins = other.end() <= candidate.end() && membership.has_quorum(votes);
         (wins && term <= self.max_term).then_some(())?;
@@ -277,6 +354,11 @@ impl Model for Shard {
         for at in living() {
             let alone = [Restart, BackUp, RollBack, Wipe, DeclareDead, Summon];
             actions.extend(alone.map(|action| action(at)));
+            if self.witnesses {
+                actions.extend([false, true].map(|unwritten| Resume { node: at, unwritten }));
+                actions.extend(living().map(|follower| ResumeAtWrite { leader: at, follower }));
+                actions.push(RollBackLive(at));
+            }
             let others = living().filter(|other| self.incomplete && *other != at);
             for passed_over in others.map(Some).chain([None]) {
                 actions.push(ChangeVoters { leader: at, passed_over });
@@ -302,6 +384,14 @@ impl Model for Shard {
                 let (_, disk) = state.backup.take().filter(|(of, _)| *of == at)?;
                 self.restart(state, at, Some(disk))
             }
+            Action::RollBackLive(at) => {
+                let (_, disk) = state.backup.take().filter(|(of, _)| *of == at)?;
+                self.roll_back_live(state, at, disk)
+            }
+            Action::Resume { node, unwritten } => self.resume(state, node, unwritten),
+            Action::ResumeAtWrite { leader, follower } => {
+                self.resume_at_write(state, leader, follower)
+            }
             Action::Wipe(at) => self.restart(state, at, Some(Disk::default())),
             Action::DeclareDead(at) => self
                 .restart(state, at, Some(Disk::default()))
@@ -317,6 +407,10 @@ impl Model for Shard {
                 self.take_over(state, summoner, passed_over)
             }
         }?;
+        if !matches!(action, Action::ResumeAtWrite { .. }) {
+            let written = next.nodes.iter_mut().zip(&last.nodes);
+            written.filter(|(new, old)| new.end() != old.end()).for_each(|it| it.0.witness = None);
+        }
         // A backup that can no longer be used only multiplies the states.
         next.backup.take_if(|_| next.faults == self.max_faults);
         Some(next)
@@ -348,26 +442,46 @@ fn check(shard: Shard) -> impl Checker<Shard> {
     checker
 }
 
+const TWO_FAULTS: Shard =
+    Shard { max_term: 2, max_faults: 2, incomplete: false, witnesses: false, without: None };
+const THREE_TERMS: Shard = Shard { max_term: 3, max_faults: 1, ..TWO_FAULTS };
+
 #[test]
 fn the_rules_keep_every_committed_entry() {
-    check(Shard { max_term: 2, max_faults: 2, incomplete: true, without: None })
-        .assert_properties();
-    check(Shard { max_term: 3, max_faults: 1, incomplete: false, without: None })
-        .assert_properties();
+    check(Shard { incomplete: true, ..TWO_FAULTS }).assert_properties();
+    check(THREE_TERMS).assert_properties();
+}
+
+#[test]
+fn processes_that_keep_their_ids_keep_every_committed_entry() {
+    check(Shard { witnesses: true, ..TWO_FAULTS }).assert_properties();
+}
+
+#[test]
+#[ignore = "it takes minutes; `make soak` runs it"]
+fn soak_the_rules_with_witnesses_over_three_terms() {
+    check(Shard { witnesses: true, ..THREE_TERMS }).assert_properties();
+}
+
+#[test]
+fn each_rule_of_the_witness_is_needed() {
+    use Rule::*;
+    for rule in [MatchTheWitness, RenewTheWitnessOnOpening, NoVoteInTheStoredTerm] {
+        let checker = check(Shard { witnesses: true, without: Some(rule), ..TWO_FAULTS });
+        println!("{:?}", checker.assert_any_discovery(SAFE).into_actions());
+    }
 }
 
 #[test]
 #[ignore = "it takes minutes; `make soak` runs it"]
 fn soak_the_rules_with_incomplete_nodes_over_three_terms() {
-    check(Shard { max_term: 3, max_faults: 1, incomplete: true, without: None })
-        .assert_properties();
+    check(Shard { incomplete: true, ..THREE_TERMS }).assert_properties();
 }
 
 #[test]
 fn each_rule_is_needed() {
     for rule in [Rule::NewIdOnRestart, Rule::WaitForAll, Rule::BestLog] {
-        let checker =
-            check(Shard { max_term: 3, max_faults: 1, incomplete: false, without: Some(rule) });
+        let checker = check(Shard { without: Some(rule), ..THREE_TERMS });
         println!("{:?}", checker.assert_any_discovery(SAFE).into_actions());
     }
 }

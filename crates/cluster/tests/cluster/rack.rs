@@ -53,6 +53,8 @@ pub(crate) struct Rack {
     pub(crate) config: Config,
     /// What every node should hold.
     pub(crate) written: [Vec<Bytes>; 2],
+    /// Where all the nodes keep their witnesses, if they do.
+    pub(crate) run_dir: Option<TempDir>,
     dir: TempDir,
 }
 
@@ -81,7 +83,14 @@ impl Rack {
             timing: Timing { trim_delay: Duration::ZERO, ..Timing::default() },
         };
         let (nodes, dir) = ((0..count).map(|_| None).collect(), TempDir::new().unwrap());
-        Self { nodes, authority: Authority::new(), config, written: Default::default(), dir }
+        Self {
+            nodes,
+            authority: Authority::new(),
+            config,
+            written: Default::default(),
+            run_dir: None,
+            dir,
+        }
     }
 
     pub(crate) fn serving(count: u16) -> Self {
@@ -105,8 +114,14 @@ impl Rack {
 
     pub(crate) fn start_with(&mut self, node: usize, tls: Tls) -> Result<(), DriverError> {
         let config = Config { id: NodeId(node as u16), ..self.config.clone() };
-        let site =
-            Site { data_dir: self.dir(node), listen: self.address(node), dial: [].into(), tls };
+        let run_dir = self.run_dir.as_ref().map(|dir| dir.path().into());
+        let site = Site {
+            data_dir: self.dir(node),
+            run_dir,
+            listen: self.address(node),
+            dial: [].into(),
+            tls,
+        };
         let (driver, cluster) = Driver::open(config, site)?;
         let (entries, applied, restores, received) = Default::default();
         self.nodes[node] = Some(Running { driver, cluster, entries, applied, restores, received });

@@ -135,6 +135,12 @@ impl World {
         self.hardware.kill(id);
     }
 
+    /// Ends the process, and empties its `run_dir`.
+    pub(crate) fn stop(&mut self, id: NodeId) {
+        self.ended.extend(self.processes.remove_entry(&id));
+        self.hardware.stop(id);
+    }
+
     pub(crate) fn cut_power(&mut self, id: NodeId) {
         self.ended.extend(self.processes.remove_entry(&id));
         self.hardware.cut_power(id);
@@ -273,7 +279,7 @@ impl World {
         let cluster = &mut self.processes.get_mut(&id).unwrap().cluster;
         self.hardware.collect(cluster);
         if cluster.failure().is_some() {
-            self.kill(id);
+            self.stop(id);
         }
     }
 

@@ -21,8 +21,9 @@ const DAY_S: u64 = 86_400;
 /// How long a running relay is given to say how it stands.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so restarting this one \
-    stops it until those that are down are back, or are declared dead";
+pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it stops while \
+    this one is down. After a reboot, or if `cluster.run_dir` is lost, it stays stopped until the \
+    others are back, or are declared dead";
 
 /// Returns the error with which [`Relay::start`](super::Relay::start) would fail on this
 /// configuration, or else warnings of what is allowed but is probably a mistake.

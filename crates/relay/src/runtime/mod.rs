@@ -83,7 +83,14 @@ impl Relay {
         let devices = Listener::bind("devices", listen.devices)?;
         let admin = Listener::bind("admin", listen.admin)?;
         let dial = config.file.dial.clone();
-        let site = Site { data_dir: config.log_dir(), listen: listen.peers, dial, tls: peers_tls };
+        let run_dir = Some(config.file.cluster.run_dir.clone());
+        let site = Site {
+            data_dir: config.log_dir(),
+            run_dir,
+            listen: listen.peers,
+            dial,
+            tls: peers_tls,
+        };
         let (driver, cluster) = Driver::open(config.cluster(), site)?;
         let mut disk = FileDisk::open(data_dir.join("archive"))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;

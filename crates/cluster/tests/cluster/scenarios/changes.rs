@@ -22,7 +22,7 @@ fn growing_from_three_to_nine_and_back_stalls_writes_for_under_a_second() {
     world.run_until("six have no votes", secs(10), |world| {
         world.processes[&NodeId(7)].cluster.status().nodes[..6].iter().all(|it| it.votes == 0)
     });
-    ids(0..6).into_iter().for_each(|id| world.kill(id));
+    ids(0..6).into_iter().for_each(|id| world.stop(id));
     world.run(secs(2));
     let stall = world.longest_stall();
     assert!(stall < secs(1), "{stall:?}");
@@ -53,7 +53,7 @@ fn votes_change_only_when_the_application_completes_the_changes() {
     world.holds_changes = false;
     world.run(secs(3));
     assert_eq!(ends(&mut world), [(Standing::Removed, 0), (Standing::Active, 2)]);
-    world.kill(NodeId(0));
+    world.stop(NodeId(0));
     world.drain(&ids(1..4), secs(1));
 }
 

@@ -3,7 +3,7 @@
 use super::*;
 
 fn restart(world: &mut World, id: NodeId, completeness: Completeness) {
-    world.kill(id);
+    world.stop(id);
     world.start(id);
     world.cluster(id).set_completeness(completeness);
 }
@@ -25,7 +25,7 @@ fn a_node_follows_the_logs_but_neither_votes_nor_serves_until_it_is_complete() {
     let (mut world, late) = (World::serving(31, 5, 2), NodeId(1));
     restart(&mut world, late, Completeness::Unknown);
     world.run(secs(5));
-    world.kill(NodeId(0));
+    world.stop(NodeId(0));
     assert_writes(&mut world);
     assert!(!votes(&mut world, late) && !world.cluster(late).serving());
     let status = world.cluster(NodeId(2)).status();

@@ -106,7 +106,7 @@ fn another_clusters_disk_is_never_mixed_in() {
     world.processes.get_mut(&NodeId(2)).unwrap().replicas.clear();
     world.run(secs(5));
     assert!(!world.cluster(NodeId(2)).status().shards[0].voter);
-    ids(0..2).into_iter().for_each(|id| world.kill(id));
+    ids(0..2).into_iter().for_each(|id| world.stop(id));
     ids(0..2).into_iter().for_each(|id| world.start(id));
     world.run(secs(10));
     assert_eq!(world.cluster(NodeId(0)).status().cold_start, Some(ColdStart::Foreign(ids(2..3))));
@@ -118,7 +118,7 @@ fn a_shard_that_elects_nobody_says_whom_it_waits_for() {
     for delay in (0..600).step_by(20) {
         let mut world = World::serving(21, 5, 1);
         world.cut_power(NodeId(4));
-        world.kill(NodeId(1));
+        world.stop(NodeId(1));
         world.start(NodeId(1));
         world.run(ms(delay));
         world.cut_power(NodeId(0));

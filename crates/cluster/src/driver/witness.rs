@@ -1,0 +1,72 @@
+//! The file in memory that holds a [`Witness`].
+//!
+//! It counts only on a `tmpfs`, in the boot that wrote it, and for one process at a time. Without
+//! it a node starts under new ids, which is always safe.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::config::Config;
+use crate::ids::ReplicaId;
+use crate::witness::Witness;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+
+pub(super) struct WitnessFile {
+    file: File,
+    /// A checksum that has been fed the id of this boot.
+    boot: crc32fast::Hasher,
+    shards: usize,
+    path: PathBuf,
+}
+
+impl WitnessFile {
+    /// Opens and locks this node's file in `dir`, and reads it. One that is new or torn says nothing.
+    pub(super) fn open(dir: &Path, config: &Config) -> io::Result<(Self, Witness)> {
+        if rustix::fs::statfs(dir)?.f_type != TMPFS_MAGIC.into() {
+            return Err(io::Error::other("it is not on a tmpfs"));
+        }
+        let mut boot = crc32fast::Hasher::new();
+        boot.update(&std::fs::read(BOOT_ID)?);
+        let path = dir.join(format!("witness-{:016x}", config.uid()));
+        let mut options = File::options();
+        let mut file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
+        file.try_lock()?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+
+        let this = Self { file, boot, shards: config.homes.len(), path };
+        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let stamp = words.next().unwrap_or(0);
+        let found = Witness { stamp, ids: words.take(this.shards).map(ReplicaId).collect() };
+        let found = if this.encode(&found) == bytes { found } else { Witness::default() };
+        // This claims the memory, so that no later write can find none.
+        this.set(&found)?;
+        Ok((this, found))
+    }
+
+    pub(super) fn set(&self, witness: &Witness) -> io::Result<()> {
+        self.file.write_all_at(&self.encode(witness), 0)
+    }
+
+    /// After a failure, what can be read from the log may not be what is on the disk. A write that is
+    /// still in flight cannot undo this, as it goes to a file with no name.
+    pub(super) fn destroy(&self) {
+        if let Err(error) = std::fs::remove_file(&self.path) {
+            tracing::debug!(%error, "the witness was not removed");
+        }
+    }
+
+    fn encode(&self, witness: &Witness) -> Vec<u8> {
+        let ids = (0..self.shards).map(|shard| witness.ids.get(shard).map_or(0, |id| id.0));
+        let words = [witness.stamp].into_iter().chain(ids);
+        let (mut bytes, mut checksum) =
+            (Vec::from_iter(words.flat_map(u64::to_le_bytes)), self.boot.clone());
+        checksum.update(&bytes);
+        bytes.extend(checksum.finalize().to_le_bytes());
+        bytes
+    }
+}

@@ -1,0 +1,112 @@
+//! Which real processes keep their votes, and which do not.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use hawser_cluster::*;
+use tempfile::TempDir;
+
+use crate::rack::Rack;
+
+fn serving(count: u16) -> Rack {
+    let mut rack = Rack::new(count);
+    rack.run_dir = Some(TempDir::new_in("/dev/shm").unwrap());
+    (0..count.into()).for_each(|node| rack.start(node));
+    rack.write("first");
+    rack.settle();
+    rack
+}
+
+fn copy(from: &Path, to: &Path) {
+    let _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn witness(rack: &Rack) -> PathBuf {
+    rack.run_dir.as_ref().unwrap().path().join(format!("witness-{:016x}", 0))
+}
+
+/// Starts node 0, and has it replay its log. It is stopped before it could start cold.
+fn keeps_votes(rack: &mut Rack) -> bool {
+    rack.start(0);
+    while rack.node(0).cluster.poll_event().is_some() {}
+    let shards = rack.node(0).cluster.status().shards;
+    rack.stop(0);
+    shards.iter().any(|shard| shard.voter)
+}
+
+#[test]
+fn two_real_nodes_of_three_outlast_their_restarts() {
+    let mut rack = serving(3);
+    rack.stop(2);
+    for (round, nodes) in [&[0][..], &[1], &[0, 1]].into_iter().enumerate() {
+        nodes.iter().for_each(|node| rack.stop(*node));
+        nodes.iter().for_each(|node| rack.start(*node));
+        rack.write(format!("round {round}"));
+        rack.settle();
+    }
+}
+
+#[test]
+fn a_copy_of_the_data_directory_keeps_the_votes_only_if_it_lacks_nothing() {
+    let (mut rack, old, new) = (serving(1), TempDir::new().unwrap(), TempDir::new().unwrap());
+    rack.stop(0);
+    copy(&rack.dir(0), old.path());
+    rack.start(0);
+    rack.write("second");
+    rack.stop(0);
+    copy(&rack.dir(0), new.path());
+    copy(new.path(), &rack.dir(0));
+    assert!(keeps_votes(&mut rack));
+    copy(old.path(), &rack.dir(0));
+    assert!(!keeps_votes(&mut rack));
+    copy(new.path(), &rack.dir(0));
+    assert!(!keeps_votes(&mut rack), "ids that have been given up stay so");
+}
+
+#[test]
+fn a_witness_that_is_torn_or_held_by_another_process_keeps_no_vote() {
+    let mut rack = serving(1);
+    rack.stop(0);
+    let (path, whole) = (witness(&rack), fs::read(witness(&rack)).unwrap());
+    for at in 0..whole.len() {
+        let mut torn = whole.clone();
+        torn[at] ^= 1;
+        fs::write(&path, torn).unwrap();
+        assert!(!keeps_votes(&mut rack), "at byte {at}");
+    }
+    fs::write(&path, whole).unwrap();
+    assert!(keeps_votes(&mut rack));
+    let other = fs::File::open(path).unwrap();
+    other.lock().unwrap();
+    assert!(!keeps_votes(&mut rack));
+}
+
+#[test]
+fn a_second_process_on_one_directory_is_refused_and_costs_the_first_nothing() {
+    let mut rack = serving(1);
+    let site = Site {
+        data_dir: rack.dir(0),
+        run_dir: rack.run_dir.as_ref().map(|dir| dir.path().into()),
+        listen: "127.0.0.1:0".parse().unwrap(),
+        dial: [].into(),
+        tls: rack.authority.issue("relay-0", true),
+    };
+    assert!(matches!(Driver::open(rack.config.clone(), site), Err(DriverError::Disk(_))));
+    rack.stop(0);
+    assert!(keeps_votes(&mut rack));
+}
+
+#[test]
+fn a_log_that_could_not_be_opened_keeps_no_vote() {
+    let mut rack = serving(1);
+    rack.stop(0);
+    let (mark, aside) = (rack.dir(0).join("log/mark"), rack.dir(0).join("mark"));
+    fs::rename(&mark, &aside).unwrap();
+    fs::create_dir(&mark).unwrap();
+    assert!(rack.start_with(0, rack.authority.issue("relay-0", true)).is_err());
+    fs::remove_dir(&mark).unwrap();
+    fs::rename(&aside, &mark).unwrap();
+    assert!(!keeps_votes(&mut rack));
+}
