@@ -36,4 +36,4 @@ relay and fail at every member, so the verdict carries the last moment at which 
 A leader that has been cut off does not know that its successor has committed a removal, and for up
 to an election timeout it still appends old-epoch messages to its own log. They are never committed,
 acknowledged or served, and are overwritten when it rejoins, but the bytes were on a disk. No design
-that appends before hearing from a majority avoids that.
+that appends before hearing from a majority avoids that without trusting clocks. [A lease now does](a24-a-deposed-leader-writes-old-epoch-messages.md).

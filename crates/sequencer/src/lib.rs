@@ -42,7 +42,7 @@ pub use history::Stream;
 pub use job::{DirectoryKeys, Done, Job};
 pub use layout::{Layout, Route, ShardId};
 pub use origin::{Now, Origin};
-pub use output::{Output, Published, Ticket};
+pub use output::{Fence, Output, Published, Ticket};
 pub use sequencer::{
     AccountQuery, AccountReport, ApplyError, CANVASS_SAMPLE, DAILY_BYTES, DepartureReport,
     DeviceReport, FailedTurns, GroupReport, HaltCause, HaltCounts, HaltReport, InvitationReport,

@@ -13,11 +13,22 @@ use crate::layout::ShardId;
 use crate::origin::Origin;
 use crate::trees::Tree;
 
+/// What an entry must wait for, so that a deposed leader writes no message after its successor's removal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fence {
+    /// Nothing.
+    None,
+    /// It is a message, so this leader's lease must cover the time at which it came.
+    Lease,
+    /// It ends some device's access, so every earlier leader's lease must have ended.
+    Predecessors,
+}
+
 /// Something for the node to do. Outputs must be acted on in order.
 #[expect(missing_docs, reason = "each variant explains its fields")]
 pub enum Output {
     /// Append this entry to the log of a shard that this node leads.
-    Propose { shard: ShardId, entry: Bytes },
+    Propose { shard: ShardId, entry: Bytes, fence: Fence },
     /// Keep this in history, durably. Every node is told the same.
     Append { shard: ShardId, stream: Stream, number: u64, time_ms: u64, bytes: Bytes },
     /// Push a committed record to the devices on this node that follow its group.

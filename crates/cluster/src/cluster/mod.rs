@@ -141,6 +141,18 @@ impl Cluster {
         self.shards[usize::from(shard.0)].propose(data)
     }
 
+    /// Whether this node leads a shard, and its lease has reached `at`. If so, no successor had
+    /// [outlasted](Self::has_outlasted_predecessors) it by then, unless this node's clock has lost time.
+    /// A later heartbeat can still make it so.
+    pub fn was_leased_at(&self, shard: ShardId, at: Instant) -> bool {
+        self.shards[usize::from(shard.0)].was_leased_at(at)
+    }
+
+    /// Whether this node has led a shard for so long that every earlier leader's lease has ended.
+    pub fn has_outlasted_predecessors(&self, shard: ShardId) -> bool {
+        self.shards[usize::from(shard.0)].has_outlasted_predecessors(&self.context)
+    }
+
     /// Says how many more bytes of a shard's entries the application can take, in place of any
     /// earlier figure. At first there is no limit. The rest wait in the log, and the node goes on
     /// voting, but falls behind as far as serving goes.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 
+use super::lease::Lease;
 use super::replication::Follower;
 use super::{Shard, tracker};
 use crate::context::Context;
@@ -36,6 +37,7 @@ pub enum ProposeError {
 pub(super) struct Leadership {
     term: u64,
     pub(super) phase: Phase,
+    pub(super) lease: Lease,
     /// The one replica on each other node that is worth sending to.
     pub(super) followers: BTreeMap<NodeId, Follower>,
 }
@@ -122,7 +124,8 @@ impl Shard {
     pub(super) fn begin_leadership(&mut self, context: &mut Context) {
         let (term, phase) = (self.node.raft.term, Phase::Opening(self.end().index));
         tracing::info!(shard = self.shard.0, term, "elected");
-        self.leadership = Some(Leadership { term, phase, followers: BTreeMap::new() });
+        let lease = Lease::new(context);
+        self.leadership = Some(Leadership { term, phase, lease, followers: BTreeMap::new() });
         self.enlist_voters(context);
     }
 

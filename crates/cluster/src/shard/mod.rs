@@ -9,6 +9,7 @@
 //! - `cold_start`: resuming when no election can be won;
 //! - `leader`, `replication`, `succession`: leading, feeding followers, and changing who votes and
 //!   who leads;
+//! - `lease`: for how long a leader can rule out a successor;
 //! - `snapshot`: saving, sending and installing snapshots, and trimming;
 //! - `health`: how up to date this replica is.
 
@@ -16,6 +17,7 @@ mod cold_start;
 mod election;
 mod health;
 mod leader;
+mod lease;
 mod ready;
 mod replication;
 mod slack;
@@ -73,6 +75,8 @@ pub(crate) struct Shard {
     /// The leader that the application was last told of.
     leader: Option<NodeId>,
     freshness: Freshness,
+    /// The term and the stamp of the last heartbeat, for the answer to repeat.
+    echo: (u64, u64),
 }
 
 impl Shard {
@@ -124,6 +128,7 @@ impl Shard {
             unpolled_leadings: 0,
             leader: None,
             freshness: Freshness::default(),
+            echo: (0, 0),
         };
         if kept.is_some() {
             // It may have voted in this term, and votes are not written down.
@@ -198,18 +203,21 @@ impl Shard {
             return self.halt(DiskError::Damaged(error), context);
         }
         let (term, index, caught_up) = (message.term, message.index, message.log_term > 0);
+        // Raft uses this field only in elections. In a heartbeat and its answer it is the lease's stamp.
+        let stamp = message.commit_term;
         // The only error is an answer from a replica that is no longer a member.
         let _ = self.node.step(message);
         self.dirty = true;
         self.observe_role(context);
         if term == self.node.raft.term {
             self.hear_follower(from, context);
-            if kind == MessageType::MsgHeartbeatResponse && index > 0 {
-                self.note_complete(from);
+            if kind == MessageType::MsgHeartbeatResponse {
+                self.note_answer(from, index > 0, stamp);
             }
             if self.node.raft.leader_id == from.0 {
                 self.election.hear_leader(context);
                 if kind == MessageType::MsgHeartbeat {
+                    self.echo = (term, stamp);
                     self.freshness.hear_commit(from.node(), index, context);
                     if caught_up {
                         self.become_whole();

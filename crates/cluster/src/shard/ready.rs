@@ -256,6 +256,8 @@ impl Shard {
         let (kind, accepted) = (message.msg_type, !message.reject);
         let due = self.slack_ends(context);
         let complete = context.is_complete() && self.writes.durable.whole;
+        let stamp = self.leadership.as_ref().filter(|it| it.term() == message.term);
+        let stamp = stamp.map_or(0, |it| it.lease.stamp(context));
         let Some(outbox) = context.outbox(ReplicaId(message.to).node(), Lane::Log) else { return };
         if kind == MessageType::MsgHeartbeat && self.node.raft.commit_to_current_term() {
             message.index = self.node.raft.raft_log.committed;
@@ -263,8 +265,10 @@ impl Shard {
         if kind == MessageType::MsgHeartbeat {
             let follower = self.follower(ReplicaId(message.to));
             message.log_term = follower.is_some_and(|it| it.caught_up).into();
+            message.commit_term = stamp;
         } else if kind == MessageType::MsgHeartbeatResponse {
             message.index = complete.into();
+            message.commit_term = if self.echo.0 == message.term { self.echo.1 } else { 0 };
         }
         let item = Item::Shard(self.shard, ShardItem::Raft(message));
         match kind {

@@ -24,6 +24,8 @@ pub(super) struct Follower {
     /// Whether it has ever answered this leader.
     answered: bool,
     told_commit: u64,
+    /// The stamp of the latest heartbeat that it has answered.
+    pub(super) echo: u64,
     /// Where the log ended when the follower last caught up, and when that was.
     goal: (u64, Duration),
     /// Whether it reached its last goal promptly, and still answers. The first goal is the end of
@@ -48,6 +50,7 @@ impl Follower {
             heard: now,
             answered: false,
             told_commit: 0,
+            echo: 0,
             goal,
             keeping_up: false,
             caught_up: false,
@@ -96,10 +99,11 @@ impl Shard {
         }
     }
 
-    pub(super) fn note_complete(&mut self, id: ReplicaId) {
+    pub(super) fn note_answer(&mut self, id: ReplicaId, complete: bool, echo: u64) {
         let follower = self.leadership.as_mut().and_then(|all| all.followers.get_mut(&id.node()));
         if let Some(follower) = follower.filter(|follower| follower.id == id) {
-            follower.complete = true;
+            follower.complete |= complete;
+            follower.echo = follower.echo.max(echo);
         }
     }
 

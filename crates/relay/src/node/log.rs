@@ -13,7 +13,7 @@ use hawser_archive::{Archive, Fault};
 use hawser_cluster::{NodeId, ProposeError, ShardId};
 use hawser_protocol::DeviceId;
 use hawser_protocol::wire::{Reason, notice::Kind};
-use hawser_sequencer::{ApplyError, Output, Published};
+use hawser_sequencer::{ApplyError, Fence, Output, Published};
 
 use super::datagram::Datagram;
 use super::job::{Job, Work};
@@ -98,7 +98,7 @@ impl Node {
     pub(super) fn drain_sequencer(&mut self) {
         while let Some(output) = self.sequencer.poll() {
             match output {
-                Output::Propose { shard, entry } => self.sequence(shard, &entry),
+                Output::Propose { shard, entry, fence } => self.sequence(shard, &entry, fence),
                 Output::Append { shard, stream, number, time_ms, bytes } => {
                     let shard = hawser_archive::ShardId(shard);
                     self.archive.append(shard, archived(stream), number, time_ms, bytes);
@@ -162,7 +162,7 @@ impl Node {
     }
 
     /// Keeps the sequencer's entry for the next pulse.
-    fn sequence(&mut self, shard: u16, entry: &[u8]) {
+    fn sequence(&mut self, shard: u16, entry: &[u8], fence: Fence) {
         if self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
             self.append(shard);
         }
@@ -172,6 +172,7 @@ impl Node {
                 state.batched_at = Some(self.now.instant);
             }
             state.batch.push(SEQUENCER, entry);
+            state.fenced.note(fence);
         }
     }
 
@@ -180,21 +181,30 @@ impl Node {
         self.shards.iter().any(|shard| !shard.batch.is_empty()).then(|| self.pulse.due())
     }
 
-    /// Appends a shard's batch. The sequencer has gated later entries on it, so if the log refuses
-    /// it, the reign is over and they are dropped too.
+    /// Ends a shard's batch, and appends it unless it must wait for a lease.
     pub(super) fn append(&mut self, shard: u16) {
         let state = &mut self.shards[usize::from(shard)];
         if let Some(at) = state.batched_at.take().filter(|_| !state.batch.is_empty()) {
             self.stats.latencies.record(Stage::Batch, self.now.instant - at);
-            state.appended_at.push_back(self.now.instant);
         }
-        if !state.batch.is_empty()
-            && let Err(error) = self.cluster.propose(ShardId(shard), state.batch.take())
-        {
-            tracing::info!(shard, %error, "a proposal was not taken");
-            state.leading = false;
-            state.interrupted = !matches!(error, ProposeError::NotLeading);
-            self.sequencer.resign(shard);
+        if !state.batch.is_empty() {
+            state.fenced.push(state.batch.take(), self.now.instant);
+        }
+        self.release(shard);
+    }
+
+    /// Appends the batches that need wait no longer. The sequencer has gated later entries on each,
+    /// so if the log refuses one, the reign is over and they are dropped too.
+    pub(super) fn release(&mut self, shard: u16) {
+        let state = &mut self.shards[usize::from(shard)];
+        while let Some(batch) = state.fenced.pop(&self.cluster, ShardId(shard)) {
+            state.appended_at.push_back(self.now.instant);
+            if let Err(error) = self.cluster.propose(ShardId(shard), batch) {
+                tracing::info!(shard, %error, "a proposal was not taken");
+                (state.leading, state.batch, state.fenced) = Default::default();
+                state.interrupted = !matches!(error, ProposeError::NotLeading);
+                self.sequencer.resign(shard);
+            }
         }
     }
 

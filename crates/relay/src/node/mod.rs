@@ -6,6 +6,7 @@ mod clock;
 pub(crate) mod datagram;
 mod deferred;
 mod error;
+mod fenced;
 mod files;
 mod job;
 mod links;
@@ -69,6 +70,7 @@ struct Shard {
     interrupted: bool,
     /// Empty unless `leading`.
     batch: Batch,
+    fenced: fenced::Fenced,
     /// When the batch's first entry came, and when each batch that is yet to be applied was appended.
     batched_at: Option<Instant>,
     appended_at: VecDeque<Instant>,
@@ -319,6 +321,7 @@ impl Node {
             self.pulse.spend();
             (0..self.settings.layout.shards()).for_each(|shard| self.append(shard));
         }
+        (0..self.settings.layout.shards()).for_each(|shard| self.release(shard));
         self.drain_events()?;
         self.limit_delivery();
         self.encode_next_snapshot();
@@ -381,7 +384,7 @@ impl Node {
             Event::NotLeading(ShardId(shard)) => {
                 tracing::info!(shard, "no longer leading");
                 let state = &mut self.shards[usize::from(shard)];
-                (state.leading, state.interrupted, state.batch) = (false, false, Batch::default());
+                (state.leading, state.interrupted, state.batch, state.fenced) = Default::default();
                 self.sequencer.resign(shard);
                 self.name_steward(shard);
             }

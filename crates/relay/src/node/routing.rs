@@ -135,7 +135,8 @@ impl Node {
     fn is_backed_up(&mut self, shard: u16, slack: usize) -> bool {
         let (limit, now) = (self.settings.uncommitted_bytes, self.now.instant);
         let bytes = self.cluster.uncommitted_bytes(ShardId(shard))
-            + self.shards[usize::from(shard)].batch.len();
+            + self.shards[usize::from(shard)].batch.len()
+            + self.shards[usize::from(shard)].fenced.bytes();
         let since = &mut self.shards[usize::from(shard)].traffic.strained_since;
         *since = (bytes > limit).then(|| since.unwrap_or(now));
         let lasting = since.is_some_and(|since| since + PATIENCE <= now);

@@ -60,11 +60,12 @@ pub(super) fn run(
         }
         permit.take_if(|_| node.cluster().is_founded()).inspect(Permit::spend);
 
+        // A lease is judged by this time, so a pause must not let in requests that are later than it.
+        shared.node.collect(&mut mail);
         let now = now();
         began = now.instant;
         node.handle_time(now);
         node.handle_gateway_lag(shared.gateway_lag());
-        shared.node.collect(&mut mail);
         for mail in mail.drain(..) {
             match mail {
                 NodeMail::Command(command, Some(charge), at) => backlog.push(at, command, charge),

@@ -159,7 +159,7 @@ impl Node {
     fn drain(&mut self) {
         while let Some(output) = self.sequencer.poll() {
             match output {
-                Output::Propose { shard, entry } => self.proposed.push((shard, entry)),
+                Output::Propose { shard, entry, .. } => self.proposed.push((shard, entry)),
                 Output::Expire { .. } => self.finished_sweeps += 1,
                 Output::Job(job) => {
                     assert!(job.is_background(), "nothing here needs a job's result");

@@ -56,7 +56,7 @@ use crate::format::{self, Unreadable};
 use crate::job::{Debt, DirectoryKeys, Done, Job, Outcome, Payer, Work};
 use crate::layout::{Layout, Route, ShardId};
 use crate::origin::{Now, Origin};
-use crate::output::{Output, Purpose, Ticket};
+use crate::output::{Fence, Output, Purpose, Ticket};
 use crate::state::{Applied, Snapshot, Span, State, stranger};
 use crate::trees::Trees;
 
@@ -446,6 +446,10 @@ impl Sequencer {
 
     /// Appends to a shard's log, if this node still leads it.
     fn propose(&mut self, shard: ShardId, action: Action) {
+        self.propose_behind(Fence::None, shard, action);
+    }
+
+    fn propose_behind(&mut self, fence: Fence, shard: ShardId, action: Action) {
         let time_ms = self.log_time_ms(shard);
         if let Ok(reign) = self.reign(shard) {
             reign.time_ms = time_ms;
@@ -453,7 +457,7 @@ impl Sequencer {
             let delayed_ms = reign.delayed_ms.take().max(in_flight);
             reign.proposed += 1;
             let entry = format::encode(&LogEntry { time_ms, delayed_ms, action });
-            self.out.push_back(Output::Propose { shard, entry });
+            self.out.push_back(Output::Propose { shard, entry, fence });
         }
     }
 

@@ -11,6 +11,7 @@ use hawser_protocol::{About, AccountId, Denial, DeviceId, GroupId, Purpose, name
 use super::Sequencer;
 use crate::entry::{Action, Transition};
 use crate::origin::Origin;
+use crate::output::Fence;
 use crate::owner::{Candidate, Owner};
 use crate::state::stranger;
 
@@ -107,6 +108,11 @@ impl Sequencer {
         let shard = self.state.layout.group_shard(group);
         let time_ms = self.log_time_ms(shard);
         let time_tag = self.time_tag(shard, time_ms);
+        let fence = match &body {
+            Body::Message(_) => Fence::Lease,
+            Body::Commit(commit) if commit.removed.is_empty() => Fence::None,
+            _ => Fence::Predecessors,
+        };
         let tip = &mut self.desk(group)?.tip;
         let record = Record { group, number: tip.next_record, time_ms, time_tag, body: Some(body) };
         let encoded = record.encode_to_vec();
@@ -115,7 +121,7 @@ impl Sequencer {
             return Err(Reason::TooLarge.because(format!("a record may have {RECORD_BYTES} bytes")));
         }
         tip.apply(&record, transition.as_deref())?;
-        self.propose(shard, Action::Record(encoded.into(), transition));
+        self.propose_behind(fence, shard, Action::Record(encoded.into(), transition));
         Ok(())
     }
 }

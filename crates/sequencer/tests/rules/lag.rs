@@ -62,7 +62,7 @@ impl Cluster {
         let node = &mut self.nodes[node];
         let Some(output) = node.poll() else { return false };
         match output {
-            Output::Propose { shard, entry } => self.logs[usize::from(shard)].push(entry),
+            Output::Propose { shard, entry, .. } => self.logs[usize::from(shard)].push(entry),
             Output::Job(job) => node.handle_done(self.now, job.run()),
             Output::Notify { notice, .. } => self.notices.extend(notice.kind),
             Output::Append { stream, number, bytes, .. } => {
