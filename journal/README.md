@@ -298,3 +298,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N45: A device left a relay that had just resumed](n45-a-device-left-a-relay-that-had-resumed.md)
 - [N46: One round of dials to closed relays could take too long](n46-one-round-of-closed-relays-took-too-long.md)
 - [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](n44-a-relay-resumed-with-its-memory.md)
+- [N51: A region that restarted under load never regained its votes](n51-a-restarted-region-got-no-votes-under-load.md)

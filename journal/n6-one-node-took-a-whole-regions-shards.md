@@ -14,7 +14,7 @@ A leader handed its shard to any settled node of the shard's home region, whatev
 
 A shard goes to a node that is not its first choice only once half of that node's region is settled. A leader that must go still hands over at once.
 
-This removes one cause. In a later run at that rate a leader elsewhere was overloaded by feeding the region, so [recovery at the peak](../README.md#how-fast) has not been shown.
+This removes one cause. In a later run at that rate a leader elsewhere was overloaded by feeding the region, so [recovery at the peak](../README.md#how-fast) has not been shown. [Another cause](n51-a-restarted-region-got-no-votes-under-load.md) has since been found in the simulator.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 //! How a leader changes who votes, and passes leadership on.
 //!
 //! One rule covers restarts, new nodes and removals: each voting node's vote belongs to its replica that
-//! is keeping up, once that is complete. Every change of voters goes through joint consensus.
+//! has caught up with where the log ended on its arrival, once that is complete. Every change of voters goes through joint consensus.
 //!
 //! The voting nodes are always those of one list. A mixture of the old list and the new, such as the
 //! nodes that are on both, would not outlast a minority of either.
@@ -58,7 +58,8 @@ impl Shard {
             if let Some(roster) = roster {
                 next.roster = roster;
             }
-            if let Some(voters) = self.rightful_voters(context).filter(|it| *it != current.voters) {
+            let voters = self.rightful_voters(context);
+            if voters != current.voters {
                 (next.voters, next.outgoing) = (voters, current.voters.clone());
             }
         }
@@ -71,28 +72,29 @@ impl Shard {
 
     /// Goes by a committed list of nodes, since a proposed one may come to nothing. The nodes that
     /// vote now go on doing so until a majority of that list keeps up.
-    fn rightful_voters(&self, context: &Context) -> Option<BTreeSet<ReplicaId>> {
+    fn rightful_voters(&self, context: &Context) -> BTreeSet<ReplicaId> {
         let own = &self.membership.roster;
         let roster = if context.roster.succeeds(own) { &context.roster } else { own };
-        let present = self.membership.voters.iter().map(|id| id.node());
-        self.voters_on(roster.voters()).or_else(|| self.voters_on(present))
+        // On the same nodes only dead ids are replaced, which can cost no quorum.
+        let present = self.membership.voters.iter().map(|id| self.voter_on(id.node()));
+        self.voters_on(roster.voters()).unwrap_or_else(|| present.collect())
+    }
+
+    /// A vote that is slow is better than none, and under load a replica may never draw level.
+    fn voter_on(&self, node: NodeId) -> ReplicaId {
+        match self.leadership.as_ref().and_then(|all| all.followers.get(&node)) {
+            _ if node == self.id().node() => self.id(),
+            Some(follower) if follower.complete && follower.caught_up => follower.id,
+            _ => self.membership.voter_or_placeholder(node),
+        }
     }
 
     /// A voter for each of these nodes, unless too few of them keep up to commit anything, which
     /// would leave the shard stuck while joint.
     fn voters_on(&self, nodes: impl Iterator<Item = NodeId>) -> Option<BTreeSet<ReplicaId>> {
-        let followers = &self.leadership.as_ref()?.followers;
-        let voter = |node| {
-            let held = self.membership.voter_or_placeholder(node);
-            // A vote that is slow is better than none.
-            let vacant = held == ReplicaId::placeholder(node);
-            match followers.get(&node) {
-                _ if node == self.id().node() => self.id(),
-                Some(it) if it.complete && (it.keeping_up || vacant && it.caught_up) => it.id,
-                _ => held,
-            }
-        };
-        let proposed = Membership { voters: nodes.map(voter).collect(), ..Membership::default() };
+        self.leadership.as_ref()?;
+        let voters = nodes.map(|node| self.voter_on(node)).collect();
+        let proposed = Membership { voters, ..Membership::default() };
         proposed
             .has_quorum(|id| id == self.id() || self.is_keeping_up(id))
             .then_some(proposed.voters)

@@ -23,7 +23,7 @@
 //! # The fault model
 //!
 //! - Frames may be lost, delayed, duplicated and reordered, which is worse than TCP can do. A link
-//!   may be cut in one direction, close, or stay busy.
+//!   may be cut in one direction, close, stay busy, or share a bottleneck with others.
 //! - A disk job happens at one moment and is answered at a later one. A crash can fall before,
 //!   between or after. A write is atomic, as the real log's checksums make it.
 //! - A disk may be slow, full, fail, be emptied, or be put back from a backup of any age.
@@ -32,6 +32,7 @@
 //! - A machine's monotonic clock may leap either way, and then runs on from there.
 
 mod disk;
+mod pipe;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -39,6 +40,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 pub use self::disk::{Backup, Disk, Memory, Tally};
+use self::pipe::{BUFFERED, Pipe};
 use crate::cluster::{Cluster, Frame, StartError};
 use crate::config::Config;
 use crate::ids::NodeId;
@@ -74,6 +76,8 @@ enum Kind {
     Timeout,
     Frame(NodeId, Lane, Bytes),
     Link(NodeId, LinkState),
+    /// A connection that was held up by a pipe can take another frame.
+    Drained(NodeId, Lane),
     Introduction(NodeId, Roster),
     Job(Job),
     /// The snapshots that found no room are tried again.
@@ -92,6 +96,7 @@ impl Input {
             Kind::Link(node, state) => {
                 Lane::ALL.into_iter().for_each(|lane| cluster.handle_link(now, node, lane, state));
             }
+            Kind::Drained(node, lane) => cluster.handle_link(now, node, lane, LinkState::Ready),
             Kind::Introduction(from, roster) => cluster.handle_introduction(from, roster),
             Kind::Done(done) => cluster.handle_done(now, done),
         }
@@ -112,6 +117,8 @@ struct Machine {
     next_dial: Option<Instant>,
     /// The nodes that it keeps links with.
     links: Vec<NodeId>,
+    /// The connections that are waiting for a pipe.
+    held: BTreeSet<(NodeId, Lane)>,
     /// When the disk will be free for another snapshot job.
     files_free: Option<Instant>,
     /// The snapshots that are waiting for room, in order.
@@ -136,6 +143,7 @@ pub struct Hardware {
     agenda: BTreeMap<(Instant, u64), (NodeId, u64, Kind)>,
     scheduled: u64,
     cuts: BTreeSet<(NodeId, NodeId)>,
+    pipes: Vec<Pipe>,
     last_arrival: BTreeMap<(NodeId, NodeId, Lane), Instant>,
     sent: (u64, u64),
     digest: crc32fast::Hasher,
@@ -154,6 +162,7 @@ impl Hardware {
             agenda: BTreeMap::new(),
             scheduled: 0,
             cuts: BTreeSet::new(),
+            pipes: Vec::new(),
             last_arrival: BTreeMap::new(),
             sent: (0, 0),
             digest: crc32fast::Hasher::new(),
@@ -260,6 +269,12 @@ impl Hardware {
         self.cuts.insert((from, to));
     }
 
+    /// Has what goes by these routes, each from one node to another, share a bottleneck from now on.
+    pub fn narrow(&mut self, routes: impl IntoIterator<Item = (NodeId, NodeId)>, bytes_per_s: u32) {
+        let (routes, free_at) = (routes.into_iter().collect(), self.now);
+        self.pipes.push(Pipe { routes, bytes_per_s, free_at });
+    }
+
     /// Ends every cut.
     pub fn heal(&mut self) {
         self.cuts.clear();
@@ -290,6 +305,9 @@ impl Hardware {
                     if matches!(kind, Kind::Done(Done::Written)) {
                         machine.disk.answer();
                     }
+                    if let Kind::Drained(peer, lane) = kind {
+                        machine.held.remove(&(peer, lane));
+                    }
                     machine.timer.take_if(|_| matches!(kind, Kind::Timeout));
                     return Some((node, Input(kind)));
                 }
@@ -318,7 +336,15 @@ impl Hardware {
             self.schedule(at, node, Kind::Job(job));
         }
         while let Some(frame) = cluster.poll_frame(clock) {
-            self.transmit(node, frame);
+            let (to, lane) = (frame.to, frame.lane);
+            let pipe = self.pipes.iter_mut().find(|pipe| pipe.routes.contains(&(node, to)));
+            let leaves = pipe.map_or(now, |pipe| pipe.carry(frame.bytes.len(), now));
+            if leaves > now + BUFFERED {
+                cluster.handle_link(clock, to, lane, LinkState::Busy);
+                self.machine(node).held.insert((to, lane));
+                self.schedule(leaves - BUFFERED, node, Kind::Drained(to, lane));
+            }
+            self.transmit(node, frame, leaves);
         }
         let at = self.time_of(node, cluster.poll_timeout());
         if self.machine(node).timer.is_none_or(|timer| at < timer) {
@@ -389,21 +415,21 @@ impl Hardware {
             if state == LinkState::Down {
                 self.schedule(now + (self.delay)(peer, node), node, Kind::Link(peer, state));
             } else {
-                Lane::ALL
-                    .into_iter()
-                    .for_each(|lane| cluster.handle_link(clock, peer, lane, state));
+                let held = &self.machine(node).held;
+                let free = Lane::ALL.into_iter().filter(|lane| !held.contains(&(peer, *lane)));
+                free.for_each(|lane| cluster.handle_link(clock, peer, lane, state));
             }
         }
     }
 
-    fn transmit(&mut self, from: NodeId, Frame { to, lane, bytes }: Frame) {
+    fn transmit(&mut self, from: NodeId, Frame { to, lane, bytes }: Frame, leaves: Instant) {
         self.sent = (self.sent.0 + 1, self.sent.1 + bytes.len() as u64);
         self.digest.update(&bytes);
         let Weather { loss, duplication, reordering, jitter, .. } = self.weather;
         if self.cuts.contains(&(from, to)) || self.chance(loss) {
             return;
         }
-        let earliest = self.now + (self.delay)(from, to) + self.up_to(jitter);
+        let earliest = leaves + (self.delay)(from, to) + self.up_to(jitter);
         let last = self.last_arrival.entry((from, to, lane)).or_insert(earliest);
         *last = earliest.max(*last);
         let mut at = *last;

@@ -50,6 +50,8 @@ pub(crate) struct World {
     pub(crate) snapshots: f64,
     /// The chance that an entry or a snapshot needs several frames.
     pub(crate) large: f64,
+    /// What every other entry and snapshot is padded with.
+    pub(crate) padding: usize,
     /// Whether nodes are left joining or leaving.
     pub(crate) holds_changes: bool,
     pub(crate) clock_offsets: BTreeMap<NodeId, Duration>,
@@ -87,6 +89,7 @@ impl World {
             load: Some(ms(20)),
             snapshots: 0.005,
             large: 0.0,
+            padding: 0,
             holds_changes: false,
             clock_offsets: BTreeMap::new(),
             reuses_ids: false,
@@ -259,14 +262,17 @@ impl World {
         let (unique, padding) = (self.counter, self.padding());
         let Process { cluster, replicas, run, .. } = self.processes.get_mut(&id).unwrap();
         for (replica, shard) in replicas.iter_mut().zip((0..).map(ShardId)) {
-            replica.propose(cluster, shard, unique, padding);
+            // Like a relay, this leaves the rest of a backlog with its senders.
+            if self.padding == 0 || cluster.uncommitted_bytes(shard) < 1 << 20 {
+                replica.propose(cluster, shard, unique, padding);
+            }
         }
         let _ = cluster.send(to, Lane::Log, [*run, unique].map(u64::to_be_bytes).concat().into());
         self.react(id);
     }
 
     fn padding(&mut self) -> usize {
-        if self.rng.f64() < self.large { self.rng.usize(..600_000) } else { 0 }
+        if self.rng.f64() < self.large { self.rng.usize(..600_000) } else { self.padding }
     }
 
     pub(crate) fn react(&mut self, id: NodeId) {

@@ -1,0 +1,53 @@
+//! A region that comes back under more load than the links can carry.
+
+use super::*;
+
+/// What each of three leaders is offered.
+const OFFERED_BYTES_PER_S: u32 = 50 * PADDING as u32;
+const PADDING: usize = 4000;
+
+fn region(number: u16) -> Vec<NodeId> {
+    [0, 3, 6].map(|id| NodeId(id + number)).into()
+}
+
+/// The third region loses power for ten seconds, and can never catch up while the load lasts. A minute
+/// later the second is lost for good, so that nothing is committed without the third's votes.
+fn assert_votes_are_regained(narrow: impl Fn(&mut World)) {
+    let mut world = World::serving(81, 9, 3);
+    (world.padding, world.snapshots) = (PADDING, 0.002);
+    narrow(&mut world);
+    world.run(secs(5));
+    region(2).into_iter().for_each(|id| world.cut_power(id));
+    world.run(secs(10));
+    region(2).into_iter().for_each(|id| world.start(id));
+    world.run(secs(60));
+    assert!(region(2).into_iter().all(|id| !world.cluster(id).serving()), "the links are too wide");
+
+    region(1).into_iter().for_each(|id| world.cut_power(id));
+    world.run(secs(2));
+    let before = Vec::from_iter(world.histories.iter().map(|it| it.len() + 50));
+    world.run_until("writes go on under the load", secs(60), |world| {
+        world.histories.iter().zip(&before).all(|(history, before)| history.len() > *before)
+    });
+    world.padding = 0;
+    world.drain(&[region(0), region(2)].concat(), secs(60));
+}
+
+#[test]
+fn a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load() {
+    assert_votes_are_regained(|world| {
+        let others = [region(0), region(1)].concat().into_iter();
+        let routes = others.flat_map(|from| region(2).into_iter().map(move |to| (from, to)));
+        world.hardware.narrow(routes, 9 * OFFERED_BYTES_PER_S * 7 / 10);
+    });
+}
+
+#[test]
+fn a_region_regains_its_votes_though_every_leaders_way_out_is_too_thin_for_the_load() {
+    assert_votes_are_regained(|world| {
+        for from in ids(0..9) {
+            let routes = ids(0..9).into_iter().map(|to| (from, to));
+            world.hardware.narrow(routes, 8 * OFFERED_BYTES_PER_S * 7 / 10);
+        }
+    });
+}
