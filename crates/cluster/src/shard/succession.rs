@@ -116,7 +116,10 @@ impl Shard {
             self.set_phase(Phase::Opening(self.end().index), context);
             self.election.back_off(context);
         }
-        if let Some(heir) = self.heir(context).filter(|_| self.is_steady()) {
+        // An application that takes no entries keeps a leader from opening, perhaps for good.
+        let is_held_up = matches!(self.phase(), Some(Phase::Opening(index)) if index <= self.applied)
+            && !self.node.raft.has_pending_conf();
+        if let Some(heir) = self.heir(context).filter(|_| self.is_steady() || is_held_up) {
             tracing::info!(shard = self.shard.0, to = heir.node().0, "handing over");
             let until = context.awake + context.config.timing.election_timeout;
             self.set_phase(Phase::Transferring(until), context);
