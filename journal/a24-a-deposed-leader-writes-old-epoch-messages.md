@@ -2,7 +2,7 @@
 
 Bug: A24
 
-Open: A relay whose monotonic clock stands still or goes back while it is cut off, as in a suspended virtual machine, can write a message to its own disk after a removal, and the removed device could read it if it obtained that disk.
+Open: A relay whose wall and monotonic clocks both stand still while it is cut off, as they may in a paused virtual machine, can write a message to its own disk after a removal, and the removed device could read it if it obtained that disk.
 
 **How it showed.** In the simulator, a leader is cut off from its peers, and perhaps paused, while an admin
 removes two phones and three others keep sending. In 26 of 32 runs the old leader's log grew by a message after the admin had seen the
@@ -15,13 +15,16 @@ it has lost its majority, it does not know of its successor's removal.
 
 - Each heartbeat says when it was sent, and its answer repeats that. The lease runs for 500 ms from the last heartbeat that a quorum has answered.
 - A batch with a message is appended only if the lease covers the time at which the batch ended. Otherwise it waits in memory for a later heartbeat's answers, and is dropped if the leader steps down.
+- A monotonic clock that goes back, or on which the wall clock gains, ends the lease until a later heartbeat is answered. That covers a machine that was suspended.
 - A new leader takes messages at once. It appends no removal, departure or acknowledgement of a revocation in its first 650 ms, counted on a clock that a leap forward advances by at most 150 ms.
 
 So every message that reaches a disk had come to its leader before any successor's removal was even proposed. A pause between the check and the write does not matter, as the check is of when the message came.
 
-**What stays open.** The lease trusts the old leader's monotonic clock. If that does not count a pause, the leader wakes with its lease seemingly in force. These remedies need no clock, and none was kept:
+**What stays open.** The lease trusts the old leader's clocks. If neither counts a pause, the leader wakes with its lease seemingly in force. These remedies need no clock, and none was kept:
 
-- *Hearing from a majority before each append* is this same code with a lease of zero, and a batch shares the confirmation. MEASURED
+- *Hearing from a majority before each append* is this same code with a lease of zero, and a batch shares the confirmation. It was tried, and the open case then passed. But with nine nodes in three
+  regions, in the simulator, an acknowledgement took 220 to 340 ms in place of 100 to 120. A heartbeat sent for each batch would at best leave one more wide-area round trip, 70 ms, in every message, against the 15 ms
+  above distance that the README states.
 - *Having the leader write last* is not enough beyond three nodes, since the followers on its side of a partition write too.
 - *Sealing each entry with a key of which every node gets a share* makes a minority's copies worthless. But then the one survivor of an entry's majority cannot read it either, and acknowledged messages would be lost with a minority.
 
@@ -30,6 +33,6 @@ After any change of leader, a removal waits for up to 650 ms, and what follows i
 
 **The default policy.** That part of this bug is [fixed](a24-the-default-policy-let-anyone-remove.md).
 
-**Tests.** `a_deposed_leader_writes_no_message_that_a_removed_device_could_read` now passes. `a_new_leader_takes_messages_at_once_but_no_removal_until_the_old_lease_has_ended` and
+**Tests.** `a_deposed_leader_writes_no_message_that_a_removed_device_could_read` now passes, as does `a_deposed_leader_that_was_suspended_writes_no_message_that_a_removed_device_could_read`. `a_new_leader_takes_messages_at_once_but_no_removal_until_the_old_lease_has_ended` and
 `no_lease_runs_once_a_successor_has_outlasted_it` cover the successor's side, and `a_leader_that_is_in_touch_with_a_bare_and_distant_majority_never_lacks_its_lease` the cost.
-`a_deposed_leader_whose_clock_stood_still_writes_no_message_that_a_removed_device_could_read` is expected to fail.
+`a_deposed_leader_whose_clocks_stood_still_writes_no_message_that_a_removed_device_could_read` is expected to fail.

@@ -148,6 +148,13 @@ impl Cluster {
         self.shards[usize::from(shard.0)].was_leased_at(at)
     }
 
+    /// Says that the monotonic clock may have lost time before `now`. This node's leases then end,
+    /// until later heartbeats have been answered.
+    pub fn void_leases(&mut self, now: Instant) {
+        self.context.set_time(now);
+        self.shards.iter_mut().for_each(|shard| shard.void_lease(self.context.now));
+    }
+
     /// Whether this node has led a shard for so long that every earlier leader's lease has ended.
     pub fn has_outlasted_predecessors(&self, shard: ShardId) -> bool {
         self.shards[usize::from(shard.0)].has_outlasted_predecessors(&self.context)

@@ -19,11 +19,13 @@ pub(super) struct Lease {
     elected: Instant,
     /// The same on the context's waking clock, which a leap forward moves only a little.
     elected_awake: Duration,
+    /// When the monotonic clock was last seen to have lost time. Earlier heartbeats no longer count.
+    voided: Option<Instant>,
 }
 
 impl Lease {
     pub(super) fn new(context: &Context) -> Self {
-        Self { elected: context.now, elected_awake: context.awake }
+        Self { elected: context.now, elected_awake: context.awake, voided: None }
     }
 
     /// What a heartbeat that is sent now carries.
@@ -39,9 +41,18 @@ impl Shard {
         leadership.filter(|it| matches!(it.phase, Phase::Open { .. })).map(|it| &it.lease)
     }
 
+    pub(crate) fn void_lease(&mut self, now: Instant) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.lease.voided = Some(now);
+        }
+    }
+
     pub(crate) fn was_leased_at(&self, at: Instant) -> bool {
         self.lease().is_some_and(|lease| {
-            let covers = |stamp| at < lease.elected + Duration::from_millis(stamp) + LEASE;
+            let covers = |stamp| {
+                let sent = lease.elected + Duration::from_millis(stamp);
+                at < sent + LEASE && lease.voided < Some(sent)
+            };
             let confirms = |id: ReplicaId| self.follower(id).is_some_and(|it| covers(it.echo));
             covers(0) || self.membership.has_quorum(|id| id == self.id() || confirms(id))
         })

@@ -15,6 +15,8 @@ const SETBACK_MAX: Duration = Duration::from_secs(1);
 const STEP_MAX: Duration = Duration::from_millis(500);
 /// A wall clock that is further than this behind the logs is wrong.
 const SKEW_MAX: Duration = Duration::from_secs(1);
+/// If the wall clock gains this much in one step, the machine may have been suspended.
+const GAIN_MAX: Duration = Duration::from_millis(50);
 
 pub(super) struct LocalClock {
     /// The latest reading of the monotonic clock.
@@ -31,6 +33,12 @@ impl LocalClock {
     pub(super) fn new(instant: Instant) -> Self {
         let (logged, estimate) = Default::default();
         Self { instant, went_back: None, wall_ms: 0, logged, estimate }
+    }
+
+    /// Whether the monotonic clock may have lost time between the last reading and this one.
+    pub(super) fn has_slipped(&self, now: Now) -> bool {
+        let wall_step = Duration::from_millis(now.wall_ms.saturating_sub(self.wall_ms));
+        now.instant.checked_duration_since(self.instant).is_none_or(|it| wall_step > it + GAIN_MAX)
     }
 
     /// Takes the machine's clocks and the logs' latest time. Returns an instant that never

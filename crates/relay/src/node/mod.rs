@@ -219,6 +219,9 @@ impl Node {
     /// Gives this machine's time. The node itself goes by the wall clock that the cluster agrees.
     pub fn handle_time(&mut self, now: Now) {
         let logged_ms = self.sequencer.logged_ms();
+        if self.clock.has_slipped(now) {
+            self.cluster.void_leases(now.instant);
+        }
         let (instant, vote) = self.clock.read(now, logged_ms);
         let now = Now { instant, ..now };
         self.cluster.handle_wall_clock(instant, vote);
