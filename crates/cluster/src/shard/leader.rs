@@ -102,6 +102,12 @@ impl Shard {
         self.leadership.as_ref().map(|leadership| leadership.phase)
     }
 
+    /// The lease of a leader that is open. A quorum has then answered it since its election.
+    pub(super) fn lease(&self) -> Option<&Lease> {
+        let leadership = self.leadership.as_ref();
+        leadership.filter(|it| matches!(it.phase, Phase::Open { .. })).map(|it| &it.lease)
+    }
+
     /// Tells the application if this opens or closes the leader.
     pub(super) fn set_phase(&mut self, phase: Phase, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };

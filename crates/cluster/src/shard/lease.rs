@@ -8,7 +8,6 @@
 use std::time::{Duration, Instant};
 
 use super::Shard;
-use super::leader::Phase;
 use crate::context::Context;
 use crate::ids::ReplicaId;
 
@@ -35,12 +34,6 @@ impl Lease {
 }
 
 impl Shard {
-    /// The lease of a leader that is open. A quorum has then answered it since its election.
-    fn lease(&self) -> Option<&Lease> {
-        let leadership = self.leadership.as_ref();
-        leadership.filter(|it| matches!(it.phase, Phase::Open { .. })).map(|it| &it.lease)
-    }
-
     pub(crate) fn void_lease(&mut self, now: Instant) {
         if let Some(leadership) = &mut self.leadership {
             leadership.lease.voided = Some(now);
