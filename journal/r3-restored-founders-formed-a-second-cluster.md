@@ -44,6 +44,7 @@ against a goal of 10 s, and in the simulator the wait adds 1.6 s. One run since 
 It used a development build at a load average of about 100, so it does not show how much of that is the wait.
 A release build of `a2c916f` was then run twice, and kept every promise in both. On a saturated machine it stalled for 13.6 s, and for 10.5 s on the loss of two regions.
 With half of the cores idle, and the phones 2 ms late at p99, it stalled for 9.93 s and **10.03 s**, where it had been 8.4 s and 8.3 s. So the wait uses up the whole margin, and the second figure misses the goal by 0.03 s.
+The wait cannot end early once every listed node has answered, since restored founders all answer each other at once.
 In that run the first shards began their cold start 1.8 s after the last node had started, and all had leaders 0.85 s later. Each peer without a link is dialled about three more times a second, and one
 node goes on dialling former members' addresses for good. A hello may carry a list. The key of a node that is certified but was never added can now
 give a false list to a node that starts and finds no leader. It must know the list's lineage, which only members are sent, unless that node and all its peers are empty. An installation whose folder is read-only has one more step, to move the permit.
