@@ -61,3 +61,11 @@ for each message, those of a copy that was not logged and of a blank, so it neve
 **Cost.** Each message's sender data is decrypted twice. The bucket is not saved, so a reader that has restarted may read a hostile message that the others show as unreadable.
 
 **Tests.** `a_member_cannot_make_readers_derive_a_thousand_keys_for_each_message` counts the keys, and `a_sender_that_burns_two_keys_for_every_message_loses_none` is the honest case.
+
+## In the simulator
+
+After these fixes 2,000 fresh `--hostile` seeds passed, and 1,199 of 1,200 with `HAWSER_HARSH=gang`. Seed 91200808 fails with or without them. In it two people take turns at poisoning commits for too few
+to be suspended, so there is never a moment at which no honest member is rejoining, and the simulator waits for one.
+
+Four colluders once delayed an addition past 10 s, in seed 91200579. That seed passed even before these fixes, and nothing like it was found again. People take turns, so each colluder can still add
+a lease and a second's pause to another person's wait.
