@@ -60,7 +60,8 @@ for each message, those of a copy that was not logged and of a blank, so it neve
 
 **Cost.** Each message's sender data is decrypted twice. The bucket is not saved, so a reader that has restarted may read a hostile message that the others show as unreadable.
 
-**Tests.** `a_member_cannot_make_readers_derive_a_thousand_keys_for_each_message` counts the keys, and `a_sender_that_burns_two_keys_for_every_message_loses_none` is the honest case.
+**Tests.** `a_member_cannot_make_readers_derive_a_thousand_keys_for_each_message` counts the keys, as does
+`nor_can_it_make_the_victim_of_a_poisoned_commit_do_so_when_it_reads_them_late`, and `a_sender_that_burns_two_keys_for_every_message_loses_none` is the honest case.
 
 ## In the simulator
 

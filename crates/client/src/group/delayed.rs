@@ -9,13 +9,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use hawser_mls::rescue::{self, Head, Past};
 use hawser_mls::{LeafIndex, Limits, Member, SecretBytes, SignaturePublicKey};
-use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::{AccountId, DeviceId, Purpose, Window};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::content::Content;
 use super::held::{Heading, Held, OVERHEAD_BYTES, State, Unread, amended};
 use super::outbox::REORDERING;
+use super::skips::Skips;
 use super::want::{ANSWER_BYTES, AWAITED, Answer, RANGES, Share, TRIED, Want};
 use crate::context::Scope;
 use crate::peer::Peer;
@@ -299,8 +299,7 @@ impl Delayed {
     }
 
     fn open_messages(&mut self, mut epochs: BTreeMap<u64, Past>, cx: &mut Scope) -> Vec<Opened> {
-        let limits =
-            Limits { generation_gap: GENERATION_GAP, reordering: REORDERING, ..Limits::default() };
+        let mut skips = Skips::default();
         let (mut opened, mut ended) = (Vec::new(), Vec::new());
         for held in self.held.values_mut() {
             let (State::Unread(unread), Some(past)) = (&held.state, epochs.get_mut(&held.at.epoch))
@@ -308,6 +307,9 @@ impl Delayed {
                 continue;
             };
             let (ciphertext, leaf) = (&unread.ciphertext, LeafIndex(unread.leaf));
+            let skipped = past.generations_skipped_by(ciphertext);
+            let generation_gap = skips.allow(held.at.epoch, held.at.author.device, skipped, 0);
+            let limits = Limits { generation_gap, reordering: REORDERING, ..Limits::default() };
             let key = SignaturePublicKey::from_slice(&unread.signature_key);
             let plaintext = key.and_then(|key| past.decrypt(ciphertext, leaf, &key, limits).ok());
             let content =

@@ -1,9 +1,9 @@
 //! A group's keys, for as long as the device holds them without a break.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hawser_mls::{Limits, Padding};
-use hawser_protocol::limits::{EPOCH_GENERATIONS, GENERATION_GAP, MESSAGE_GENERATIONS};
+use hawser_protocol::limits::GENERATION_GAP;
 use hawser_protocol::wire::{Create, MessageBody, Reason};
 use hawser_protocol::{DeviceId, GroupId, Window};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ use super::content::Content;
 use super::newcomers::Memory;
 use super::outbox::{Outbox, REORDERING};
 use super::revoked::RevokedMembers;
+use super::skips::Skips;
 use super::unlisted::UnlistedMembers;
 use crate::context::Scope;
 use crate::event::{Entered, Failure, GroupEvent, Via};
@@ -37,8 +38,7 @@ pub(super) struct Member {
     pub(super) unlisted: UnlistedMembers,
     /// The senders, each with an epoch, that have had their allowance for skipped records.
     allowed: BTreeSet<(DeviceId, u64)>,
-    /// How much of its budget for skipped keys each sender has spent in each epoch, if any.
-    skips: BTreeMap<(u64, DeviceId), u32>,
+    skips: Skips,
 }
 
 /// What is saved of a member beside its keys.
@@ -111,7 +111,7 @@ impl Member {
             revoked: RevokedMembers::default(),
             unlisted: UnlistedMembers::default(),
             allowed: BTreeSet::new(),
-            skips: BTreeMap::new(),
+            skips: Skips::default(),
         };
         member.rotated(member.footing.rotated_ms, cx);
         member
@@ -132,18 +132,8 @@ impl Member {
         let is_first = |(last, _): &_| epoch <= *last && self.allowed.insert((sender, epoch));
         let records = self.footing.skipped.filter(is_first).map_or(0, |(_, records)| records);
         let free = records.saturating_mul(2).min(EXPIRED_GENERATIONS) as u32;
-
-        let oldest = self.footing.window.epoch().saturating_sub(Window::EPOCHS as u64);
-        while self.skips.first_key_value().is_some_and(|((epoch, _), _)| *epoch < oldest) {
-            self.skips.pop_first();
-        }
-        let spent = self.skips.remove(&(epoch, sender)).unwrap_or(0);
-        let spent = spent.saturating_sub(MESSAGE_GENERATIONS);
-        let gap = free + GENERATION_GAP.min(EPOCH_GENERATIONS - spent);
-        let skipped = self.keys.generations_skipped_by(&message.ciphertext).filter(|it| *it <= gap);
-        let spent = spent + skipped.unwrap_or(0).saturating_sub(free);
-        self.skips.extend((spent > 0).then_some(((epoch, sender), spent)));
-        gap
+        self.skips.forget_before(self.footing.window.epoch().saturating_sub(Window::EPOCHS as u64));
+        self.skips.allow(epoch, sender, self.keys.generations_skipped_by(&message.ciphertext), free)
     }
 
     /// Says that the current epoch has been entered.

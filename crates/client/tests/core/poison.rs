@@ -61,7 +61,7 @@ pub(crate) fn poison_for(world: &mut World, victim: usize, group: GroupId) {
     world.settle();
 }
 
-fn spoil_next_for(world: &mut World, victim: usize, group: GroupId) {
+pub(crate) fn spoil_next_for(world: &mut World, victim: usize, group: GroupId) {
     spoil_next_for_all(world, victim..victim + 1, group);
 }
 
