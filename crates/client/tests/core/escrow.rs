@@ -397,3 +397,35 @@ fn a_message_that_nobody_supplies_is_given_up_after_sixty_days_and_its_keys_are_
     assert_eq!(world.view(victims[0], group).delayed(), 0);
     assert!(size(&world) < before && logged(&world, group, Purpose::Want) <= 8);
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn what_a_member_of_8000_pays() {
+    const MEMBERS: usize = 8000;
+    let mut world = World::new(1);
+    for n in 0..MEMBERS {
+        // Phone 1 keeps nothing in escrow, and is the control for phone 2.
+        world.config.suppliers = (n == 1).then_some(0);
+        let phone = world.enrol(&format!("p{n}"));
+        world.run(300);
+        if phone > 0 {
+            world.go_offline(phone);
+        }
+    }
+    let device = &mut world.phones[0].device;
+    let group = device.create_group("dock 7", Policy::open(), world.now_ms).unwrap();
+    world.grant(0, group, Wish::Add((1..MEMBERS).map(|phone| world.id(phone)).collect()));
+    let catch_up = |world: &mut World, what: &str| {
+        for phone in [1, 2] {
+            let start = std::time::Instant::now();
+            world.go_online(phone);
+            world.settle();
+            world.go_offline(phone);
+            let bytes: usize = world.phones[phone].disk.values().map(Vec::len).sum();
+            println!("{what}: phone {phone} took {:?}, and stores {bytes} bytes", start.elapsed());
+        }
+    };
+    catch_up(&mut world, "joining");
+    (0..100).for_each(|_| _ = world.grant(0, group, Wish::Rotate));
+    catch_up(&mut world, "100 commits");
+}
