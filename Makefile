@@ -140,7 +140,7 @@ FUZZERS := $(patsubst fuzz/fuzz_targets/%.rs,fuzz-%,$(wildcard fuzz/fuzz_targets
 CARGO_FUZZ := target/tools/bin/cargo-fuzz
 .PHONY: $(FUZZERS)
 
-## fuzz: each fuzzer for FUZZ_SECONDS (`make -j11 fuzz` runs them side by side)
+## fuzz: each fuzzer for FUZZ_SECONDS (`make -j12 fuzz` runs them side by side)
 fuzz: $(FUZZERS)
 
 # These two read their input as choices, so tracing comparisons would only slow them, the gate threefold.

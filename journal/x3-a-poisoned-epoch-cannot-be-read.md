@@ -71,6 +71,18 @@ Open: Messages that a faulty or hostile member's key change has delayed are lost
 
 ## The cost
 
+At 8,000 members, by `what_a_member_of_8000_pays` on a busy machine:
+
+| | Without escrow | With |
+|---|---|---|
+| Joining, in memory | 0.48 s | 0.94 s |
+| The group's part of the store | 3.2 MB | 4.0 MB |
+| Following 100 commits | 0.72 s, and 5.5 kB more | 0.77 s, and 9.4 kB more |
+
+A device pays for those 8,000 seals when it joins, at its first change of key after a Welcome, and when it gets new keys after a gap. A seal goes once its member has shown a later epoch.
+Each victim that holds a message posts a Want, and every member downloads that and its Answers. When path secrets were spoilt for 3,814 of 8,000, the log took about 8,300 such messages.
+`hawser-load` cannot afford the seals for every device, so it has about 32 in each group keep them (`Config::suppliers`).
+
 The device's store has a new format. The protocol has two new kinds of plaintext, and a byte of authenticated data that tells the relay which messages those are.
 In a group where only admins may post, any member can now make the others download such messages, at the usual rate for a person.
 Late messages are listed when they arrive, with the log's time, so members may list messages in different orders. An edit, deletion or reaction that

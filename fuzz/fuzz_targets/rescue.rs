@@ -9,7 +9,7 @@ use hawser_fuzz::cast::{self, NOW_MS};
 use hawser_mls::rescue::{self, Head};
 use hawser_mls::{
     BuiltCommit, CommitRequest, Group, GroupInfo, Held, KeyPackage, KeyPackageSecrets, LeafIndex,
-    Lifetime, Padding, Proposal, SigningKey, TreeSource, Welcome,
+    Lifetime, NO_PROPOSALS, Padding, Proposal, SigningKey, TreeSource, Welcome,
 };
 use hawser_protocol::rules::{judge_commit, unix_time};
 use hawser_protocol::wire::{
@@ -114,7 +114,8 @@ impl Scene {
         let turn = Turn { epoch, ..Turn::default() };
         let wire::Commit { commit, signature, group_info, .. } =
             self.tell(turn).into_iter().find_map(built).unwrap();
-        let judged = judge_commit(&self.trust, self.keys.public(), &commit, &[], NOW_MS).unwrap();
+        let judged =
+            judge_commit(&self.trust, self.keys.public(), &commit, NO_PROPOSALS, NOW_MS).unwrap();
         self.log(Body::Commit(CommitBody {
             epoch: epoch + 1,
             commit,
@@ -125,7 +126,7 @@ impl Scene {
         let (me, trust) = (self.bo.mls(), &self.trust);
         let built =
             Group::external_commit(public, &info, &me, &[], now, trust, &mut self.rng).unwrap();
-        let judged = judge_commit(trust, public, &built.commit, &[], NOW_MS).unwrap();
+        let judged = judge_commit(trust, public, &built.commit, NO_PROPOSALS, NOW_MS).unwrap();
         self.keys =
             Group::join_by_commit(&judged.commit, &built.pending, self.bo.key().clone()).unwrap();
         let rejoin = CommitBody { epoch: epoch + 2, commit: built.commit.into(), ..<_>::default() };
@@ -136,7 +137,8 @@ impl Scene {
         let (request, now) = (CommitRequest { proposals, ..<_>::default() }, unix_time(NOW_MS));
         let BuiltCommit { commit, welcome, pending, .. } =
             self.keys.commit(request, now, &self.trust, &mut self.rng).unwrap();
-        let judged = judge_commit(&self.trust, self.keys.public(), &commit, &[], NOW_MS).unwrap();
+        let judged =
+            judge_commit(&self.trust, self.keys.public(), &commit, NO_PROPOSALS, NOW_MS).unwrap();
         self.keys.apply(&judged.commit, Held { commits: &[pending], ..Held::default() }).unwrap();
         let (epoch, welcome) = (self.keys.epoch().0, welcome.unwrap_or_default().into());
         CommitBody { epoch, commit: commit.into(), welcome, ..<_>::default() }.signed(self.bo.key())

@@ -7,15 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_mls::rescue::{self, Head, Past};
-use hawser_mls::{LeafIndex, Limits, Member, SecretBytes, SignaturePublicKey};
-use hawser_protocol::{AccountId, DeviceId, Purpose, Window};
+use hawser_mls::rescue::{self, Head};
+use hawser_mls::{Member, SecretBytes};
+use hawser_protocol::{AccountId, DeviceId, Window};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::content::Content;
-use super::held::{Heading, Held, OVERHEAD_BYTES, State, Unread, amended};
-use super::outbox::REORDERING;
-use super::skips::Skips;
+use super::held::{Heading, Held, OVERHEAD_BYTES, Reading, State, Unread, amended};
 use super::want::{ANSWER_BYTES, AWAITED, Answer, RANGES, Share, TRIED, Want};
 use crate::context::Scope;
 use crate::peer::Peer;
@@ -42,6 +40,8 @@ struct Missed {
     link: Option<Key>,
     /// The public and private keys of the device's leaf in this epoch.
     leaf: Option<(Vec<u8>, Key)>,
+    /// How many of its messages are not held, though they have moved their senders' ratchets.
+    passed: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,7 +123,8 @@ impl Delayed {
             same.or_else(|| Some((public.to_vec(), Key(find(public)?))))
         });
         if (before.is_some() || link.is_some() || leaf.is_some()) && self.missed_bytes < BYTES {
-            let missed = Missed { head: Head::of(roster.public()).0, link: link.map(Key), leaf };
+            let missed =
+                Missed { head: Head::of(roster.public()).0, link: link.map(Key), leaf, passed: 0 };
             self.missed_bytes += missed.size();
             self.missed.insert(epoch, missed);
             cx.touch(Part::Missed(epoch));
@@ -154,6 +155,14 @@ impl Delayed {
         };
         cx.touch(Part::Held(at.record));
         self.insert(Held::new(at, state));
+    }
+
+    /// Notes a message of a missed epoch that is not held.
+    pub(super) fn pass_over(&mut self, epoch: u64, cx: &mut Scope) {
+        if let Some(missed) = self.missed.get_mut(&epoch) {
+            missed.passed = missed.passed.saturating_add(1);
+            cx.touch(Part::Missed(epoch));
+        }
     }
 
     /// Gives a payload back, unless an earlier message of its sender's is unread.
@@ -282,10 +291,10 @@ impl Delayed {
         if epochs.is_empty() { Vec::new() } else { self.open_messages(epochs, cx) }
     }
 
-    fn open_epoch(&mut self, share: &Share, cx: &mut Scope) -> Option<Past> {
+    fn open_epoch(&mut self, share: &Share, cx: &mut Scope) -> Option<Reading> {
         let epoch = share.epoch();
         let missed = self.missed.get(&epoch)?;
-        let head = Head(missed.head.clone());
+        let (head, passed) = (Head(missed.head.clone()), missed.passed);
         let past = match share {
             Share::Masked(_, masked) => head.unmask(&missed.link.as_ref()?.0, masked)?,
             Share::Sealed(_, sealed) => head.unseal(&missed.leaf.as_ref()?.1.0, sealed)?,
@@ -295,25 +304,18 @@ impl Delayed {
             next.link = Some(Key(past.link.clone()));
             cx.touch(Part::Missed(epoch + 1));
         }
-        Some(past)
+        Some(Reading::new(past, passed))
     }
 
-    fn open_messages(&mut self, mut epochs: BTreeMap<u64, Past>, cx: &mut Scope) -> Vec<Opened> {
-        let mut skips = Skips::default();
+    fn open_messages(&mut self, mut epochs: BTreeMap<u64, Reading>, cx: &mut Scope) -> Vec<Opened> {
         let (mut opened, mut ended) = (Vec::new(), Vec::new());
         for held in self.held.values_mut() {
-            let (State::Unread(unread), Some(past)) = (&held.state, epochs.get_mut(&held.at.epoch))
+            let (State::Unread(unread), Some(epoch)) =
+                (&held.state, epochs.get_mut(&held.at.epoch))
             else {
                 continue;
             };
-            let (ciphertext, leaf) = (&unread.ciphertext, LeafIndex(unread.leaf));
-            let skipped = past.generations_skipped_by(ciphertext);
-            let generation_gap = skips.allow(held.at.epoch, held.at.author.device, skipped, 0);
-            let limits = Limits { generation_gap, reordering: REORDERING, ..Limits::default() };
-            let key = SignaturePublicKey::from_slice(&unread.signature_key);
-            let plaintext = key.and_then(|key| past.decrypt(ciphertext, leaf, &key, limits).ok());
-            let content =
-                plaintext.map(|it| Content::from_plaintext(it.into(), Purpose::of(ciphertext)).0);
+            let content = epoch.open(unread, &held.at);
             let (may_rename, size) = (unread.may_rename, held.size());
             match &content {
                 Some(Content::Payload(payload)) => held.state = State::Read(payload.clone()),
@@ -443,6 +445,7 @@ impl Delayed {
                 self.queues.remove(&device);
             }
         }
+        self.pass_over(held.at.epoch, cx);
         self.held_bytes -= held.size();
         let left = self.bytes.remove(&account).map_or(0, |bytes| bytes - held.size());
         self.bytes.extend((left > 0).then_some((account, left)));

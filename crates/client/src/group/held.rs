@@ -1,11 +1,17 @@
-//! One message that is [delayed](super::delayed), with what has been done to it meanwhile.
+//! One message that is [delayed](super::delayed), with what has been done to it meanwhile, and reading it at last.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_mls::Member;
-use hawser_protocol::Purpose;
+use hawser_mls::rescue::Past;
+use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey};
 use hawser_protocol::wire::{Payload, payload};
+use hawser_protocol::{DeviceId, Purpose};
 use serde::{Deserialize, Serialize};
 
+use super::content::Content;
+use super::outbox::REORDERING;
+use super::skips::Skips;
 use crate::peer::Peer;
 
 /// What a message or an epoch counts for besides its length.
@@ -13,6 +19,8 @@ pub(super) const OVERHEAD_BYTES: usize = 256;
 /// The most reactions that are kept for one message, and the largest.
 const REACTIONS: usize = 64;
 const REACTION_BYTES: usize = 64;
+/// The most messages of one epoch, not held, whose keys a sender's later ones may skip.
+const PASSED: u32 = 1 << 19;
 
 /// A message's place in the log, and its sender as it was then.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,9 +50,9 @@ pub(super) enum State {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Unread {
-    pub(super) ciphertext: Bytes,
-    pub(super) leaf: u32,
-    pub(super) signature_key: [u8; 32],
+    ciphertext: Bytes,
+    leaf: u32,
+    signature_key: [u8; 32],
     pub(super) may_rename: bool,
 }
 
@@ -110,5 +118,41 @@ pub(super) fn amended(payload: &[u8]) -> Option<(u64, bool)> {
         payload::Kind::Reaction(it) => Some((it.record, true)),
         payload::Kind::Edit(it) => Some((it.record, false)),
         payload::Kind::Deletion(it) => Some((it.record, false)),
+    }
+}
+
+/// A missed epoch whose secret has come, and the keys that each sender has had skipped in it.
+pub(super) struct Reading {
+    past: Past,
+    /// For the epoch's messages that were not held, each of which may have been encrypted twice.
+    allowance: u32,
+    /// What each sender has used of that.
+    used: BTreeMap<DeviceId, u32>,
+    skips: Skips,
+}
+
+impl Reading {
+    pub(super) fn new(past: Past, passed: u32) -> Self {
+        Self {
+            past,
+            allowance: 2 * passed.min(PASSED),
+            used: BTreeMap::new(),
+            skips: Skips::default(),
+        }
+    }
+
+    /// `None` unless the message is authentic. The keys that it skips are charged either way.
+    pub(super) fn open(&mut self, unread: &Unread, at: &Heading) -> Option<Content> {
+        let sender = at.author.device;
+        let Unread { ciphertext, leaf, signature_key, .. } = unread;
+        let used = self.used.entry(sender).or_default();
+        let (free, skipped) =
+            (self.allowance - *used, self.past.generations_skipped_by(ciphertext));
+        let generation_gap = self.skips.allow(at.epoch, sender, skipped, free);
+        *used += skipped.filter(|it| *it <= generation_gap).unwrap_or(0).min(free);
+        let limits = Limits { generation_gap, reordering: REORDERING, ..Limits::default() };
+        let key = SignaturePublicKey::from_slice(signature_key)?;
+        let plaintext = self.past.decrypt(ciphertext, LeafIndex(*leaf), &key, limits).ok()?;
+        Some(Content::from_plaintext(plaintext.into(), Purpose::of(ciphertext)).0)
     }
 }

@@ -134,6 +134,8 @@ impl Group {
             let unread = Unread::new(&message.ciphertext, member, roster.may_rename(sender));
             self.delayed.hold(at, unread, cx);
             self.release([sender], false, cx);
+        } else {
+            self.delayed.pass_over(epoch, cx);
         }
     }
 

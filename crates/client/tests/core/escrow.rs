@@ -280,6 +280,19 @@ fn false_requests_are_answered_at_a_bounded_rate() {
 }
 
 #[test]
+fn answers_inside_a_gap_may_move_a_ratchet_further_than_a_sender_may_skip() {
+    let (mut world, group) = World::with_group(3);
+    let victims = spoiling(&mut world);
+    world.go_offline(2);
+    cut_off(&mut world, &victims, 0, &[2], group);
+    let mut supplier = Impostor::new(&mut world, 1, group);
+    (0..1100).for_each(|_| supplier.post(&mut world, Purpose::Answer, ANSWER, &()));
+    supplier.post(&mut world, Purpose::Message, PAYLOAD, b"words");
+    come_back(&mut world, [2]);
+    assert_eq!(world.phones[2].heard(group), ["words"]);
+}
+
+#[test]
 fn the_right_to_ask_is_no_right_to_post() {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy { post: Who::Admins.into(), ..strict() });
