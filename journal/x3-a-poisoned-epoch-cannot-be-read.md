@@ -76,7 +76,7 @@ At 8,000 members, by `what_a_member_of_8000_pays` on a busy machine:
 | | Without escrow | With |
 |---|---|---|
 | Joining, in memory | 0.48 s | 0.94 s |
-| The group's part of the store | 3.2 MB | 4.0 MB |
+| The device's store | 3.2 MB | 4.0 MB |
 | Following 100 commits | 0.72 s, and 5.5 kB more | 0.77 s, and 9.4 kB more |
 
 A device pays for those 8,000 seals when it joins, at its first change of key after a Welcome, and when it gets new keys after a gap. A seal goes once its member has shown a later epoch.
