@@ -33,6 +33,8 @@ export interface Summary {
   request: { from: string; paused: boolean; days: number } | null;
   /** Why this group alone is making no progress. */
   trouble: string | null;
+  /** How many messages wait for keys that another member must give. */
+  delayed: number;
   muted: boolean;
   unread: number;
   mentioned: boolean;

@@ -52,6 +52,7 @@ fn summary(phone: &Phone, group: GroupView) -> Value {
         "unverifiedName": group.unverified_name(),
         "status": group.status().name(),
         "request": group.request().map(|it| json!({ "from": it.adder.person, "paused": it.paused, "days": days })),
+        "delayed": group.delayed(),
         "trouble": group.trouble().map(ToString::to_string),
         "muted": habits.muted,
         "unread": unread.count,

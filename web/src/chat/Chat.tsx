@@ -86,6 +86,12 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
           </button>
         </p>
       )}
+      {group.delayed > 0 && (
+        <p className="banner" role="status">
+          <TriangleAlert size={22} /> {count(group.delayed, "message")} will be shown once a member
+          that has the keys is online.
+        </p>
+      )}
       <Timeline {...{ group, at, sent, posting }} onChoose={setChosen} />
       {isLeaveQueued(group) ? (
         <p className="closed" role="status">

@@ -31,6 +31,7 @@ pub(super) fn group(group: GroupView) -> Value {
         "status": group.status().name(),
         "request": group.request().map(|it| json!({ "adder": peer(&it.adder), "paused": it.paused })),
         "trouble": group.trouble().map(ToString::to_string),
+        "delayed": group.delayed(),
         "epoch": group.epoch(),
         "devices": group.member_count(),
         "unsent": group.unsent().count(),

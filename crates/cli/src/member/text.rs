@@ -236,6 +236,10 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
             "{adder}, whom you do not know, added you to this group{pause}: hawser accept {id}, or hawser decline {id}"
         ));
     }
+    if group.trouble().is_none() && group.delayed() > 0 {
+        let delayed = count(group.delayed(), "message");
+        return Some(format!("{delayed} will be shown once a member that has the keys is online"));
+    }
     let trouble = line(&group.trouble()?.to_string());
     Some(match group.is_set_aside() {
         true => format!(

@@ -24,10 +24,14 @@ fn quay() -> Quay {
 
 /// The attacker offers what `forge` makes for each epoch, until the log takes one.
 fn inject(quay: &mut Quay, forge: impl Fn(&Quay) -> Commit) {
+    inject_among(quay, &Vec::from_iter(0..AWAY), forge);
+}
+
+fn inject_among(quay: &mut Quay, present: &[usize], forge: impl Fn(&Quay) -> Commit) {
     quay.handsets[0].passes = |it| !matches!(it.kind, Some(request::Kind::Commit(_)));
     let mut line = quay.line(0);
     loop {
-        quay.agree(0..AWAY);
+        quay.agree(present.iter().copied());
         let commit = forge(quay);
         let (epoch, bytes) = (commit.epoch, commit.commit.clone());
         let (taken, was_taken) = std::sync::mpsc::channel();
@@ -89,6 +93,25 @@ fn bad_path_secrets_cost_one_subtree_a_gap_and_the_rest_nothing() {
     poison(&mut quay, Poison::FarPathSecret);
     assert_recovers(&mut quay);
     assert!((1..MEMBERS).all(|at| quay.gaps(at).len() == usize::from(far[at])));
+}
+
+#[test]
+fn a_poisoned_path_that_nobody_reports_only_delays_messages() {
+    let mut quay = quay();
+    let is_far = |at: &usize| quay.keys(*at).own_member().leaf().0 as usize >= MEMBERS / 2;
+    let (far, near): (Vec<_>, Vec<_>) = (1..MEMBERS).partition(is_far);
+    far.iter().for_each(|at| quay.set_online(*at, false));
+    near.iter().for_each(|at| quay.set_online(*at, true));
+    let request = CommitRequest { poison: Some(Poison::FarPathSecret), ..CommitRequest::default() };
+    let present = [&[0], &near[..]].concat();
+    inject_among(&mut quay, &present, |quay| quay.build(&quay.keys(0), request.clone()));
+    quay.say(near[0], "in the gap", near[1..].iter().copied());
+    far.iter().for_each(|at| quay.set_online(*at, true));
+    quay.say(near[0], "after", far.iter().copied());
+    for at in far {
+        assert_eq!(quay.gaps(at), [GapCause::Unreadable]);
+        assert!(quay.heard(at).ends_with(&["in the gap".into(), "after".into()]));
+    }
 }
 
 #[test]
