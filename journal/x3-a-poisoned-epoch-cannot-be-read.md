@@ -20,6 +20,9 @@ Rejoins and reseats are as they were. [The protocol](../docs/protocol.md#delayed
 3. **Asking.** Once it has keys again, it posts a Want. A member that has something to give waits a random time, and posts an Answer unless another has.
 4. **Reading.** The victim checks each secret against the epoch's confirmation tag, and each message against its sender's signature. Then it wipes the old keys.
 
+A member can also add a device by a key package that it has seen before, whose secret has been erased. So a device keeps the private key of each erased package's leaf until the package
+has expired. That key opens no Welcome, but it opens the seal (`a_newcomer_that_is_added_by_a_package_whose_secret_is_gone_misses_nothing`).
+
 Let an honest sender and a victim both be members of an epoch. If the sender has no mask for it, or the victim was added by it, the sender has a seal for the victim.
 Otherwise both were in the epoch before. So, by induction, the sender alone can restore all of its own messages, whatever others do.
 
@@ -61,13 +64,13 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 
 In each of these, the device shows every message that it gives up as undecryptable.
 
-- A victim that is removed, or leaves, before it is answered cannot ask any more. That needs a channel outside the group's log.
-- A newcomer that is added by a key package whose secret it has erased has no key to seal to. The gate would have to take only packages that it handed out for that addition.
+- A victim that is removed, or leaves, before it is answered cannot ask any more. That needs a channel outside the group's log. Giving it the keys unasked, ahead of each removal,
+  would give them to every stolen phone at the moment of its revocation.
 - A sender that has lost its escrow, as by being removed and added again, cannot supply its own messages, and its later ones wait behind them. Other members then have about a day
   to answer. After that the victim gives the earlier ones up, or a conversation would stand still for 60 days when nobody can. The simulator found that it gave them up at once, with a supplier online.
-- Held messages are in memory, so a group's are limited to 64 MiB. Beyond that, the person who has most loses their oldest. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
+- Held messages are in memory, as a device reads its store only when it starts. So a group's are limited to 64 MiB. Beyond that, the person who has most loses their oldest. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys, if it was added by a key package whose secret it no longer has, if their sender has lost its copy of the keys and writes again while no other member that has them connects for a day, or if they come to more than 64 MiB; each is then shown as undecryptable.
+Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys, if their sender has lost its copy of the keys and writes again while no other member that has them connects for a day, or if they come to more than 64 MiB; each is then shown as undecryptable.
 
 ## The cost
 
@@ -92,6 +95,6 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/rescue.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
-`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member`, `a_newcomer_that_is_added_by_a_package_whose_secret_is_gone_misses_nothing`,
+`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member`,
 `a_sender_that_cannot_supply_costs_no_message_that_another_can_days_later` and `a_gap_of_any_size_is_filled` are expected failures. The last but one replaces, with two tests that pass,
 an earlier one which expected the loss at once.

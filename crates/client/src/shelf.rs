@@ -5,13 +5,16 @@
 //! package can make one. That only shows that the package was claimed, and so when the honest
 //! Welcome must have been made by. The secret goes once the device has dealt with every seat from
 //! before then, or once such a Welcome would have expired.
+//!
+//! The private key of its leaf, which opens no Welcome, stays for as long as the package is valid. A
+//! member can still add the device by that package, and the others then seal epochs to that leaf.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hawser_mls::{KeyPackageSecrets, Lifetime};
+use hawser_mls::{KeyPackageSecrets, Lifetime, SecretBytes};
 use hawser_protocol::limits::{CLAIM_USE_MS, STOCK_PACKAGES};
-use hawser_protocol::rules::unix_time;
+use hawser_protocol::rules::{unix_time, valid_until_ms};
 use hawser_protocol::wire::{self, Refusal, Stock};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +41,15 @@ const BATCH_LEAD: u64 = 1 << 32;
 /// Hostile claims can force restocking, and a Welcome may be waiting for any secret. So with this
 /// many, no more one-time packages are made, and the device is added by its last resort.
 const KEPT: usize = 10 * STOCK_PACKAGES;
+/// The most leaf keys of erased packages. Beyond that the oldest go.
+const KEPT_LEAVES: usize = 4 * KEPT;
+
+/// What is left of an erased package that is still valid.
+struct Leaf {
+    public_key: Vec<u8>,
+    secret: SecretBytes,
+    valid_until_ms: u64,
+}
 
 struct Package {
     secrets: KeyPackageSecrets,
@@ -89,6 +101,7 @@ pub(crate) struct Pedigree {
 pub(crate) struct Shelf {
     pub(crate) ledger: Ledger,
     packages: BTreeMap<u64, Package>,
+    leaves: BTreeMap<u64, Leaf>,
     /// What the relay has, as far as is known.
     stocked: wire::Shelf,
     /// The Stock that is on its way, and whether it has been sent on this connection.
@@ -159,6 +172,14 @@ impl Shelf {
     /// The secrets of every package that a Welcome could be for, the newest first.
     pub(crate) fn secrets(&self) -> impl Iterator<Item = (u64, &KeyPackageSecrets)> {
         self.packages.iter().rev().map(|(number, package)| (*number, &package.secrets))
+    }
+
+    /// The private key of a leaf of one of the device's packages.
+    pub(crate) fn leaf_secret(&self, key: &[u8]) -> Option<SecretBytes> {
+        let has_key = |it: &&KeyPackageSecrets| it.key_package().leaf_node.encryption_key() == key;
+        let whole = self.packages.values().map(|package| &package.secrets).find(has_key);
+        let left = || self.leaves.values().find(|leaf| leaf.public_key == key);
+        whole.map(KeyPackageSecrets::leaf_secret).or_else(|| Some(left()?.secret.clone()))
     }
 
     /// A group has been joined with this package, by a Welcome of this time.
@@ -251,9 +272,24 @@ impl Shelf {
     }
 
     fn erase(&mut self, is_over: impl Fn(&Package) -> bool, cx: &mut Context) {
-        for (number, _) in self.packages.extract_if(.., |_, package| is_over(package)) {
+        for (number, Package { secrets, .. }) in self.packages.extract_if(.., |_, it| is_over(it)) {
+            let node = &secrets.key_package().leaf_node;
+            let (public_key, valid_until_ms) = (node.encryption_key().into(), valid_until_ms(node));
+            self.leaves
+                .insert(number, Leaf { public_key, secret: secrets.leaf_secret(), valid_until_ms });
             cx.outlet.touch(Key::Package(number));
+            cx.outlet.touch(Key::Leaf(number));
         }
+        let horizon_ms = cx.retention.horizon_ms(cx.log_ms().min(cx.now_ms));
+        let mut surplus = self.leaves.len().saturating_sub(KEPT_LEAVES);
+        let is_over = |_: &u64, leaf: &mut Leaf| {
+            let is_surplus = surplus > 0;
+            surplus = surplus.saturating_sub(1);
+            is_surplus || leaf.valid_until_ms < horizon_ms
+        };
+        self.leaves
+            .extract_if(.., is_over)
+            .for_each(|(number, _)| cx.outlet.touch(Key::Leaf(number)));
     }
 
     fn make_package(&mut self, last_resort: bool, cx: &mut Context) -> Bytes {
@@ -274,6 +310,17 @@ impl Shelf {
         let Package { secrets, last_resort, usable_until_ms, skew_ms } =
             self.packages.get(&number)?;
         Some(store::encode(&(last_resort, usable_until_ms, skew_ms, &secrets.to_bytes()[..])))
+    }
+
+    pub(crate) fn save_leaf(&self, number: u64) -> Option<Vec<u8>> {
+        let Leaf { public_key, secret, valid_until_ms } = self.leaves.get(&number)?;
+        Some(store::encode(&(public_key, &secret[..], valid_until_ms)))
+    }
+
+    pub(crate) fn load_leaf(&mut self, number: u64, bytes: &[u8]) -> Result<(), LoadError> {
+        let (public_key, secret, valid_until_ms): (_, Vec<u8>, _) = store::decode(bytes)?;
+        self.leaves.insert(number, Leaf { public_key, secret: secret.into(), valid_until_ms });
+        Ok(())
     }
 
     pub(crate) fn load_package(&mut self, number: u64, bytes: &[u8]) -> Result<(), LoadError> {

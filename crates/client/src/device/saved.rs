@@ -53,6 +53,7 @@ impl Device {
             match key {
                 Key::Format | Key::Identity => {}
                 Key::Shelf => device.shelf.ledger = decode(value)?,
+                Key::Leaf(number) => device.shelf.load_leaf(number, value)?,
                 Key::Package(number) => device.shelf.load_package(number, value)?,
                 Key::Revocation(id) => device.cx.revoked.load(id, value)?,
                 Key::SeenList(id) => device.cx.revoked.lists.load(id, value)?,
@@ -114,6 +115,7 @@ impl Device {
                 Some(encode(&(&seed[..], identity.grant_secret(), public)))
             }
             Key::Shelf => Some(encode(&self.shelf.ledger)),
+            Key::Leaf(number) => self.shelf.save_leaf(*number),
             Key::Package(number) => self.shelf.save_package(*number),
             Key::Revocation(id) => self.cx.revoked.save(*id),
             Key::SeenList(id) => self.cx.revoked.lists.save(*id),

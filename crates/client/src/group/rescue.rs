@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use hawser_mls::wire::LeafSource;
-use hawser_mls::{KeyPackageSecrets, SecretBytes, UpdateSecret};
+use hawser_mls::{SecretBytes, UpdateSecret};
 use hawser_protocol::wire::{MessageBody, Post, Reason, Record};
 use hawser_protocol::{DeviceId, Purpose, planted};
 
@@ -57,12 +57,9 @@ impl Group {
             let find = |key: &[u8]| {
                 let own = exit.as_ref().filter(|it| it.leaf.encryption_key() == key);
                 let update = updates.iter().find(|it| it.encryption_key() == key);
-                let mut packages = shelf.secrets().map(|(_, package)| package);
-                let package =
-                    packages.find(|it| it.key_package().leaf_node.encryption_key() == key);
                 own.map(|it| it.leaf_secret.clone())
                     .or(update.map(UpdateSecret::leaf_secret))
-                    .or(package.map(KeyPackageSecrets::leaf_secret))
+                    .or_else(|| shelf.leaf_secret(key))
             };
             let (link, closes) = (
                 exit.as_ref().map(|it| it.link.clone()),
