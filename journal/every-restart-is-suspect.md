@@ -17,7 +17,7 @@ the deposed node 0's entry, and then node 1 overwrites that.
 The newcomer keeps its log and catches up as a learner. When it has reached where the leader's log ended on its arrival,
 and its node [holds its share of history](ready-means-repaired.md), joint consensus swaps it in. It does not serve until the old id is gone from every shard, so a rolling restart that waits
 for readiness never has two nodes out. The same rule adds and removes nodes: a member's vote belongs to whichever of its
-replicas is keeping up. And since no voter survives a restart, no vote is ever written to disk.
+replicas is keeping up. And since no voter survives a reboot, no vote is ever written to disk.
 
 ## The price
 
