@@ -283,7 +283,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](n41-a-connected-device-waits-in-a-forgotten-group.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](n42-an-expired-welcome-is-called-unreadable.md)
 - [N43: A device that dialled as it expired was told that it had been revoked](n43-an-expired-device-was-told-it-was-revoked.md)
-- [A24: The default policy let any member remove any other](a24-the-default-policy-let-anyone-remove.md)
+- [A24: The default policy let any member remove any other](a24-a-default-policy-let-anyone-remove.md)
 - [N49: A leave waited for ever among members that connect briefly](n49-a-leave-waited-for-a-long-visit.md)
 - [N47: Asks started replays of trees without limit](n47-asks-started-replays-without-limit.md)
 - [N48: Unread records had no budget](n48-unread-records-had-no-budget.md)

@@ -31,7 +31,7 @@ So every message that reaches a disk had come to its leader before any successor
 **Cost.** Heartbeats and their answers are up to four bytes longer, which changes the peers' protocol. A leader that is in touch waits for nothing while a round trip to a majority and two heartbeats take under 500 ms. Beyond that, messages wait for the excess.
 After any change of leader, a removal waits for up to 650 ms, and what follows it in that shard waits behind it.
 
-**The default policy.** That part of this bug is [fixed](a24-the-default-policy-let-anyone-remove.md).
+**The default policy.** That part of this bug is [fixed](a24-a-default-policy-let-anyone-remove.md).
 
 **Tests.** `a_deposed_leader_writes_no_message_that_a_removed_device_could_read` now passes, as does `a_deposed_leader_that_was_suspended_writes_no_message_that_a_removed_device_could_read`. `a_new_leader_takes_messages_at_once_but_no_removal_until_the_old_lease_has_ended` and
 `no_lease_runs_once_a_successor_has_outlasted_it` cover the successor's side, and `a_leader_that_is_in_touch_with_a_bare_and_distant_majority_never_lacks_its_lease` the cost.
