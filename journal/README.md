@@ -302,3 +302,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N50: A leader that never opened kept its shard](n50-a-leader-that-never-opened-kept-its-shard.md)
 - [N54: The simulated operator did not wait after declaring nodes dead](n54-the-simulated-operator-did-not-wait-after-a-death.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
+- [N59: Requests to rejoin that a reseat had already answered starved other changes](n59-stale-requests-to-rejoin-starved-changes.md)

@@ -108,6 +108,11 @@ impl Recovery {
         }
     }
 
+    /// Whether there has been a reseat since the epoch that a report names, if it names one.
+    pub(crate) fn has_reseated(&self, unreadable: u64) -> bool {
+        (1..self.reseats.epoch).contains(&unreadable)
+    }
+
     /// Whether a device's rejoin is another person's doing, by its own report. Otherwise whoever
     /// poisons commits could use up its victims' rate limits, and so keep them without keys. A false
     /// report gains only rejoins that the group's own rate limit still spaces out.

@@ -63,6 +63,9 @@ impl Sequencer {
         if desk.tip.is_over() {
             return self.restate_end(group, origin.device);
         }
+        // A slow device has yet to read the reseat. If that leaves it without keys, it asks again.
+        let is_answered = need == Need::Rejoin && desk.recovery.has_reseated(ask.unreadable);
+        let need = if is_answered { Need::Nothing } else { need };
         let (need, volunteers) =
             if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
         // A person who may not commit can still have others removed, and perhaps propose.
