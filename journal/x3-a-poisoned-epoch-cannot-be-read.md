@@ -84,7 +84,8 @@ At 8,000 members, by `what_a_member_of_8000_pays` on a busy machine:
 
 A device pays for those 8,000 seals when it joins, at its first change of key after a Welcome, and when it gets new keys after a gap. A seal goes once its member has shown a later epoch.
 Each victim that holds a message posts a Want, and every member downloads that and its Answers. When path secrets were spoilt for 3,814 of 8,000, the log took about 8,300 such messages.
-`hawser-load` cannot afford the seals for every device, so it has about 32 in each group keep them (`Config::suppliers`).
+A person may post about five Answers a second to a group of that size, so with one supplier online they would take 13 minutes.
+`hawser-load` cannot afford the seals for every device, so it has about 192 in each group keep them (`Config::suppliers`).
 
 The device's store has a new format. The protocol has two new kinds of plaintext, and a byte of authenticated data that tells the relay which messages those are.
 In a group where only admins may post, any member can now make the others download such messages, at the usual rate for a person.

@@ -34,7 +34,8 @@ const INDEPENDENT_FOUNDERS: usize = 3;
 /// Fewer than a phone keeps, as a run is short. Stocks are refilled as they are used.
 const KEY_PACKAGES: u32 = 2;
 /// See [`Config::suppliers`]. Were it every member, one reseat of 8,000 would take 64 million seals.
-const SUPPLIERS: usize = 32;
+/// Far fewer would be held up by the rate at which each person may post their answers.
+const SUPPLIERS: usize = 192;
 
 /// The source of all that a run deals.
 pub(crate) struct Keys {
