@@ -83,9 +83,11 @@ At 8,000 members, by `what_a_member_of_8000_pays` on a busy machine:
 | Following 100 commits | 0.72 s, and 5.5 kB more | 0.77 s, and 9.4 kB more |
 
 A device pays for those 8,000 seals when it joins, at its first change of key after a Welcome, and when it gets new keys after a gap. A seal goes once its member has shown a later epoch.
-Each victim that holds a message posts a Want, and every member downloads that and its Answers. When path secrets were spoilt for 3,814 of 8,000, the log took about 8,300 such messages.
-A person may post about five Answers a second to a group of that size, so with one supplier online they would take 13 minutes.
+Each victim that holds a message posts a Want, and every member downloads that and its Answers. When path secrets were spoilt for 4,096 of 8,000, the log took about 9,300 such messages.
+A person may post about five Answers a second to a group of that size, so with one supplier online they would take over 12 minutes.
 `hawser-load` cannot afford the seals for every device, so it has about 192 in each group keep them (`Config::suppliers`).
+Every member decrypts all those messages, which is 70 million for the load generator. On a machine whose load was over 100, `poison.toml --spoil path-secrets` did not drain in its 200 s,
+and ended with P12 (behind). It held at `--scale 2`, where the commit cut off 101 devices.
 
 The device's store has a new format. The protocol has two new kinds of plaintext, and a byte of authenticated data that tells the relay which messages those are.
 In a group where only admins may post, any member can now make the others download such messages, at the usual rate for a person.
