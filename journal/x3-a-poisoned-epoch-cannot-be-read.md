@@ -42,6 +42,26 @@ A mask ignores the commit secret, so a chain of masks runs through every key cha
 | A deletion from the sender's other device overtook the held message, whose words then stayed | It is applied again when the message comes |
 | Escrow and requests were unbounded | Both are capped, and answers are rationed for each person |
 
+## What an independent attack on the code changed
+
+It found no way to an epoch of which the attacker was no member, by reading or in 300 random histories of poison, removals, additions and restores.
+Each finding has a test in [`abuse.rs`](../crates/client/tests/core/escrow/abuse.rs) or
+[`timelines.rs`](../crates/client/tests/core/timelines.rs) that failed before.
+
+| Finding | Now |
+|---|---|
+| One member answered each Want with a single true epoch. That silenced every honest supplier each time, and each new Want used up the victim's ration | A person silences the others once, however useful the answer. A Want that replaces an unanswered one keeps its turn. So a long gap may get a few more answers than it needs |
+| A supplier that could not read a phone's last message, for poison or because it had been restored, gave that phone's thief the epochs before it | An unread message raises its sender's floor, and ends its debts once it is read |
+| Rations were for each group, so one person with 30 groups could spend a supplier's daily quota | A device has one ration for each person |
+| A member who may not post filled every timeline with notices, by Wants that could not be decrypted | Those of such a member are not shown. Those of others are, or a relay could hide any message by marking it as a Want |
+| A relay left a message out of a gap with no alarm | The sender's next record raises one, read or not |
+| A delayed edit or reaction undid a later one from the same person's other device | They go by their records, which the browser's store now keeps |
+| Every edit of a held message was kept, and each wrote all the others again, up to 64 MiB | The deletion or the last edit is kept |
+| A relay crashed a device by giving the device's own message the largest epoch | The sum saturates |
+
+SECURITY.md now also says that a waiting message is on the disk as plaintext, and that a poisoner can keep a phone's earlier gaps open to its thief.
+The changes to existing tests were checked independently: two expected failures lost only their marks, and the others only follow new types.
+
 ## What was rejected
 
 - **Senders send again.** Every sender must return and answer every victim, and a removed sender's messages stay lost.

@@ -1,10 +1,10 @@
 //! What every part of a device works with: who it is, the time, chance, and the way out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_protocol::wire::{CommitBody, Entry, Refusal, Request, Retention};
-use hawser_protocol::{Denial, DeviceId, GroupId, Identity, Trust};
+use hawser_protocol::{AccountId, Denial, DeviceId, GroupId, Identity, Trust};
 
 use crate::chance::Chance;
 use crate::config::Config;
@@ -40,6 +40,9 @@ pub(crate) struct Context {
     pub(crate) busy_ms: u64,
     /// The files of the groups' queued messages.
     pub(crate) uploads: Uploads,
+    /// When each person's token bucket for requests of missed epochs will be full again. It is one for
+    /// all groups, as the answers count against one daily quota. This is not saved.
+    pub(crate) rations: BTreeMap<AccountId, u64>,
 }
 
 impl Context {

@@ -189,7 +189,7 @@ impl Conversation {
                 said.words = Words::Deleted;
             }
             Some(change) => {
-                self.amend(source, &message.sender, change);
+                self.amend(source, &message, change);
                 return None;
             }
         }
@@ -216,24 +216,38 @@ impl Conversation {
         self.items.push(Item { position, time_ms, body });
     }
 
-    fn amend(&mut self, source: Source, by: &Peer, change: payload::Kind) {
+    fn amend(&mut self, source: Source, message: &Message, change: payload::Kind) {
+        let by = &message.sender;
+        // The device's own has no record if that expired unread.
+        let is_latest = |last: &mut u64| {
+            let record = message.record.unwrap_or(*last);
+            *last = record.max(*last);
+            *last == record
+        };
         match change {
             payload::Kind::Text(_) => {}
-            payload::Kind::Reaction(reaction) => match self.text_in(reaction.record) {
-                Some(said) if reaction.emoji.is_empty() => drop(said.reactions.remove(&by.person)),
-                Some(said) if reaction.emoji.len() <= EMOJI_BYTES => {
-                    said.reactions.insert(by.person.clone(), reaction.emoji);
+            payload::Kind::Reaction(reaction) => {
+                if let Some(said) = self.text_in(reaction.record)
+                    && reaction.emoji.len() <= EMOJI_BYTES
+                    && is_latest(said.reacted_in.entry(by.person.clone()).or_default())
+                {
+                    match reaction.emoji.is_empty() {
+                        true => said.reactions.remove(&by.person),
+                        false => said.reactions.insert(by.person.clone(), reaction.emoji),
+                    };
                 }
-                _ => {}
-            },
-            payload::Kind::Edit(edit) => match self.text_in(edit.record) {
-                Some(said) if said.is_by(by) => {
+            }
+            payload::Kind::Edit(edit) => {
+                if let Some(said) = self.text_in(edit.record).filter(|it| it.is_by(by))
+                    && is_latest(&mut said.edited_in)
+                {
                     said.words = Words::Text(edit.body);
                     said.sources.push(source);
+                } else {
+                    // Nobody will be shown it, and it may be of a message that has disappeared.
+                    self.erase(source, BLANK);
                 }
-                // Nobody will be shown it, and it may be of a message that has disappeared.
-                _ => self.erase(source, BLANK),
-            },
+            }
             payload::Kind::Deletion(deletion) => self.delete(deletion.record, by),
         }
     }

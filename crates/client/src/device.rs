@@ -154,6 +154,7 @@ impl Device {
                 connected: false,
                 busy_ms: 0,
                 uploads: Uploads::default(),
+                rations: BTreeMap::new(),
             },
             federation,
             groups: BTreeMap::new(),

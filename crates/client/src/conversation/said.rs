@@ -36,6 +36,10 @@ pub struct Said {
     pub unknown: Option<Bytes>,
     /// The message itself, and then each edit.
     pub(super) sources: Vec<Source>,
+    /// The records of the last edit, and of each person's last change of reaction. An earlier one
+    /// can come after them, if it was delayed.
+    pub(super) edited_in: u64,
+    pub(super) reacted_in: BTreeMap<String, u64>,
 }
 
 /// What a message says.
@@ -70,6 +74,8 @@ impl Said {
             expires_ms: None,
             unknown: None,
             sources: vec![source],
+            edited_in: 0,
+            reacted_in: BTreeMap::new(),
         }
     }
 
@@ -112,6 +118,7 @@ impl Said {
             **file = Attachment { name: file.safe_name(), media_type, ..Attachment::default() };
         }
         self.reactions.clear();
+        self.reacted_in.clear();
         self.unknown = None;
     }
 

@@ -26,8 +26,14 @@ const BYTES: usize = 64 << 20;
 /// A request is repeated after this long, in case it or its answer was lost, and then twice as long.
 const REPEAT_MS: u64 = 24 * 60 * 60 * 1000;
 
-/// A message that an answer has opened, and whether its sender could name the group.
-pub(super) struct Opened(pub(super) Heading, pub(super) Content, pub(super) bool);
+/// A message that an answer has opened.
+pub(super) struct Opened {
+    pub(super) at: Heading,
+    pub(super) content: Content,
+    /// Whether its sender could name the group then, and whether it was waiting for an answer.
+    pub(super) could_rename: bool,
+    pub(super) was_waiting: bool,
+}
 
 /// A secret that can be saved.
 #[derive(Clone)]
@@ -271,17 +277,17 @@ impl Delayed {
         }
         let is_current = request.due_ms != 0 && answer.round == request.want.round;
         let mut asks_again = is_current && request.want.is_ended_by(answer, supplier, roster);
+        // However useful the answer is, or its sender could give an epoch a round and keep all others silent.
+        if asks_again {
+            let tried = &mut request.want.tried;
+            tried.push(supplier);
+            tried.drain(..tried.len().saturating_sub(TRIED));
+        }
         if !epochs.is_empty() {
-            request.want.tried.clear();
             (asks_again, request.repeats) = (true, 0);
         }
         if is_current && (epochs.is_empty() || !answer.is_partial) {
             asks_again |= self.queues.contains_key(&supplier) && request.exhausted.insert(supplier);
-            if asks_again {
-                let tried = &mut request.want.tried;
-                tried.push(supplier);
-                tried.drain(..tried.len().saturating_sub(TRIED));
-            }
         }
         if asks_again {
             request.due_ms = 0;
@@ -316,9 +322,9 @@ impl Delayed {
                 continue;
             };
             let content = epoch.open(unread, &held.at);
-            let (may_rename, size) = (unread.may_rename, held.size());
+            let (could_rename, size) = (unread.may_rename, held.size());
             match &content {
-                Some(Content::Payload(payload)) => held.state = State::Read(payload.clone()),
+                Some((Content::Payload(payload), _)) => held.state = State::Read(payload.clone()),
                 None if !unread.is_want() => held.state = State::Undecryptable,
                 _ => ended.push(held.at.record),
             }
@@ -326,7 +332,13 @@ impl Delayed {
             self.held_bytes -= freed;
             self.bytes.entry(held.at.author.account).and_modify(|bytes| *bytes -= freed);
             cx.touch(Part::Held(held.at.record));
-            opened.extend(content.map(|it| Opened(held.at.clone(), it, may_rename)));
+            let at = held.at.clone();
+            opened.extend(content.map(|(content, was_waiting)| Opened {
+                at,
+                content,
+                could_rename,
+                was_waiting,
+            }));
         }
         ended.into_iter().for_each(|record| _ = self.remove(record, cx));
         self.forget_needless(cx);

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hawser_mls::rescue::{self, Head};
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::want::{ANSWER_BYTES, Answer, Share, Want};
@@ -36,10 +36,10 @@ const JITTER_REQUESTS: usize = 20;
 /// the log is made again after as long.
 const PATIENCE_MS: u64 = 10_000;
 /// A person's requests are served so many at once, and then one in each interval. However many
-/// they make, the last is served within the hour.
+/// they make, the last is served within a day.
 const BURST: u64 = 32;
 const INTERVAL_MS: u64 = 10_000;
-const LONGEST_DELAY_MS: u64 = 60 * 60 * 1000;
+const LONGEST_DELAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 #[derive(Serialize, Deserialize)]
 struct Kept {
@@ -65,6 +65,9 @@ struct Pending {
     record: u64,
     /// By the device's clock.
     due_ms: u64,
+    /// Whether an answer has been made for it, which has used up its turn.
+    #[serde(skip)]
+    is_served: bool,
 }
 
 #[derive(Default)]
@@ -74,8 +77,6 @@ pub(super) struct Escrow {
     epochs: BTreeMap<u64, Kept>,
     debts: BTreeMap<DeviceId, Debt>,
     pending: BTreeMap<DeviceId, Pending>,
-    /// When each person's token bucket will be full again. This is not saved.
-    rations: BTreeMap<AccountId, u64>,
 }
 
 impl Escrow {
@@ -147,7 +148,8 @@ impl Escrow {
         self.raise_floor(change.committer, epoch + 1, cx);
     }
 
-    /// A member has sent an authentic message in this epoch, which says whether it has any unread.
+    /// A member has sent a message in this epoch, which says whether it has any unread. One that cannot
+    /// be read yet counts too, as waiting. If it is false, its sender is only given less.
     pub(super) fn note_message(
         &mut self,
         sender: DeviceId,
@@ -156,7 +158,7 @@ impl Escrow {
         members: usize,
         cx: &mut Scope,
     ) {
-        let mut has_changed = self.raise_floor(sender, epoch + 1, cx);
+        let mut has_changed = self.raise_floor(sender, epoch.saturating_add(1), cx);
         let is_over = |range: &Range<u64>| range.end <= epoch && !is_waiting;
         if self.debts.get(&sender).is_some_and(|debt| debt.owed.iter().any(is_over)) {
             let debt = self.debt(sender, cx);
@@ -185,30 +187,36 @@ impl Escrow {
         let (me, members) = (cx.device.id, roster.public().member_count());
         let is_stale = self.pending.get(&asker).is_some_and(|it| it.record > record);
         let Some(peer) = roster.peer(asker).filter(|_| !is_stale) else { return };
+        // Any member can make a victim ask again and again, so a request keeps its turn.
+        let turn_ms = self.pending.get(&asker).filter(|it| !it.is_served).map(|it| it.due_ms);
         self.end_request(asker, cx);
         let has_nothing = self.shares(asker, &want).next().is_none();
         if (self.since.is_none() && !cx.device.config.is_supplier(me, members))
-            || want.tried.contains(&me)
             || (has_nothing && !want.awaited.contains(&me))
         {
             return;
         }
+        cx.touch(Part::Want(asker));
+        if let Some(due_ms) = turn_ms {
+            self.pending.insert(asker, Pending { want, record, due_ms, is_served: false });
+            return;
+        }
         // A request that has waited in the log has had its share of jitter.
-        let time_ms = cx.device.now_ms.saturating_sub(cx.device.log_ms().saturating_sub(time_ms));
-        self.rations.retain(|_, full_ms| *full_ms > time_ms);
-        let full_ms = self.rations.entry(peer.account).or_insert(time_ms);
-        *full_ms = (*full_ms + INTERVAL_MS).min(time_ms + LONGEST_DELAY_MS);
+        let now_ms = cx.device.now_ms;
+        let time_ms = now_ms.saturating_sub(cx.device.log_ms().saturating_sub(time_ms));
+        cx.device.rations.retain(|_, full_ms| *full_ms > time_ms);
+        let full_ms = cx.device.rations.entry(peer.account).or_insert(time_ms);
+        *full_ms = (*full_ms + INTERVAL_MS).min(now_ms + LONGEST_DELAY_MS);
         let earliest_ms = full_ms.saturating_sub(BURST * INTERVAL_MS).max(time_ms);
         let suppliers = members.min(cx.device.config.suppliers.unwrap_or(members));
         let requests = JITTER_REQUESTS.min(self.pending.len() + 1);
         let most_ms = JITTER_PER_MEMBER_MS * (suppliers * requests) as u64;
         let jitter_ms = cx.device.chance.number() % most_ms;
         let due_ms = earliest_ms + if has_nothing { most_ms + PATIENCE_MS } else { 1 + jitter_ms };
-        self.pending.insert(asker, Pending { want, record, due_ms });
-        cx.touch(Part::Want(asker));
+        self.pending.insert(asker, Pending { want, record, due_ms, is_served: false });
     }
 
-    /// Once an answer has failed the asker, no other silences a sender that it waits for.
+    /// Once the asker has had an answer, no other silences a sender that it waits for.
     pub(super) fn hear_answer(
         &mut self,
         answer: &Answer,
@@ -237,7 +245,7 @@ impl Escrow {
     /// The answer to a request, which stays open until the log has that.
     pub(super) fn answer(&mut self, asker: DeviceId, cx: &mut Scope) -> Option<Answer> {
         let pending = self.pending.get_mut(&asker)?;
-        pending.due_ms = cx.device.now_ms + PATIENCE_MS;
+        (pending.due_ms, pending.is_served) = (cx.device.now_ms + PATIENCE_MS, true);
         let (want, mut bytes) = (pending.want.clone(), 0);
         let fits = |share: &Share| {
             bytes += encode(share).len();

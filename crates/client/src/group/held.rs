@@ -95,13 +95,19 @@ impl Held {
         amendments.chain([own]).map(|bytes| OVERHEAD_BYTES + bytes).sum()
     }
 
-    /// Keeps each person's last reaction, and what its own sender's other devices have done to it.
+    /// Keeps each person's last reaction, and its deletion or else its last edit by its sender's
+    /// other devices. It is saved whole each time, so this must stay small.
     pub(super) fn amend(&mut self, at: &Heading, payload: &Bytes, is_reaction: bool) {
         let account = at.author.account;
-        if is_reaction {
-            let reacts = |payload: &Bytes| amended(payload).is_some_and(|(_, reacts)| reacts);
-            self.amendments
-                .retain(|(it, payload)| it.author.account != account || !reacts(payload));
+        let is_alike = |(it, payload): &(Heading, Bytes)| {
+            it.author.account == account && amended(payload).is_some_and(|it| it.1 == is_reaction)
+        };
+        if let Some(place) = self.amendments.iter().position(is_alike) {
+            let earlier = Payload::parse(&self.amendments[place].1).and_then(|it| it.kind);
+            if matches!(earlier, Some(payload::Kind::Deletion(_))) {
+                return;
+            }
+            self.amendments.remove(place);
         }
         let is_kept = match is_reaction {
             true => payload.len() <= REACTION_BYTES && self.amendments.len() < REACTIONS,
@@ -141,8 +147,9 @@ impl Reading {
         }
     }
 
-    /// `None` unless the message is authentic. The keys that it skips are charged either way.
-    pub(super) fn open(&mut self, unread: &Unread, at: &Heading) -> Option<Content> {
+    /// The content and whether its sender was waiting, if the message is authentic. The keys that it
+    /// skips are charged either way.
+    pub(super) fn open(&mut self, unread: &Unread, at: &Heading) -> Option<(Content, bool)> {
         let sender = at.author.device;
         let Unread { ciphertext, leaf, signature_key, .. } = unread;
         let used = self.used.entry(sender).or_default();
@@ -153,6 +160,6 @@ impl Reading {
         let limits = Limits { generation_gap, reordering: REORDERING, ..Limits::default() };
         let key = SignaturePublicKey::from_slice(signature_key)?;
         let plaintext = self.past.decrypt(ciphertext, LeafIndex(*leaf), &key, limits).ok()?;
-        Some(Content::from_plaintext(plaintext.into(), Purpose::of(ciphertext)).0)
+        Some(Content::from_plaintext(plaintext.into(), Purpose::of(ciphertext)))
     }
 }

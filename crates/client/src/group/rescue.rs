@@ -96,7 +96,11 @@ impl Group {
     /// an epoch from before a change of leaves, so the current roster tells who may have sent it.
     pub(super) fn hold_message(&mut self, record: &Record, message: &MessageBody, cx: &mut Scope) {
         let MessageBody { sender, sequence, epoch, .. } = *message;
-        let Some((window, roster)) = self.delayed.window().zip(self.roster().cloned()) else {
+        let Some(roster) = self.roster().cloned() else { return };
+        if roster.contains(sender) && epoch <= roster.epoch() {
+            self.escrow.note_message(sender, epoch, true, roster.public().member_count(), cx);
+        }
+        let Some(window) = self.delayed.window() else {
             return self.senders.miss(sender, cx);
         };
         let Record { number, time_ms, .. } = *record;
@@ -126,7 +130,9 @@ impl Group {
             return cx.alarm(number, lie);
         }
         self.disown_from(&at, cx);
-        self.senders.pass_over(sender, sequence, cx);
+        if let Some(lie) = self.senders.await_keys(sender, sequence, cx) {
+            cx.alarm(number, lie);
+        }
         if purpose == Purpose::Message || (purpose == Purpose::Want && self.escrow.owes(sender)) {
             let unread = Unread::new(&message.ciphertext, member, roster.may_rename(sender));
             self.delayed.hold(at, unread, cx);
@@ -189,9 +195,12 @@ impl Group {
         if answer.asker != cx.device.id {
             return self.escrow.hear_answer(answer, supplier, &roster, cx);
         }
-        for Opened(at, content, could_rename) in self.delayed.take(answer, supplier, &roster, cx) {
+        let members = roster.public().member_count();
+        for opened in self.delayed.take(answer, supplier, &roster, cx) {
+            let Opened { at, content, could_rename, was_waiting } = opened;
             if self.is_seated(&at) {
                 self.senders.hear_late(at.author.device, at.sequence, cx);
+                self.escrow.note_message(at.author.device, at.epoch, was_waiting, members, cx);
             }
             self.take_notice(&at, content, Some(could_rename), cx);
         }

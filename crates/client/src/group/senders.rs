@@ -66,6 +66,20 @@ impl Senders {
         }
     }
 
+    /// The same for one that may be read later. The count stops at a skipped number.
+    pub(super) fn await_keys(
+        &mut self,
+        sender: DeviceId,
+        sequence: u64,
+        cx: &mut Scope,
+    ) -> Option<Lie> {
+        self.pass_over(sender, sequence, cx);
+        let last = self.0.get(&sender).filter(|known| !known.missed)?.last?;
+        let missing = sequence.checked_sub(last)?.checked_sub(1)?;
+        self.miss(sender, cx);
+        Some(Lie::SkippedMessages { sender, missing })
+    }
+
     /// Whether one of its numbers is known, so that a missing message would show.
     pub(super) fn is_counted(&self, device: DeviceId) -> bool {
         self.0.get(&device).is_some_and(|known| known.last.is_some())

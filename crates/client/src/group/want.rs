@@ -26,7 +26,7 @@ pub(crate) struct Want {
     pub(super) epochs: Vec<Range<u64>>,
     /// Senders of the unread messages. They answer even if they have nothing to give.
     pub(super) awaited: Vec<DeviceId>,
-    /// Members that have given all that they will.
+    /// Members whose answers have silenced the others. They may answer again, but silence nobody.
     pub(super) tried: Vec<DeviceId>,
 }
 

@@ -13,12 +13,14 @@ use crate::rescue::{a_week, come_back, cut_off, inject, say, spoiling};
 use crate::wishes::strict;
 use crate::world::World;
 
+mod abuse;
+
 const PAYLOAD: u8 = 1;
 const WANT: u8 = 4;
 const ANSWER: u8 = 5;
 const WAITING: u8 = 0x80;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Want {
     key: [u8; 32],
     round: u64,
@@ -77,16 +79,15 @@ impl Impostor {
 
     /// The epochs for which it is given anything when it asks for all.
     fn ask(&mut self, world: &mut World) -> Vec<u64> {
+        self.ask_as(world, &Want::default())
+    }
+
+    fn ask_as(&mut self, world: &mut World, model: &Want) -> Vec<u64> {
         let (private, key) = rescue::key_pair(&mut world.rng);
         // It claims to have the link before each, or it would be given only what follows from a seal.
         for first in [0, 1] {
             let epochs = Vec::from_iter((first..100).step_by(2).map(|it| (it, it + 1)));
-            self.post(
-                world,
-                Purpose::Want,
-                WANT | WAITING,
-                &Want { key, epochs, ..Want::default() },
-            );
+            self.post(world, Purpose::Want, WANT | WAITING, &Want { key, epochs, ..model.clone() });
         }
         let answers = overheard::<Answer>(world, self.group, self.keys.clone(), ANSWER);
         let opened = answers.iter().filter_map(|it| rescue::open_answer(&private, &it.sealed));

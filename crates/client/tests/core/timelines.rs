@@ -127,6 +127,49 @@ fn what_was_done_to_a_message_while_it_was_delayed_is_applied_when_it_comes() {
 }
 
 #[test]
+fn a_delayed_edit_or_reaction_does_not_undo_a_later_one_from_another_device() {
+    let (mut world, group) = World::with_group(3);
+    let laptop = world.enrol_sibling(1);
+    world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+    let victims = spoiling(&mut world);
+    let record = say(&mut world, 1, group, Payload::text("first"));
+    [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
+    cut_off(&mut world, &victims, 0, &[2, laptop], group);
+    say(&mut world, 1, group, Payload::edit(record, "second"));
+    say(&mut world, 1, group, Payload::reaction(record, "-"));
+    [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
+    come_back(&mut world, [2, laptop]);
+    say(&mut world, laptop, group, Payload::edit(record, "third"));
+    say(&mut world, laptop, group, Payload::reaction(record, ""));
+    come_back(&mut world, [0]);
+    for phone in [0, 2] {
+        let conversation = conversation(&world, phone, group);
+        let said = conversation.message(record).and_then(Item::said).unwrap();
+        assert_eq!((said.text(), said.reactions.len()), (Some("third"), 0), "phone {phone}");
+    }
+}
+
+#[test]
+fn only_the_last_edit_or_the_deletion_is_kept_with_a_delayed_message() {
+    for deletes in [false, true] {
+        let (mut world, group, record) = one_delayed_message();
+        let size = |world: &World| world.phones[2].disk.values().map(Vec::len).sum::<usize>();
+        let (before, words) = (size(&world), |round: u8| round.to_string().repeat(10_000));
+        for round in 0..10 {
+            if deletes && round == 5 {
+                say(&mut world, 3, group, Payload::deletion(record));
+            }
+            say(&mut world, 3, group, Payload::edit(record, words(round)));
+        }
+        assert!(size(&world) < before + 20_000, "each edit writes all the earlier ones again");
+        come_back(&mut world, [0]);
+        let conversation = conversation(&world, 2, group);
+        let said = conversation.message(record).and_then(Item::said).unwrap();
+        assert_eq!(said.words, if deletes { Words::Deleted } else { Words::Text(words(9)) });
+    }
+}
+
+#[test]
 fn a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named() {
     for is_answered in [true, false] {
         let (mut world, group) = World::with_group(3);
