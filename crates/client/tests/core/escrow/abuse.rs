@@ -193,6 +193,36 @@ fn a_relay_that_drops_a_message_inside_a_gap_is_exposed() {
 }
 
 #[test]
+#[should_panic(expected = "it was hidden")]
+fn a_relay_that_passes_off_a_message_in_a_gap_as_an_answer_is_exposed() {
+    let (mut world, group) = World::with_group(3);
+    let victims = spoiling(&mut world);
+    world.go_offline(2);
+    say(&mut world, 1, group, "1");
+    cut_off(&mut world, &victims, 0, &[2], group);
+    // The relay needs only the header, which is in the clear.
+    let (mut keys, sender) = (world.view(0, group).keys().unwrap().clone(), world.id(1));
+    let data = Purpose::Answer.mark(tagged_data(3, 0, sender));
+    let forged = keys.encrypt(b"", &data, Padding::None, &mut world.rng).unwrap();
+    ["2", "3", "4"].into_iter().for_each(|text| say(&mut world, 1, group, text));
+    let mut spoil = std::mem::replace(&mut world.tamper, Box::new(|_, it| vec![it]));
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let Some(notice::Kind::Record(record)) = &mut notice.kind
+            && let Some(Body::Message(message)) = &mut record.body
+            && (phone, message.sender, message.sequence) == (2, sender, 3)
+        {
+            message.ciphertext = forged.clone().into();
+        }
+        spoil(phone, notice)
+    });
+    come_back(&mut world, [2]);
+    assert_eq!(world.phones[2].heard(group), ["1", "2", "4"]);
+    let is_flag =
+        |it: &GroupEvent| matches!(it, GroupEvent::Alarm { .. } | GroupEvent::Undecryptable { .. });
+    assert!(world.phones[2].events(group).any(is_flag), "it was hidden");
+}
+
+#[test]
 fn a_relay_cannot_crash_a_device_by_the_epoch_that_it_gives_the_devices_own_message() {
     let (mut world, group) = World::with_group(2);
     world.tamper = Box::new(|phone, mut notice| {
