@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Census {
     /// Phones that are connecting, catching up or waiting for an answer.
     pub(crate) busy: u64,
+    /// Those of them that had caught up, and are only changing relays.
+    pub(crate) moving: u64,
     fronts: HashMap<GroupId, Front>,
 }
 
@@ -42,6 +44,11 @@ impl Census {
         *front = ahead;
     }
 
+    /// Phones that may lack something only because they have yet to catch up.
+    pub(crate) fn unsettled(&self) -> u64 {
+        self.busy - self.moving
+    }
+
     /// Seats that another seat of their group has overtaken.
     pub(crate) fn behind(&self) -> u64 {
         self.fronts.values().map(|front| front.behind).sum()
@@ -58,6 +65,7 @@ impl FromIterator<Self> for Census {
         let mut whole = Self::default();
         for part in parts {
             whole.busy += part.busy;
+            whole.moving += part.moving;
             part.fronts.into_iter().for_each(|(group, front)| whole.add(group, front));
         }
         whole

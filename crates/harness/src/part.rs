@@ -132,7 +132,7 @@ pub(crate) fn play(options: &Options) -> anyhow::Result<()> {
     let last = plan.limit() + Duration::from_secs(options.overtime);
     let ended = performance::overtime(&mut conductor, zero, plan.limit()..last)?;
 
-    let unsettled_devices = conductor.count()?.busy;
+    let unsettled_devices = conductor.count()?.unsettled();
 
     let _phase = Phase::begin("Checking");
     conductor.cue(&Cue::Stop { ended: zero.instant(ended).into() })?;

@@ -121,7 +121,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<Report> {
             Ok((used.0, used.1, days, ended, metrics))
         })?;
 
-    let unsettled_devices = conductor.count()?.busy;
+    let unsettled_devices = conductor.count()?.unsettled();
     conductor.cue(&Cue::Stop { ended: ended.into() })?;
     stage.stop();
     let client_memory = conductor.usage().peak_rss_bytes;

@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_checker::Recorder;
@@ -24,6 +24,8 @@ use crate::census::Census;
 
 /// A phone stops noting the secrets of each epoch once it has this many.
 const SECRETS: usize = 1000;
+/// How long a move to another relay may take before the phone counts as behind.
+const MOVE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Phone {
     number: DeviceId,
@@ -46,6 +48,8 @@ pub(crate) struct Phone {
     stocked: bool,
     /// It is online only for a step of set-up.
     visiting: bool,
+    /// When it last dialled although it had caught up, as it does to move to a nearer relay.
+    moved: Option<Instant>,
     notes: Notes,
     actions: Vec<(Instant, Action)>,
 }
@@ -71,6 +75,7 @@ impl Phone {
             enrolling: false,
             stocked: false,
             visiting: false,
+            moved: None,
             notes: Notes::new(),
             actions: Vec::new(),
             around,
@@ -221,6 +226,9 @@ impl Phone {
                 let mut capture = self.around.capture.lock().expect("a panic ends the process");
                 capture.write_all(frame).expect("the capture can be written");
             }
+            if matches!(action, Action::Dial { .. }) && self.device.is_settled() {
+                self.moved = Some(Instant::now());
+            }
             self.actions.push((Instant::now(), action));
         }
     }
@@ -286,6 +294,8 @@ impl Phone {
         }
         let awaits_keys = self.device.groups().any(|view| view.delayed() > 0);
         census.busy += u64::from(!self.device.is_settled() || awaits_keys);
+        let is_moving = self.moved.is_some_and(|at| at.elapsed() < MOVE) && !self.has_errands();
+        census.moving += u64::from(is_moving && !self.device.is_settled() && !awaits_keys);
         for view in self.device.groups().filter(|view| view.status() == Status::Member) {
             census.count_seat(
                 self.around.names.group(view.id()),
