@@ -72,12 +72,18 @@ impl Process {
         memory_bytes(self.child.id(), "VmRSS:")
     }
 
-    /// How many of its descriptors are not sockets.
+    /// How many descriptors it has, apart from sockets and one for each file of its log.
     pub(crate) fn open_files(&self) -> u64 {
         let descriptors =
             fs::read_dir(format!("/proc/{}/fd", self.child.id())).into_iter().flatten();
         let targets = descriptors.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
-        targets.filter(|target| !target.to_string_lossy().starts_with("socket:")).count() as u64
+        // Each file of the log is open once, and they come and go with its size, which is judged apart.
+        let mut logs = std::collections::HashSet::new();
+        let counts = |target: &String| {
+            let is_log = target.ends_with(".raftlog") || target.ends_with(".rewrite");
+            !(target.starts_with("socket:") || is_log && logs.insert(target.clone()))
+        };
+        targets.map(|it| it.to_string_lossy().into_owned()).filter(counts).count() as u64
     }
 
     pub(crate) fn usage(&self) -> Usage {
