@@ -61,9 +61,11 @@ pub(crate) struct Rack {
 impl Rack {
     /// No node is started yet.
     pub(crate) fn new(count: u16) -> Self {
-        // On an address of its own, a stopped node's port cannot be taken by another test.
+        // On an address of its own, a stopped node's port cannot be taken by another test. Below
+        // the ephemeral range, the kernel does not give it to a program that binds every address.
         let own = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
-        let bind = |_| TcpListener::bind((own, 0)).or_else(|_| TcpListener::bind("127.0.0.1:0"));
+        let bind =
+            |id| TcpListener::bind((own, 7900 + id)).or_else(|_| TcpListener::bind("127.0.0.1:0"));
         let ports: Vec<_> = (0..count).map(bind).map(Result::unwrap).collect();
         let node = |(id, port): (u16, &TcpListener)| Node {
             client_address: String::new(),
