@@ -70,11 +70,12 @@ impl Progress {
         let is_over = |&(phone, group, wait): &(usize, _, _)| match (phones[phone], wait) {
             (None, _) => true,
             (Some((_, device)), _) if is_ignored(device, group) => true,
-            (_, Wait::Message(_) | Wait::Wish(_)) => is_stranded(phones, phone, group),
+            (_, Wait::Message(_) | Wait::Wish(_) | Wait::Rejoin) => {
+                is_stranded(phones, phone, group)
+            }
             (Some((_, device)), Wait::Delivery(record)) => {
                 device.group(group).is_none_or(|it| it.cursor() > record || !is_seated(it.status()))
             }
-            _ => false,
         };
         for key in Vec::from_iter(self.waits.keys().copied().filter(is_over)) {
             self.end(key, now_ms);
