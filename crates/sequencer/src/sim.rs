@@ -25,6 +25,8 @@ pub struct Host {
     pub stalled: bool,
     /// The oldest first.
     pub uncommitted: VecDeque<Bytes>,
+    /// While this is set, reads of history wait in it.
+    pub stuck_reads: Option<Vec<Output>>,
     /// Each item with its time.
     pub history: HashMap<Stream, BTreeMap<u64, (u64, Bytes)>>,
     /// What the operator has been told of.
@@ -50,8 +52,18 @@ impl Host {
         let keys = DirectoryKeys::from(authority);
         let mut sequencer = Sequencer::new(now, LAYOUT, keys.clone());
         sequencer.lead(now, 0);
-        let (stalled, uncommitted, history, unreadable_trees) = Default::default();
-        Self { sequencer, now, stalled, uncommitted, history, unreadable_trees, page_items, keys }
+        let (stalled, uncommitted, stuck_reads, history, unreadable_trees) = Default::default();
+        Self {
+            sequencer,
+            now,
+            stalled,
+            uncommitted,
+            stuck_reads,
+            history,
+            unreadable_trees,
+            page_items,
+            keys,
+        }
     }
 
     /// Another node takes over, with only a snapshot and the history. What was uncommitted is lost.
@@ -70,6 +82,11 @@ impl Host {
         let Some(entry) = self.uncommitted.pop_front() else { return false };
         self.sequencer.apply(self.now, 0, &entry).expect("a leader proposes only what applies");
         true
+    }
+
+    /// Answers the reads that are stuck, and all later ones.
+    pub fn resume_reads(&mut self) {
+        self.stuck_reads.take().into_iter().flatten().for_each(|read| _ = self.act(read));
     }
 
     /// Works until there is an errand, or nothing left to do.
@@ -96,6 +113,9 @@ impl Host {
                 let items = self.history.entry(stream).or_default();
                 assert!(items.last_key_value().is_none_or(|(last, _)| *last < number));
                 items.insert(number, (time_ms, bytes));
+            }
+            Output::Read { .. } if self.stuck_reads.is_some() => {
+                self.stuck_reads.as_mut()?.push(output);
             }
             Output::Read { ticket, stream, numbers, .. } => {
                 let items = self

@@ -128,7 +128,12 @@ impl Removals {
 
     /// Whether they have waited too long for a committer, and must be logged.
     pub(crate) fn are_overdue(&self, now: Instant) -> bool {
-        self.since().is_some_and(|since| self.is_unanswered(now) || now >= since + GRACE)
+        self.overdue_at().is_some_and(|at| self.is_unanswered(now) || now >= at)
+    }
+
+    /// When that is so at the latest.
+    pub(crate) fn overdue_at(&self) -> Option<Instant> {
+        Some(self.since()? + GRACE)
     }
 
     /// Looks for a committer, less and less often.

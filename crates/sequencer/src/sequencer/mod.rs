@@ -162,6 +162,9 @@ impl Sequencer {
         self.now = now;
         let about = request.about();
         if self.is_over_ration(origin.device, about.group, &request) {
+            if let Some(Kind::Ask(ask)) = request.kind {
+                self.halt_for_removals(origin.device, ask).unwrap_or_default();
+            }
             let denial = Reason::Overloaded.because("earlier requests are still being checked");
             let retry_after_ms = rations::RETRY.as_millis() as u32;
             self.notify(origin, Refusal { retry_after_ms, ..about.refusal(denial) });

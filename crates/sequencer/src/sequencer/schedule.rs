@@ -97,16 +97,42 @@ impl Sequencer {
             self.notify(origin, collect);
             outcome = Ok(());
         }
-        // A stale removal must not hold up the rest. A forged one ends the work on them.
-        for removal in ask.removals {
-            let taken = self.take_removal(group, origin.device, removal);
+        let taken = self.take_removals(group, origin.device, ask.removals);
+        self.schedule(group);
+        outcome.and(taken)
+    }
+
+    /// Logs the removals of an Ask that must wait for its group's tree. That takes no tree, and no
+    /// ration puts off a removal.
+    pub(super) fn halt_for_removals(&mut self, asker: DeviceId, ask: Ask) -> Result<(), Denial> {
+        if !(1..=ASK_REMOVALS).contains(&ask.removals.len()) {
+            return Ok(());
+        }
+        self.desk(ask.group)?.tip.seat(asker)?;
+        let taken = self.take_removals(ask.group, asker, ask.removals);
+        let warrants = self.desk(ask.group)?.removals.take();
+        if !warrants.removals.is_empty() {
+            self.depart(ask.group, warrants);
+        }
+        taken
+    }
+
+    /// A stale removal must not hold up the rest. A forged one ends the work on them.
+    fn take_removals(
+        &mut self,
+        group: GroupId,
+        asker: DeviceId,
+        removals: Vec<Removal>,
+    ) -> Result<(), Denial> {
+        let mut outcome = Ok(());
+        for removal in removals {
+            let taken = self.take_removal(group, asker, removal);
             let is_forged = taken.as_ref().is_err_and(|denial| denial.reason == Reason::Invalid);
             outcome = outcome.and(taken);
             if is_forged {
                 break;
             }
         }
-        self.schedule(group);
         outcome
     }
 
@@ -187,10 +213,16 @@ impl Sequencer {
             return self.schedule(group);
         }
         let epoch = desk.tip.epoch();
-        match desk.under_way(now) {
-            Some(Move::Wait(until)) => self.set_alarm(group, until),
-            _ => self.with_tree(group, epoch, Errand::Schedule),
+        if let Some(Move::Wait(until)) = desk.under_way(now) {
+            return self.set_alarm(group, until);
         }
+        // So can a load, behind other people's.
+        if !desk.removals.is_empty() && !self.trees.has(group, epoch) {
+            self.log_overdue_removals(group);
+            let overdue_at = self.desk(group).ok().and_then(|desk| desk.removals.overdue_at());
+            self.set_alarm(group, overdue_at);
+        }
+        self.with_tree(group, epoch, Errand::Schedule);
     }
 
     /// The rest of [`Self::schedule`], once the tree is at hand.

@@ -69,6 +69,11 @@ impl Node {
         self.settle();
     }
 
+    pub(crate) fn resume_reads(&mut self) {
+        self.host.resume_reads();
+        self.settle();
+    }
+
     /// While stalled, commits the oldest entry alone. Returns whether there was one.
     pub(crate) fn commit_one(&mut self) -> bool {
         let committed = self.host.commit_one();

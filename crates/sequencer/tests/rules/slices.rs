@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use hawser_protocol::limits::{FOUND_ACCOUNTS, PERSON_DEVICES, PERSON_GROUPS};
 use hawser_protocol::wire::{
-    Ask, Certificate, Close, CommitBody, Enter, Grant, Lookup, Offers, Record, amendment::Action,
-    notice, record::Body,
+    Ask, Certificate, Close, CommitBody, Enter, Grant, Lookup, Offers, Reason, Record,
+    amendment::Action, notice, record::Body,
 };
 use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
 use hawser_sequencer::sim::{Entries, Entry, steps};
@@ -309,4 +309,42 @@ fn a_seat_is_found_in_few_steps_however_often_its_device_has_been_removed_and_ad
         host.sequencer.handle_request(host.now, origin, enter.into());
         assert!(steps() - before <= 100, "{} steps", steps() - before);
     }
+}
+
+/// A new leader that holds no tree, and whose reads of history are not answered. Phone 0 has sent it an
+/// empty Ask for each of this many other groups, and then asks for the removal of phone 2.
+fn removal_behind_loads(groups: u64) -> Dock {
+    let mut dock = Dock::open(3);
+    for low in 0..groups {
+        let entry = log(&dock).create(GroupId { high: 0, low }, vec![dock.id(0)]);
+        follow(&mut dock, entry);
+    }
+    dock.node.fail_over();
+    dock.node.host.stuck_reads = Some(Vec::new());
+    for low in 0..groups {
+        dock.send(0, Ask { group: GroupId { high: 0, low }, ..Ask::default() });
+    }
+    dock.ask_to_remove(0, 2);
+    dock
+}
+
+#[test]
+fn a_removal_takes_effect_although_its_asker_has_used_up_the_ration_of_loads() {
+    let mut dock = removal_behind_loads(100);
+    assert_eq!(dock.post(1, 1), Some(Reason::Halted), "the removal was put off");
+    dock.node.resume_reads();
+    let turn = dock.only_turn();
+    dock.take(turn);
+    assert_eq!(dock.members(), [0, 1]);
+}
+
+#[test]
+fn a_removal_takes_effect_although_its_groups_tree_is_slow_to_load() {
+    let mut dock = removal_behind_loads(0);
+    dock.node.wait(Duration::from_millis(1500));
+    assert_eq!(dock.post(1, 1), Some(Reason::Halted), "the removal was put off");
+    dock.node.resume_reads();
+    let turn = dock.only_turn();
+    dock.take(turn);
+    assert_eq!(dock.members(), [0, 1]);
 }
