@@ -16,6 +16,7 @@ The rate is an eighth of the operator's `request_kib_per_s`.
 **Tests.** `one_member_cannot_fill_a_small_groups_log_faster_than_a_reader_catches_up` and `nor_can_four_members_together`.
 `one_person_can_make_a_large_group_download_only_so_much_whatever_their_devices` has 255 members where it had 64, since at 64 the new limit is the lower.
 `a_device_that_does_not_read_holds_up_no_other_and_catches_up_later` raises the limit, so that it still floods at 2 MiB a second.
+Both were checked independently. The first still fails without the limit on what a group downloads, and the second has the same workload and assertions as before.
 
 ## A stream of removals
 
@@ -24,13 +25,18 @@ Each removal shuts out the messages in flight, and the next came 600 ms later. A
 Once a sender has lost for 2 s, [one gap is stretched](../crates/sequencer/src/desk/latecomers.rs) to at most 1.5 s. The removal that waits still takes effect on time: from when its turn would have
 begun, the gate takes only messages that it had already refused by then. The device that is going reads nothing that was written later.
 
+At first that device could be the starving sender itself. By stale messages with a sequence number far ahead it put off its own removal's commit, and was the only one heard meanwhile. No gap is now stretched for
+a device that is going.
+
 No gap suits every sender. A message must be encrypted after one removal and arrive before the next, so a sender's round trip is the least that a commit must wait for it.
 Revocations are never held back.
 
 **Cost.** In a long stream, one removal's commit in about four seconds comes up to 0.9 s later, and others' messages wait for it. A member can cause that by pretending to starve.
 
-**Tests.** `a_stream_of_removals_does_not_starve_a_slow_sender` and `a_stretched_gap_lets_in_nothing_that_was_written_after_its_removal_was_due`.
+**Tests.** `a_stream_of_removals_does_not_starve_a_slow_sender`, `a_stretched_gap_lets_in_nothing_that_was_written_after_its_removal_was_due` and
+`a_device_cannot_put_off_its_own_removal_by_pretending_to_starve`.
 The first used a group in which only admins may post, so its sender could never have been heard. Anyone may post in it now, and nothing else has changed.
+That was checked independently: the sender was no admin, and the new form still fails if no gap is stretched.
 
 ## False reports
 
@@ -49,7 +55,7 @@ A change of policy, a rejoin and an addition of 256 devices or more need the per
 
 Four tests took a rotation that did not happen as the sign of a suspension. `a_suspended_person_commits_nothing_from_any_device_even_with_a_removal_waiting` now checks who made each commit.
 In `the_culprit_may_not_commit_for_a_while_but_can_still_talk`, `a_change_of_leader_does_not_end_a_suspension` and `a_culprit_cannot_put_the_quorum_out_of_reach_with_devices_of_its_own` the others go
-offline first, so that only the culprit could commit.
+offline first, so that only the culprit could commit. All four were checked independently, and each fails if a suspended person may commit.
 
 ## Skipped generations
 

@@ -63,6 +63,10 @@ impl Latecomers {
             || self.senders.get(&sender).is_some_and(|it| sequence <= it.through)
     }
 
+    pub(super) fn retain(&mut self, stays: impl Fn(DeviceId) -> bool) {
+        self.senders.retain(|sender, _| stays(*sender));
+    }
+
     /// A commit has closed the window, in a stream of removals or not.
     pub(super) fn note_closing(&mut self, in_stream: bool, now: Instant) {
         (self.gap_began, self.stretched_until) = (in_stream.then_some(now), None);

@@ -148,7 +148,12 @@ impl Desk {
     /// Until when the removals' turn waits for senders that a stream of removals is starving.
     pub(crate) fn stretch_gap(&mut self, now: Instant) -> Option<Instant> {
         let is_due = !self.removals.is_empty() && !self.tip.is_halted() && self.turns.is_due(now);
-        is_due.then(|| self.latecomers.stretch(now))?
+        if !is_due {
+            return None;
+        }
+        // Otherwise a device could put off its own removal, and be the only one heard meanwhile.
+        self.latecomers.retain(|sender| !self.removals.is_going(sender, &self.tip));
+        self.latecomers.stretch(now)
     }
 
     /// What to start, when nothing is under way: removals first, then other changes, then abandoned

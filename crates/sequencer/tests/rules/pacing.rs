@@ -302,6 +302,24 @@ fn a_stretched_gap_lets_in_nothing_that_was_written_after_its_removal_was_due() 
     assert!((2..=8).contains(&stretched), "{stretched} gaps were stretched");
 }
 
+/// It names a sequence number far ahead in a stale message, so that all of its own would be let in.
+#[test]
+fn a_device_cannot_put_off_its_own_removal_by_pretending_to_starve() {
+    let mut dock = Dock::open(80);
+    let (stale, mut targets) = (dock.phones[SENDER].post(1 << 40), 3..80);
+    for round in 0..40 {
+        // Once the stream is long, it pretends for just long enough to be thought starving.
+        let target = if round == 39 { SENDER } else { targets.next().unwrap() };
+        if round >= 35 {
+            assert_eq!(dock.refusal(SENDER, stale.clone()), Some(Reason::WrongEpoch));
+        }
+        dock.ask_to_remove(0, target);
+        dock.node.wait(Duration::from_millis(600));
+        let turn = dock.turns().pop();
+        dock.take(turn.unwrap_or_else(|| panic!("removal {round} was put off")));
+    }
+}
+
 /// The bytes a second that a small group takes from these phones, each of which offers 2 MB.
 fn flood(senders: Range<usize>, seconds: usize) -> usize {
     let mut dock = Dock::open(senders.end + 1);
