@@ -19,3 +19,4 @@ ending a session. The rest of the budget is 1 MiB for each of 64 devices, which 
 **Tests.** `a_revoked_phones_small_hellos_do_not_keep_out_its_owners_larger_one`, `a_thiefs_many_connections_do_not_end_the_one_that_would_revoke_them`,
 `a_thiefs_many_devices_do_not_end_a_connection_that_is_fetching_a_tree` and `a_thiefs_many_devices_do_not_end_a_connection_that_follows_the_most_groups`.
 The first has a form for a real relay, an ignored benchmark in `hostile/floods.rs`.
+The third was checked independently to fail if trees count towards ending a session. The fourth passes either way, and shows only that the budget is large enough.

@@ -88,9 +88,13 @@ impl Outbox {
         self.held[Kind::SmallRecord as usize]
     }
 
+    pub(super) fn large_record_bytes(&self) -> usize {
+        self.held[Kind::LargeRecord as usize]
+    }
+
     /// The memory of the large records, the trees and the Welcomes.
     pub(super) fn large_bytes(&self) -> usize {
-        self.held[Kind::LargeRecord as usize] + self.entry_bytes()
+        self.large_record_bytes() + self.entry_bytes()
     }
 
     /// Each of those, as the address of its end, which is the same for all who share it, and its memory.

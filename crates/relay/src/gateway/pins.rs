@@ -30,7 +30,7 @@ pub(super) fn review(sessions: &mut Sessions) -> Vec<SessionId> {
     }
 
     let (mut readers, mut total) = (HashMap::<usize, usize>::default(), 0);
-    let holding = Vec::from_iter(sessions.iter_mut().filter(|it| it.outbox.large_bytes() > 0));
+    let mut holding = Vec::from_iter(sessions.iter_mut().filter(|it| it.outbox.large_bytes() > 0));
     for (address, bytes) in holding.iter().flat_map(|it| it.outbox.large_pieces()) {
         let count = readers.entry(address).or_default();
         total += if *count == 0 { bytes } else { 0 };
@@ -39,6 +39,14 @@ pub(super) fn review(sessions: &mut Sessions) -> Vec<SessionId> {
     if total <= LARGE_BYTES {
         return Vec::new();
     }
+
+    // Of one person's sessions, those of the device that holds most records come last, so that a thief's
+    // go before the owner's. Trees are left out, as a person is given only so many.
+    let mut devices = HashMap::<_, usize>::default();
+    for session in &holding {
+        *devices.entry(session.device).or_default() += session.outbox.large_record_bytes();
+    }
+    holding.sort_by_key(|session| devices[&session.device]);
 
     // A session ranks by its own share and those of its holder's sessions before it. So the holder with
     // most is cut down to the next, and a crowd that shares one record comes last.

@@ -443,3 +443,31 @@ fn a_crowd_that_shares_one_large_record_keeps_its_connections() {
     rig.wait(std::time::Duration::from_secs(1));
     assert!(sessions.iter().all(|id| rig.gateway.is_open(*id)));
 }
+
+/// The owner connects last, and has one record or one tree on its way at each tick.
+#[test]
+fn a_thiefs_unread_records_do_not_end_the_connection_that_would_revoke_them() {
+    for is_tree in [false, true] {
+        let mut rig = Rig::new(Limits::default(), 1);
+        let devices = household(&mut rig, "ana");
+        let groups = Vec::from_iter(cursors(64, 64).iter().map(|it| it.group));
+        let dial = |(who, group): (&Identity, &GroupId)| {
+            rig.logs.entry(*group).or_default().seats.insert(who.device(), (0, None));
+            let id = rig.dial(who, vec![Follow { group: *group, ..Follow::default() }], PLENTY);
+            assert_eq!(rig.refusals(id), []);
+            Caller { session: id, device: who.device() }
+        };
+        let owner = Vec::from_iter(devices.iter().zip(&groups).map(dial))[63];
+        groups[..63].iter().for_each(|group| rig.publish(*group, 5 * MIB, &[], &[]));
+        if is_tree {
+            let entry = Entry { group: GROUP, tree: vec![1; 8 * MIB].into(), ..Entry::default() };
+            rig.gateway.handle_update(rig.now, Update::Notify(owner, Box::new(entry.into())));
+        } else {
+            rig.publish(groups[63], 20 << 10, &[], &[]);
+        }
+        rig.deliver(usize::MAX);
+        rig.wait(std::time::Duration::from_millis(125));
+        assert!(rig.gateway.stats().dismissals > 0, "the budget is spent");
+        assert!(rig.gateway.is_open(owner.session), "the owner's connection was ended");
+    }
+}
