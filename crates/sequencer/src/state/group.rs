@@ -288,7 +288,7 @@ impl Group {
 
     /// Every member, in no order.
     pub(crate) fn members(&self) -> impl ExactSizeIterator<Item = DeviceId> {
-        self.seats.keys().copied()
+        self.seats.keys().copied().inspect(|_| crate::steps::count(1))
     }
 
     /// Whether all that is left of it is its id, which must not be used again.

@@ -86,7 +86,8 @@ pub(crate) struct Shard {
 impl Shard {
     /// The groups from this id on, in order.
     pub(crate) fn groups_from(&self, first: GroupId) -> impl Iterator<Item = (GroupId, &Group)> {
-        self.groups.iter_from(&first).map(|(id, group)| (*id, &**group))
+        let groups = self.groups.iter_from(&first).inspect(|_| crate::steps::count(1));
+        groups.map(|(id, group)| (*id, &**group))
     }
 }
 
