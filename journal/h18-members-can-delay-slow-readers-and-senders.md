@@ -46,6 +46,9 @@ and eight victims [must get the same answer](suspensions-grow-with-accusers.md).
 Only a commit can poison a group. So a person who is suspended on reports is now sent a Collect, and [another member commits](../crates/sequencer/src/desk/accused.rs) the rotation or the additions.
 The turn goes round the people who are online, in case the liars leave the proposals out. Removals were always committed by others. An operator's suspension still rules out proposals.
 
+At first that turn could go to a removed device, if a node that was behind named it as online, and so showed it who was being added. Only members are now considered
+(`a_removed_device_is_not_handed_a_suspended_persons_additions`).
+
 A change of policy, a rejoin and an addition of 256 devices or more need the person's own commit, and still wait. So does everything while no honest member is online.
 
 **Cost.** A real poisoner can add people while suspended, if the policy lets it. The sequencer's stored format changed, to tell an operator's suspension from the other kind.

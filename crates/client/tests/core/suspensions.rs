@@ -3,6 +3,7 @@
 use hawser_client::{Outcome, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who, notice};
+use hawser_sequencer::{Origin, Output};
 
 use crate::poison::{accuse, commits, poison};
 use crate::world::{World, account};
@@ -77,4 +78,23 @@ fn the_culprit_may_not_commit_for_a_while_but_can_still_talk() {
     assert_eq!(commits_by(&world, 7, group), recovered);
     world.run(3_600_000);
     assert!(commits_by(&world, 7, group) > recovered);
+}
+
+/// A node that has not yet applied a removal may name the removed device as online.
+#[test]
+fn a_removed_device_is_not_handed_a_suspended_persons_additions() {
+    let (mut world, group) = World::with_group(12);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    accuse(&mut world, 4..12, group);
+    world.grant(1, group, Wish::Remove(vec![world.id(2)]));
+    (1..12).for_each(|phone| world.go_offline(phone));
+    world.wish(0, group, Wish::Add(vec![world.id(newcomer)]));
+    world.run(2_000);
+    let removed = Origin { node: 1, session: 0, device: world.id(2), near: true };
+    let host = &mut world.relay.host;
+    host.sequencer.handle_present(host.now, group, &[removed]);
+    let mut outputs = std::iter::from_fn(|| host.sequencer.poll());
+    let is_told = outputs.any(|it| matches!(it, Output::Notify { to, .. } if to == removed));
+    assert!(!is_told, "the removed device was given a turn");
 }

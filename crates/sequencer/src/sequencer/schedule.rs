@@ -28,8 +28,10 @@ impl Sequencer {
     pub fn handle_present(&mut self, now: Now, group: GroupId, present: &[Origin]) {
         self.now = now;
         let can_spare = |origin: &Origin| self.can_spare(origin.device);
-        let helpers: Vec<Origin> = present.iter().copied().filter(can_spare).collect();
+        let mut helpers: Vec<Origin> = present.iter().copied().filter(can_spare).collect();
         if let Ok((desk, state)) = self.desk_and_state(group) {
+            // A node that is behind may name a device that has been removed.
+            helpers.retain(|origin| desk.tip.seat(origin.device).is_ok());
             desk.note_present(present, state, now);
             desk.additions.note_present(&helpers);
             desk.accused.note_present(helpers.iter().map(|it| Candidate::new(state, *it)));
