@@ -8,12 +8,13 @@ Outside a gap, the same change makes the message undecryptable, and that is show
 
 **The cause.** A victim does not keep the Answers of a missed epoch, and keeps only some Wants, so it never checks that they were what they seemed. Each still counts as its sender's next number.
 
-**Why it is open.** Keeping them without asking for their keys does not help, as the hidden message may be the only one in the gap, and the relay can withhold the keys too. They would have to be
-asked for, and shown when given up, like any message. After a bad confirmation tag, each member's Want is in an epoch that the others have missed. So every victim would hold thousands of Wants in a large group,
-and ask because of them. That was judged from the design, and not built. A better way may be for each message to say how many of its sender's earlier ones were for the user.
+The attack needed both a hostile member and a lying relay.
 
-The attack needs both a hostile member and a lying relay, and the timeline names that member at the gap. Before [X3](x3-a-poisoned-epoch-cannot-be-read.md) was fixed, the member alone could hide the whole gap.
+**The fix.** The sender of a Want or an Answer signs its purpose, number and epoch, in the authenticated data, where a victim can check that without the epoch's keys. One that fails is shown as
+undecryptable, as it would be outside a gap. Nothing is checked of a member who may not post, as it has no message to hide.
 
-**The test.** `a_relay_that_passes_off_a_message_in_a_gap_as_an_answer_is_exposed` is an expected failure.
+Holding every Want and Answer like any other message was rejected. After a bad confirmation tag, every victim in a large group would hold thousands, and ask because of them.
 
-Open: A lying relay that works with a hostile member can withhold a message that the member's key change has delayed, and no alarm shows that it is missing.
+**The cost.** The protocol has changed: Wants and Answers are 64 bytes longer. A victim checks one signature for each that lies in its gap.
+
+**The test.** `a_relay_that_passes_off_a_message_in_a_gap_as_an_answer_is_exposed`, which now also tries a Want, and the poisoner's own signature.

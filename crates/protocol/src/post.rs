@@ -1,10 +1,11 @@
 //! What anyone can read of a message without its keys.
 
-use hawser_mls::{ContentType, PrivateMessage};
+use hawser_mls::{ContentType, PrivateMessage, SignatureCache, SigningKey, hash};
 
-use crate::DeviceId;
 use crate::limits::RESCUE_BYTES;
+use crate::statement::Statement;
 use crate::wire::Post;
+use crate::{DeviceId, GroupId};
 
 /// The part of a message that is authenticated but not hidden.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,8 +34,8 @@ impl Purpose {
         let message = PrivateMessage::parse(ciphertext).ok();
         match message.and_then(|it| it.authenticated_data.get(20..)) {
             _ if ciphertext.len() > RESCUE_BYTES => Self::Message,
-            Some([1]) => Self::Want,
-            Some([2]) => Self::Answer,
+            Some([1, ..]) => Self::Want,
+            Some([2, ..]) => Self::Answer,
             _ => Self::Message,
         }
     }
@@ -43,6 +44,30 @@ impl Purpose {
     pub fn mark(self, mut data: Vec<u8>) -> Vec<u8> {
         data.extend((self != Self::Message).then_some(self as u8));
         data
+    }
+
+    /// The same, and signs it, for those who cannot decrypt the message and so check its purpose.
+    pub fn vouch(self, data: Vec<u8>, group: GroupId, epoch: u64, key: &SigningKey) -> Vec<u8> {
+        let mut data = self.mark(data);
+        if self != Self::Message {
+            data.extend(Statement::purpose(group, epoch, &data).sign(key));
+        }
+        data
+    }
+
+    /// Whether the holder of this key has signed a ciphertext's purpose, for its epoch and number.
+    pub fn is_vouched(
+        ciphertext: &[u8],
+        group: GroupId,
+        key: &[u8],
+        cache: Option<&dyn SignatureCache>,
+    ) -> bool {
+        let Ok(message) = PrivateMessage::parse(ciphertext) else { return false };
+        let (epoch, all) = (message.epoch.0, message.authenticated_data);
+        let Some((data, signature)) = all.split_at_checked(21) else { return false };
+        let verify = || Statement::purpose(group, epoch, data).is_signed_by(key, signature);
+        let digest = hash(&[b"hawser purpose", key, &group.to_bytes(), &epoch.to_be_bytes(), all]);
+        cache.map_or_else(verify, |cache| cache.verify_once(digest, &verify))
     }
 }
 
@@ -78,7 +103,7 @@ pub fn tag_in(ciphertext: &[u8]) -> Option<u64> {
 
 /// The sequence number in a message's authenticated data.
 pub fn sequence_in(authenticated_data: &[u8]) -> Option<u64> {
-    let exact = matches!(authenticated_data.len(), 8 | 16 | 20 | 21) || crate::planted("leak");
+    let exact = matches!(authenticated_data.len(), 8 | 16 | 20 | 21 | 85) || crate::planted("leak");
     let sequence = u64::from_be_bytes(*authenticated_data.first_chunk()?);
     (exact && sequence > 0).then_some(sequence)
 }

@@ -108,6 +108,10 @@ impl Statement {
         }
     }
 
+    pub(crate) fn purpose(group: GroupId, epoch: u64, data: &[u8]) -> Self {
+        Self::new("hawser purpose").fixed(&group.to_bytes()).number(epoch).sized(data)
+    }
+
     pub(crate) fn endorsement(directory_key: &[u8]) -> Self {
         Self::new("hawser directory key").sized(directory_key)
     }

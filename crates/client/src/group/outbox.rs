@@ -423,7 +423,9 @@ impl Letter {
                 Some(_) => (&Content::Blank, !self.tag),
                 None => (&self.content, self.tag),
             };
-            let data = self.content.purpose().mark(tagged_data(sequence, tag, cx.device.id));
+            let data = tagged_data(sequence, tag, cx.device.id);
+            let data =
+                self.content.purpose().vouch(data, cx.group, epoch, cx.device.identity.key());
             let ciphertext = seal(&data, content, cx)?;
             if self.fingerprints.len() == FINGERPRINTS {
                 self.fingerprints.remove(0);

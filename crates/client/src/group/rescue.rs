@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use hawser_mls::wire::LeafSource;
-use hawser_mls::{SecretBytes, UpdateSecret};
+use hawser_mls::{SecretBytes, SignatureCache, UpdateSecret};
 use hawser_protocol::wire::{MessageBody, Post, Reason, Record};
 use hawser_protocol::{DeviceId, Purpose, planted};
 
@@ -133,7 +133,18 @@ impl Group {
         if let Some(lie) = self.senders.await_keys(sender, sequence, cx) {
             cx.alarm(number, lie);
         }
-        if purpose == Purpose::Message || (purpose == Purpose::Want && self.escrow.owes(sender)) {
+        // These are never shown, so a relay could hide any message by passing it off as one.
+        let cache = cx.device.config.shared.as_deref().map(|shared| shared as &dyn SignatureCache);
+        let key = member.node().signature_key();
+        if purpose != Purpose::Message
+            && roster.policy().may_post(at.author.account)
+            && !Purpose::is_vouched(&message.ciphertext, cx.group, key, cache)
+        {
+            self.delayed.pass_over(epoch, cx);
+            cx.event(GroupEvent::Undecryptable { record: number, sender, author: None });
+        } else if purpose == Purpose::Message
+            || (purpose == Purpose::Want && self.escrow.owes(sender))
+        {
             let unread = Unread::new(&message.ciphertext, member, roster.may_rename(sender));
             self.delayed.hold(at, unread, cx);
             self.release([sender], false, cx);

@@ -193,8 +193,14 @@ fn a_relay_that_drops_a_message_inside_a_gap_is_exposed() {
 }
 
 #[test]
-#[should_panic(expected = "it was hidden")]
 fn a_relay_that_passes_off_a_message_in_a_gap_as_an_answer_is_exposed() {
+    for purpose in [Purpose::Answer, Purpose::Want] {
+        [false, true].into_iter().for_each(|is_signed| pass_off(purpose, is_signed));
+    }
+}
+
+/// If the forgery `is_signed`, that is by the poisoner.
+fn pass_off(purpose: Purpose, is_signed: bool) {
     let (mut world, group) = World::with_group(3);
     let victims = spoiling(&mut world);
     world.go_offline(2);
@@ -202,7 +208,10 @@ fn a_relay_that_passes_off_a_message_in_a_gap_as_an_answer_is_exposed() {
     cut_off(&mut world, &victims, 0, &[2], group);
     // The relay needs only the header, which is in the clear.
     let (mut keys, sender) = (world.view(0, group).keys().unwrap().clone(), world.id(1));
-    let data = Purpose::Answer.mark(tagged_data(3, 0, sender));
+    let data = match is_signed {
+        true => purpose.vouch(tagged_data(3, 0, sender), group, keys.epoch().0, &world.key(0)),
+        false => purpose.mark(tagged_data(3, 0, sender)),
+    };
     let forged = keys.encrypt(b"", &data, Padding::None, &mut world.rng).unwrap();
     ["2", "3", "4"].into_iter().for_each(|text| say(&mut world, 1, group, text));
     let mut spoil = std::mem::replace(&mut world.tamper, Box::new(|_, it| vec![it]));
