@@ -306,3 +306,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N69: A relay could pass off a message in a poisoned gap as an answer](n69-a-message-in-a-gap-passed-off-as-an-answer.md)
 - [N62: The load generator counted a phone that was changing relays as behind](n62-a-moving-phone-was-counted-as-behind.md)
 - [N71: A test could not restart a node, as its port had been taken](n71-a-stopped-nodes-port-was-taken.md)
+- [N75: The month's check took the log's own files for leaked descriptors](n75-the-logs-files-passed-for-a-leak.md)
