@@ -146,6 +146,7 @@ guesses. Each was written at the time, so where one differs from `docs/`, believ
 - [Real relays go through 35 days by steps of an hour, and their costs level off](thirty-five-days-on-real-relays.md)
 - [Checking the promises again, after accounts, full disks and flow control](checking-the-promises-again.md)
 - [A gap excuses nothing by itself](a-gap-excuses-nothing-by-itself.md)
+- [Checking that a poisoned commit loses no message](checking-that-poison-loses-nothing.md)
 - [The design for recovering poisoned epochs was attacked before it was built](attacking-the-design-for-poisoned-epochs.md)
 
 ## Bugs

@@ -1,0 +1,30 @@
+# Checking that a poisoned commit loses no message
+
+The simulator and both checkers used to excuse every message inside a poisoned gap. Now a victim may skip those epochs, and is owed their messages.
+The simulator still excuses one that no honest device can supply, and one whose reader lost its seat first and showed it as undecryptable. The second is [still open](x3-a-poisoned-epoch-cannot-be-read.md#what-is-left).
+
+**The checks can fail.** Before the fix of X3, 76 of 200 seeds failed with `HAWSER_HARSH=poison --hostile`, and one of 40 without that name, which is why it exists. `audit/promises/poison.sh` held even then, since a bad
+confirmation tag cuts everyone off and no message fell into the gap. So it has a second run, with bad path secrets, which both checkers failed before the fix. Both runs hold now.
+
+**The simulator.**
+
+| Seeds | Result |
+|---|---|
+| 200 with `poison`, on the first version of the fix | 15 failed. In two of the three that we traced, a victim gave up a sender's messages while another member could supply them, which is fixed. In the third, a message waited behind one that nobody could supply, and the check now waits that out. |
+| 200 with `poison` after that | None failed. |
+| 919 with `poison` on a later commit | None lost a message, and four waited too long. In two, a rejoin took over 10 s under repeated poison. In one, poison left no moment at which every phone was idle. In one, a rotation took over 5 s in a group with no attacker. These were not diagnosed: seeds 167137843960165, 167137843960362, 167137843960057 and 167137843960459. [Earlier soaks](attacks-are-drawn-from-a-grammar.md#the-soak) had the like. |
+| 5,429 with `--hostile` alone, of the 10,000 that were planned | One failed, by a fault of the check: it timed the rejoin of a device that was departing, with no honest member left to remove it. That seed passes with the check mended. |
+| 10,000 with `backups,days`, before the fix of X3 | Two failed. In one, the check misplaced a message after others of unknown fate, which is mended, though that seed was not replayed. In the other, a node was cut off for under three seconds while 40 days passed at a stroke, so a phone was shown a head that was weeks old, and later raised an alarm at a true gap. That one is not excused. |
+
+**At 8,000 members,** on 20 cores of a machine whose load was 50 to 220:
+
+| Part spoilt | Result | Those online had keys again in |
+|---|---|---|
+| `membership-tag` | Failed twice, by [N59](n59-stale-requests-to-rejoin-starved-changes.md). With that fixed, every promise held. | 22 s |
+| `confirmation-tag` | Every promise held. | 126 s |
+| `welcome` | Every promise held. | 12 s |
+| `group-info` | Every promise held. | 152 s |
+| `path-secrets` | **Failed twice:** the run ended far behind. The second time, the load generator was 185 s late to act, and had not even sent all that was planned. With 2,000 members every promise held. | 31 and 52 s |
+
+Bad path secrets leave half of the group talking, so some 3,900 victims each post a Want and get an Answer, and all 8,000 members download and decrypt each of those. That is over 60 million deliveries, and one process plays all the phones.
+We take that to be why the run fell behind, but have not seen it finish on an idle machine. Two of the other runs missed the goal of 30 s by far, and we did not find out how much of that is the machine's load.
