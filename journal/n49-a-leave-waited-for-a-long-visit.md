@@ -27,3 +27,7 @@ Two checks had been eased to get round this, and are restored. The test that rev
 generator no longer keeps groups with a waiting leave out of the shifts.
 
 A device with requests of its own does not offer itself early, as it stays connected and its commit can do both. When it did, a browser test that needs a removal and an addition in one commit failed.
+
+## Attacked independently
+
+The offer failed on full disks and could go on without end, which is [N60](n60-an-offer-to-commit-a-departure-never-ended.md). The two restored checks are stricter than they were.

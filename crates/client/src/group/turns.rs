@@ -15,6 +15,9 @@ use crate::event::Lie;
 use crate::repeat::Repeat;
 use crate::wish::WishId;
 
+/// How often a device with nothing to send asks to commit a departure. Commands wait meanwhile.
+const OFFERS: u8 = 3;
+
 #[derive(Debug, Default)]
 pub(super) struct Turns {
     /// What the relay has been asked for in this epoch: a need, and the removals of these wishes.
@@ -22,6 +25,8 @@ pub(super) struct Turns {
     /// Invitations, held until their epoch begins.
     collect: Option<u64>,
     turn: Option<Box<Turn>>,
+    /// Whether such offers have come to nothing on this connection.
+    pub(super) has_offered: bool,
     pub(super) repeat: Repeat,
 }
 
@@ -101,11 +106,15 @@ impl Group {
         let connected_ms = cx.device.now_ms.saturating_sub(cx.device.hello_ms);
         let is_stale = self.wishes.pending.is_empty()
             && self.read_ms.saturating_add(connected_ms) < cx.device.log_ms();
-        let awaits_departure = ((self.outbox.first().is_some() || is_stale)
-            && !self.departing.is_empty())
+        let (is_stale, tries) = (is_stale && !self.departing.is_empty(), self.turns.repeat.tries());
+        self.turns.has_offered |= is_stale && (tries >= OFFERS || self.turns.repeat.is_barred());
+        let offers = is_stale && !self.turns.has_offered;
+        let is_held = (self.outbox.first().is_some() && !self.departing.is_empty())
             || self.wishes.await_departure(&member.roster, &self.departing, cx);
-        // A commit of its own shows whether the relay counts those departures.
-        let due = due || (awaits_departure && self.doubts_departure);
+        let awaits_departure = is_held || offers;
+        // A commit of its own shows whether the relay counts those departures. A bare offer comes
+        // first, as the relay takes that even from a person who is suspended, and on full disks.
+        let due = due || (self.doubts_departure && (is_held || (offers && tries > 0)));
         let due = due && !self.departing.contains(&cx.device.id);
         let additions = self.claims.additions(&self.wishes, &member.roster, &member.keys, cx);
         let mut agenda = Agenda::new(cx.device.id, &self.wishes, &self.claims, due);

@@ -1,5 +1,6 @@
 //! A request is an edit with a time, a removal waits for nothing, and every answer is true.
 
+mod bystanders;
 mod ordering;
 
 use hawser_client::{

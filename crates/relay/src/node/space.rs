@@ -106,8 +106,8 @@ impl Node {
             Kind::Create(create) => leading && self.sequencer.head(create.group).is_none(),
             Kind::Propose(propose) => !propose.proposals.is_empty(),
             Kind::Ask(ask) => {
-                ask.removals.is_empty()
-                    && (ask.need() != Need::Nothing || !ask.additions.is_empty())
+                let is_free = matches!(ask.need(), Need::Nothing | Need::Departure);
+                ask.removals.is_empty() && !(is_free && ask.additions.is_empty())
             }
             Kind::Commit(commit) => {
                 self.space.level == SpaceLevel::NoCommits

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use hawser_client::{Failure, GroupEvent, Outcome, Status, Wish};
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, notice, request::Kind};
 
 use super::{add, come_back, fill_disks, is_done, is_in, queue, remove, scene};
@@ -183,8 +184,8 @@ fn a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_add
     assert!(!is_in(&world, group, 3), "the removal yielded to an earlier addition");
 }
 
-#[test]
-fn a_late_joiner_that_takes_an_old_removal_for_a_departure_still_sends() {
+/// Phone 4 has joined late, and takes an old Removal of phone 3 for a departure.
+pub(super) fn with_misled_joiner() -> (World, GroupId) {
     let (mut world, group) = scene();
     // Phone 1's request to remove phones 2 and 3 is held up until phone 3 has a new seat.
     let (asker, is_held) = (world.id(1), Rc::new(Cell::new(true)));
@@ -211,6 +212,12 @@ fn a_late_joiner_that_takes_an_old_removal_for_a_departure_still_sends() {
     world.settle();
     assert!(!is_in(&world, group, 2) && is_in(&world, group, 3));
     assert!(world.view(4, group).is_departing(world.id(3)), "the late joiner was not misled");
+    (world, group)
+}
+
+#[test]
+fn a_late_joiner_that_takes_an_old_removal_for_a_departure_still_sends() {
+    let (mut world, group) = with_misled_joiner();
     world.send(4, group, "for all who are left");
     world.settle();
     assert_eq!(world.phones[3].heard(group), ["for all who are left"]);
