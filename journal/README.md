@@ -308,3 +308,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N62: The load generator counted a phone that was changing relays as behind](n62-a-moving-phone-was-counted-as-behind.md)
 - [N71: A test could not restart a node, as its port had been taken](n71-a-stopped-nodes-port-was-taken.md)
 - [N75: The month's check took the log's own files for leaked descriptors](n75-the-logs-files-passed-for-a-leak.md)
+- [N60: An offer to commit a departure failed on full disks, and could go on without end](n60-an-offer-to-commit-a-departure-never-ended.md)
+- [N61: A relay alone could have an honest phone removed and revoked](n61-a-relay-had-an-honest-phone-evicted.md)
+- [N70: A replacement phone kept a group's old name](n70-a-replacement-phone-kept-an-old-name.md)

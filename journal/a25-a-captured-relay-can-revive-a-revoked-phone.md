@@ -23,7 +23,7 @@ can continue that prefix, and only the relay says which list is the latest. Devi
 - An adder leaves impostors out, and raises an alarm, as it does for a list in which the revoked phone is valid.
 - A leaf does not say who enrolled its device. So before a member encrypts to a device of such an account that it has not seen listed, it looks the account up. If the device is an impostor,
   the member raises an alarm, holds its messages, and removes the device if the policy lets it. If the list only lacks the device, it does the same but for the removal, which the relay's word must not cause.
-- The owner's other devices revoke an impostor as soon as they are shown one.
+- The owner's other devices revoke an impostor as soon as they are shown one. Neither that nor the removal happens [if a relay alone could have made it look like one](n61-a-relay-had-an-honest-phone-evicted.md).
 - A member that reads of a revocation in a group's log fetches the owner's list, so it is protected in all its groups from then on. In a group of more than 256 it does so when it next writes there, unless it restarts first.
 
 Pinning each list's head would have been simpler. But a list also forks when the relays are restored from a backup, and its owner could then never be added again.
@@ -47,3 +47,6 @@ take the second for an impostor. It then needs a new invitation.
 `a_replacement_phone_is_written_to_even_after_the_relays_have_been_restored_from_a_backup` is the control.
 `a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm` covers a race with an honest relay, after which the device asks again.
 `a_captured_relay_with_a_revoked_phone_cannot_add_a_reader`, in which no member has heard of the revocation, is expected to fail.
+
+**Attacked independently.** That found [N61](n61-a-relay-had-an-honest-phone-evicted.md) and [N70](n70-a-replacement-phone-kept-an-old-name.md). If a restore of the relays loses a revocation, members that know of it
+also hold their messages to that person's new devices, until it is made again (`messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_again`).

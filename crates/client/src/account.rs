@@ -251,9 +251,9 @@ impl OwnAccount {
         self.review(cx);
     }
 
-    /// Learns from the list from this position on, and revokes whatever a dead credential has enrolled.
+    /// Learns from the list from this position on, and revokes what a dead credential has provably enrolled.
     fn learn(&mut self, from: u64, cx: &mut Context) {
-        let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.outlet).impostors;
+        let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.outlet).proved;
         let valid = self.list.valid_devices().map(|it| it.id);
         for device in valid.filter(|it| impostors.contains(it) && *it != cx.id) {
             if self.saved.revocations.insert(device) {

@@ -28,7 +28,16 @@ struct Seen {
 #[derive(Debug, Serialize, Deserialize)]
 struct SeenDevice {
     invitation: Bytes,
-    is_revoked: bool,
+    fate: Fate,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Fate {
+    NotRevoked,
+    /// Its revoker signed the list's head, so a relay could cut nothing from what the revoker knew.
+    RevokedByDevice,
+    /// The authority signs no head, so a relay could cut any entries from before the revocation.
+    RevokedByAuthority,
 }
 
 /// What dead credentials have done in a list.
@@ -36,6 +45,8 @@ struct SeenDevice {
 pub(crate) struct Fork {
     /// The devices that they have enrolled, and those that these have.
     pub(crate) impostors: BTreeSet<DeviceId>,
+    /// Those of them that a relay alone could not have made to look so. Only these are evicted.
+    pub(crate) proved: BTreeSet<DeviceId>,
     /// The devices that they have revoked.
     pub(crate) victims: BTreeSet<DeviceId>,
 }
@@ -43,7 +54,7 @@ pub(crate) struct Fork {
 /// Why a device that has been looked up is not believed to be its account's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Suspicion {
-    /// The list lacks it, which is only the relay's word.
+    /// The list lacks it, or an earlier list did, which is only the relay's word.
     Absent,
     /// A dead credential enrolled it.
     Impostor,
@@ -101,10 +112,14 @@ impl SeenLists {
         let used = BTreeSet::from_iter(seen.devices.values().map(|it| &it.invitation));
         let is_dead = |id, fork: &Fork| seen.has_revoked(id) || fork.impostors.contains(&id);
         for device in list.devices().iter().filter(|it| !seen.devices.contains_key(&it.id)) {
-            if used.contains(&device.invitation)
-                || device.sponsor.is_some_and(|sponsor| is_dead(sponsor, &fork))
-            {
+            let is_reuse = used.contains(&device.invitation);
+            if is_reuse || device.sponsor.is_some_and(|sponsor| is_dead(sponsor, &fork)) {
                 fork.impostors.insert(device.id);
+            }
+            let is_disowned = |id| seen.fate(id) == Fate::RevokedByDevice;
+            let is_proof = |sponsor| is_disowned(sponsor) || fork.proved.contains(&sponsor);
+            if is_reuse || device.sponsor.is_some_and(is_proof) {
+                fork.proved.insert(device.id);
             }
         }
         for id in list.devices().iter().map(|it| it.id).filter(|id| !seen.has_revoked(*id)) {
@@ -113,7 +128,8 @@ impl SeenLists {
                 fork.victims.insert(id);
             }
         }
-        fork.impostors.iter().for_each(|device| self.suspect(*device, Suspicion::Impostor));
+        fork.proved.iter().for_each(|device| self.suspect(*device, Suspicion::Impostor));
+        fork.impostors.iter().for_each(|device| self.suspect(*device, Suspicion::Absent));
         fork
     }
 
@@ -132,8 +148,12 @@ impl SeenLists {
             if !is_known || (is_revoked(device) && !seen.has_revoked(device.id)) {
                 // A copy, so that keeping it does not keep the whole notice.
                 let invitation = Bytes::copy_from_slice(&device.invitation);
-                let is_revoked = is_revoked(device);
-                seen.devices.insert(device.id, SeenDevice { invitation, is_revoked });
+                let fate = match list.revocation(device.id).and_then(|it| it.amendment?.signer()) {
+                    _ if !is_revoked(device) => Fate::NotRevoked,
+                    Some(_) => Fate::RevokedByDevice,
+                    None => Fate::RevokedByAuthority,
+                };
+                seen.devices.insert(device.id, SeenDevice { invitation, fate });
                 self.latest += 1;
                 seen.number = self.latest;
                 outlet.touch(Key::SeenList(id));
@@ -161,7 +181,11 @@ impl SeenLists {
 }
 
 impl Seen {
+    fn fate(&self, device: DeviceId) -> Fate {
+        self.devices.get(&device).map_or(Fate::NotRevoked, |it| it.fate)
+    }
+
     fn has_revoked(&self, device: DeviceId) -> bool {
-        self.devices.get(&device).is_some_and(|it| it.is_revoked)
+        self.fate(device) != Fate::NotRevoked
     }
 }

@@ -63,7 +63,7 @@ pub enum Lie {
     #[error("the relay showed a device list that undoes a revocation")]
     FalseDeviceList,
     /// The device encrypts nothing in the group until that member has gone, or a sound list shows
-    /// it. If a revoked device enrolled it, and this device may remove it, it does.
+    /// it. If a revoked device provably enrolled it, and this device may remove it, it does.
     #[error("member {device} is not in its owner's device list, or a revoked device put it there")]
     UnlistedMember {
         /// Which.

@@ -119,6 +119,10 @@ impl Name {
         }
     }
 
+    pub(super) fn is_repeat_due(&self) -> bool {
+        self.halves.iter().any(|it| it.repeat == Repeat::Due)
+    }
+
     /// Queues the repeats that are due, as soon as there is room for them.
     pub(super) fn repeat(&mut self, may_post: bool, outbox: &mut Outbox, cx: &mut Scope) {
         for half in self.halves.iter_mut().filter(|it| it.repeat == Repeat::Due) {

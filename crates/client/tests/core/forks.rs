@@ -1,10 +1,12 @@
 //! A captured relay and a revoked phone, against a device that has seen the revocation.
 
 use hawser_client::{Announcement, GroupEvent, Hold, Lie, Outcome, Wish};
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Policy, notice};
+use hawser_protocol::wire::amendment::Action;
+use hawser_protocol::wire::{ListEntry, Policy, list_entry, notice};
+use hawser_protocol::{Account, DeviceId, GroupId};
+use hawser_sequencer::Origin;
 
-use crate::world::World;
+use crate::world::{World, account};
 
 /// Phone 0 has read of the revocation in another group, and phones 1 and 2 have not heard of it.
 const AWARE: usize = 0;
@@ -236,5 +238,113 @@ fn a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm() {
         world.run(10_000);
         assert_eq!(lies(&world, AWARE, group), [], "{is_adding}");
         assert_eq!(world.phones[new].heard(group), ["hello"]);
+    }
+}
+
+fn revoke_as_operator(world: &mut World, device: DeviceId) {
+    let order = world.authority.amend(account("ana"), Action::Revoke(device));
+    let operator = Origin { node: 0, session: 999, device: <_>::default(), near: true };
+    let host = &mut world.relay.host;
+    host.sequencer.handle_request(host.now, operator, order.into());
+    world.run(5000);
+}
+
+/// Ana's first phone linked a tablet and a second phone, and the operator has now revoked it. Each
+/// device was shown that revocation in a list from which the relay had cut the second phone. Then
+/// the relay turned honest. Returns the tablet and the second phone, which are both members.
+fn after_cut_list() -> (World, GroupId, [usize; 2]) {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.enrol("ana");
+    world.settle();
+    let tablet = world.enrol_sibling(ANA);
+    let mut cut: Account = world.phones[tablet].device.device_list().clone();
+    let second = world.enrol_sibling(ANA);
+    world.grant(AWARE, group, add_ana());
+    [ANA, tablet, second].into_iter().for_each(|phone| world.go_offline(phone));
+    let first = world.id(ANA);
+    let order = world.authority.amend(account("ana"), Action::Revoke(first));
+    let event = Some(list_entry::Event::Amended(order));
+    cut.append(ListEntry { event, ..ListEntry::default() }, world.now_ms).unwrap();
+    world.tamper = Box::new(move |_, mut notice| {
+        let list = match &mut notice.kind {
+            Some(notice::Kind::Found(found)) => found.lists.first_mut(),
+            Some(notice::Kind::Ready(ready)) => Some(&mut ready.list),
+            _ => None,
+        };
+        if let Some(list) = list.filter(|it| it.account == cut.id()) {
+            (list.from, list.entries) = (0, cut.entries().to_vec());
+        }
+        vec![notice]
+    });
+    revoke_as_operator(&mut world, first);
+    world.go_online(tablet);
+    world.run(5000);
+    world.go_offline(tablet);
+    world.tamper = Box::new(|_, notice| vec![notice]);
+    world.go_online(second);
+    world.run(5000);
+    (world, group, [tablet, second])
+}
+
+#[test]
+fn a_relay_alone_cannot_have_an_honest_phone_removed() {
+    let (mut world, group, [_, second]) = after_cut_list();
+    world.send(AWARE, group, "hello");
+    world.run(60_000);
+    let device = world.id(second);
+    assert!(world.view(1, group).member(device).is_some(), "it was removed on the relay's word");
+    assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device }]);
+}
+
+#[test]
+fn a_relay_alone_cannot_have_an_honest_phone_revoked() {
+    let (mut world, _, [tablet, second]) = after_cut_list();
+    world.go_online(tablet);
+    world.run(60_000);
+    let list = world.phones[tablet].device.device_list();
+    let ended = list.device(world.id(second)).unwrap().ended;
+    assert_eq!(ended, None, "it was revoked on the relay's word");
+}
+
+/// Bug N61. The same lists would show a phone that a thief had linked after the revocation.
+#[test]
+#[should_panic(expected = "the honest phone is still refused")]
+fn a_relay_alone_cannot_have_an_honest_phone_refused_for_good() {
+    let (mut world, group, [_, second]) = after_cut_list();
+    world.send(AWARE, group, "hello");
+    world.run(600_000);
+    assert_eq!(world.phones[second].heard(group), ["hello"], "the honest phone is still refused");
+}
+
+#[test]
+fn messages_that_a_restore_of_the_relays_has_held_go_once_the_operator_revokes_again() {
+    let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
+    let new = world.enrol("ana");
+    world.run(5000);
+    world.grant(1, group, Wish::Add(vec![world.id(new)]));
+    world.send(AWARE, group, "hello");
+    world.run(60_000);
+    assert_eq!(world.phones[new].heard(group), [""; 0]);
+    let stolen = world.id(STOLEN);
+    revoke_as_operator(&mut world, stolen);
+    world.run(60_000);
+    assert_eq!(world.phones[new].heard(group), ["hello"]);
+}
+
+/// Bug N70. A Welcome that crosses a new name has the old one, so a member repeats the name.
+#[test]
+fn a_replacement_phone_is_told_a_name_that_crossed_its_welcome() {
+    for lead_ms in (0..200).step_by(10) {
+        let (mut world, group) = after_revocation(Rewind::Never);
+        world.phones[1].device.lookup("ana", false, world.now_ms);
+        world.run(5000);
+        world.go_online(ANA);
+        let new = world.enrol_sibling(ANA);
+        world.wish(1, group, Wish::Add(vec![world.id(new)]));
+        world.run(lead_ms);
+        world.phones[AWARE].device.rename(group, "dock 9", world.now_ms).unwrap();
+        world.run(60_000);
+        assert_eq!(world.view(new, group).name(), "dock 9", "at a lead of {lead_ms} ms");
     }
 }

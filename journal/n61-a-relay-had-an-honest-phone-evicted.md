@@ -1,0 +1,24 @@
+# A relay alone could have an honest phone removed and revoked
+
+Bug: N61
+
+Open: After a phone is revoked, a captured relay can make others distrust a phone that it had honestly linked; they raise an alarm, do not add it, and hold their messages until it is removed, so its owner must enrol it afresh.
+
+**How it showed.** Ana's first phone linked a second, and the operator later revoked the first. The relay showed that revocation in a list from which it had cut the second phone, and then showed the true list.
+An admin's device removed the second phone from its group, and Ana's tablet revoked it. No thief took part, and no user was asked.
+
+**Cause.** The fix for [A25](a25-a-captured-relay-can-revive-a-revoked-phone.md) takes a device for an impostor if its sponsor was revoked in a list that lacked it. The authority signs no head of the list, so
+that a device was missing is then only the relay's word.
+
+**Fix.** An impostor is removed or revoked only on evidence that a relay cannot make. Either its invitation was another device's, or its sponsor was revoked by a device, which signed a head that lacks it.
+The same goes for the devices that it has linked. Any other is still not added and not written to, and raises the same alarm.
+
+**Cost.** If the operator revoked the stolen phone, a member now has to remove the thief's new one by hand, or its owner has to revoke it. Messages wait until then.
+
+**What cannot be fixed.** The device is shown exactly the same two lists if the first is true, and a thief has linked the second phone in a fork. To believe the later list would bring A25 back.
+A head in the authority's order would narrow this, but the operator too has the list only from a relay.
+
+For the same reason, a relay can still have a phone evicted if the device that revoked its sponsor had never been shown it. That is what the revoker signed, and a relay that was captured earlier could have
+put the enrolment after the revocation.
+
+**Tests.** `a_relay_alone_cannot_have_an_honest_phone_removed` and `a_relay_alone_cannot_have_an_honest_phone_revoked`. `a_relay_alone_cannot_have_an_honest_phone_refused_for_good` is expected to fail.

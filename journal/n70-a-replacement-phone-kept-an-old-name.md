@@ -1,0 +1,14 @@
+# A replacement phone kept a group's old name
+
+Bug: N70
+
+**How it showed.** A group was renamed just as a new phone was added, whose owner had once revoked another. The phone kept the name from its Welcome.
+
+**Cause.** Members repeat a name that has crossed a Welcome. Since the fix for [A25](a25-a-captured-relay-can-revive-a-revoked-phone.md), they write nothing to such a phone until they have looked its owner up,
+and they looked only once something was queued. The repeat is not queued while messages are held, so each waited for the other.
+
+**Fix.** A repeat that is due counts as something to send.
+
+**Cost.** One Lookup, which the next message would have made.
+
+**Test.** `a_replacement_phone_is_told_a_name_that_crossed_its_welcome`.
