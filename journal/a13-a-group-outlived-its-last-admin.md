@@ -59,3 +59,8 @@ tries several departures at once. Seniority is shown by `a_member_who_may_add_ca
 `audit/promises/operating.py` used to try one particular member of each such group. It now tries the one with the lowest account id, as they were added together.
 
 In a browser, `web/tests/answers.spec.ts` shows that the successor can post.
+
+**Checked independently,** by reading. The three attackers still put a wrong external key in a GroupInfo that the relay takes, and the tests that use them assert what they did. The member on `mls-rs` keeps its assertions, and
+now derives the hash without Hawser's engine, so it checks more. Commits, replays, checkpoints, supplied trees and Welcomes all derive the epochs or check their hash, so no member alone and no relay alone can change them.
+
+The group's context does not cover them. So a captured relay and a member together could give false epochs to a device that takes a new tree, and it would then disagree about the next succession. That has not been tried.

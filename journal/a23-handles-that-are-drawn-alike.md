@@ -26,3 +26,5 @@ this change cannot be kept. A search for a right-to-left prefix that ends inside
 `a_number_with_a_separator_or_a_mark_copies_no_right_to_left_handle` and `most_greek_and_cyrillic_handles_have_one_skeleton_in_either_case`.
 Case is shown by `a_handle_and_the_same_in_small_letters_have_one_skeleton`, `no_letter_makes_two_handles_by_its_case_alone`, which tries every letter, and
 `a_name_with_a_letter_that_cannot_be_folded_is_taken_as_it_is_usually_written`.
+
+**Checked independently.** Every small letter of the Basic Multilingual Plane was tried at the start of a word and inside one. The rule on case also refuses some polytonic Greek letters with an iota subscript, such as `ᾳ`, which is a further cost.

@@ -14,3 +14,6 @@ from before this change that let anyone remove now reads as leaving that to admi
 
 **Test.** `by_default_the_creator_is_the_admin_and_no_other_member_may_remove`. Every test that used `Policy::default()` now uses `Policy::open()`, which is the same policy as before.
 `a_commit_may_be_only_as_large_as_what_it_does` pads a policy by repeating a field. It now repeats `remove`, so that the policy is still the open one.
+
+Those changes were checked independently. `Policy::open()` has the three rules and the empty list of the old default. The padded policy has the same length as before, and still decodes as the open one, so
+the commit is refused for its size alone. Two examples keep `Policy::default()`, and remove nobody.

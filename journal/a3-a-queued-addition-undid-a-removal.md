@@ -62,3 +62,6 @@ if a member saw the group end there. Such a departure does bar the addition, so 
 
 **The random histories accept one more refusal.** With the rule for wishes that have waited, 16 of 10,000 histories failed, as an addition or a promotion was refused over a removal that came before it and that its device had not read. That is the cost stated above, and
 no device can both make those and refuse the same request from a wrong clock. The check now accepts such a refusal if the device has restarted or the request took over a minute. It still demands the unread change in the log.
+
+That change was checked independently. The rule matches the stated cost, leaves removals as they were, and still demands an opposite change that the device had not read. It was too lenient in one respect: any later restart
+counted, even one long after the request had ended. A restart now counts only up to the step in which it ended.

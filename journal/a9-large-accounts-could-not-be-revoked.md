@@ -30,3 +30,5 @@ counts the work.
 
 The changed test was checked independently. Only the complaint "has not confirmed this; repeat it" is passed over, so the original failure is still caught, and all 64 devices are tried.
 That version did not show that one run of a command has its effect, so the check between the runs was added later.
+
+The check between the runs was also checked independently, and is stricter: one run must make each device be refused, and as revoked. The two reports may no longer be repeated at all.

@@ -23,3 +23,5 @@ Nothing.
 The same test, as the fault was in it alone. Its relay now always starts two seconds late, so it fails every time if it does not wait.
 
 This was checked independently. The change is one line, which waits for readiness before the flood and under the same limit on descriptors, so the test is as strict.
+
+The late start was checked independently too. With the wait taken out, the test failed with "Connection refused". The flood and the limit on descriptors are unchanged.

@@ -19,3 +19,5 @@ It keeps its number, so the checkers would see it twice if it had been delivered
 Two other changes that were made with this one were checked too. `steady-month.toml` has larger messages, and the same rates, faults and checks. That is a harder load, but it is a change of workload after a failure:
 a month of small messages, in which no log reaches its first purge, still fails the check that costs level off. The rule on revocations in `audit/check.py` now goes by the removal that follows a device's
 last addition. That covers more messages than before, and a message from between two of its memberships still fails P7.
+
+The test of the generator was checked independently. With the fix taken out, it fails: both messages count as lost, and neither is sent again.

@@ -16,3 +16,5 @@ An earlier fix had the device correct itself when the true answer came, which le
 **Tests.** `a_restored_founder_rejoins_though_a_late_entry_for_the_first_epoch_passed_for_the_current` and `a_restored_founder_rejoins_though_the_current_entry_is_lost_after_a_late_one`.
 
 **Changed test.** The lying relay of `a_device_is_not_led_back_to_a_real_tree_that_holds_a_member_since_removed` now puts the new number in its Entry, as the device would otherwise ignore it. Its assertions are unchanged.
+
+That change was checked independently. An honest relay repeats the number that was asked for, so a liar can too. Without it the device would ignore the Entry, and the test would show nothing.

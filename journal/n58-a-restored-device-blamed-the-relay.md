@@ -24,3 +24,6 @@ Nothing.
 `a_restored_device_does_not_blame_the_relay_for_a_message_that_its_original_gave_up`.
 
 The simulator accepts the new reason only from a restored phone, and only where its original had a reason that the simulator accepts.
+
+That change was checked independently. It allows only this reason, and each of its three grounds is one for which the simulator accepts a refusal from the original. Like those, it does not ask that the ground
+applied at that very moment.
