@@ -122,6 +122,15 @@ fn a_seed_replays_exactly_in_another_process() {
 }
 
 #[test]
+fn every_promise_holds_when_phones_are_put_back_from_backups() {
+    let mut soak = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
+    soak.env("HAWSER_HARSH", "churn,people,strict,days,backups");
+    let output = soak.args(["soak", "--from", "8301290", "--seeds", "60"]).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains("60 run, 0 failed"), "{report}");
+}
+
+#[test]
 fn an_acknowledgement_before_the_sync_is_caught() {
     assert_caught(Plant::AckBeforeSync, Promise::OneLog);
 }
