@@ -313,3 +313,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N70: A replacement phone kept a group's old name](n70-a-replacement-phone-kept-an-old-name.md)
 - [N77: The simulator took a restored phone's report of its gap for a loss](n77-the-simulator-blamed-a-restored-phones-gap.md)
 - [A backup that was copied over the log kept its votes](n63-a-backup-copied-over-the-log-kept-its-votes.md)
+- [A witness that was restored with its log was believed](n64-a-restored-witness-was-believed.md)

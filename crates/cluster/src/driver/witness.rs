@@ -1,12 +1,13 @@
 //! The file in memory that holds a [`Witness`].
 //!
-//! It counts only on a `tmpfs`, in the boot that wrote it, and for one process at a time. Without
-//! it a node starts under new ids, which is always safe.
+//! It counts only on a `tmpfs`, in the boot that wrote it, for one process at a time, and not if it
+//! has been copied. Without it a node starts under new ids, which is always safe.
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use crate::config::Config;
 use crate::ids::ReplicaId;
@@ -17,10 +18,10 @@ const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 pub(super) struct WitnessFile {
     file: File,
-    /// A checksum that has been fed the id of this boot.
+    /// A checksum that has been fed the id of this boot, and what tells this file from a copy.
     boot: crc32fast::Hasher,
     shards: usize,
-    path: PathBuf,
+    pub(super) path: PathBuf,
 }
 
 impl WitnessFile {
@@ -35,6 +36,12 @@ impl WitnessFile {
         let mut options = File::options();
         let mut file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
         file.try_lock()?;
+        let stat = file.metadata()?;
+        let born = stat.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        boot.update(&stat.ino().to_le_bytes());
+        boot.update(&born.unwrap_or_default().as_nanos().to_le_bytes());
+        // A write sets both times. A tool that restores a file in place can set back only one.
+        let is_own = (stat.mtime(), stat.mtime_nsec()) == (stat.ctime(), stat.ctime_nsec());
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
 
@@ -42,7 +49,7 @@ impl WitnessFile {
         let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         let stamp = words.next().unwrap_or(0);
         let found = Witness { stamp, ids: words.take(this.shards).map(ReplicaId).collect() };
-        let found = if this.encode(&found) == bytes { found } else { Witness::default() };
+        let found = if is_own && this.encode(&found) == bytes { found } else { Witness::default() };
         // This claims the memory, so that no later write can find none.
         this.set(&found)?;
         Ok((this, found))

@@ -184,7 +184,7 @@ fn a_node_whose_disk_has_failed_ends_without_waiting_for_a_hung_write() {
     let mut rack = Rack::serving(1);
     rack.write("first");
     let draft = rack.dir(0).join("log/snapshots/draft");
-    assert!(std::process::Command::new("mkfifo").arg(draft).status().unwrap().success());
+    rustix::fs::mkfifoat(rustix::fs::CWD, draft, 0o600.into()).unwrap();
     let mut node = rack.nodes[0].take().unwrap();
     node.cluster.save_snapshot(ShardId(0), node.applied[0], "first".into());
     node.turn().unwrap();

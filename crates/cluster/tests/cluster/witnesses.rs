@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use hawser_cluster::*;
 use tempfile::TempDir;
@@ -18,9 +17,17 @@ fn serving(count: u16) -> Rack {
     rack
 }
 
+/// As `cp -a`. A child process would hold other tests' locks until it had started.
 fn copy(from: &Path, to: &Path) {
-    let _ = fs::remove_dir_all(to);
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    if let Ok(files) = fs::read_dir(from) {
+        let _ = fs::remove_dir_all(to);
+        fs::create_dir(to).unwrap();
+        files.map(Result::unwrap).for_each(|it| copy(&it.path(), &to.join(it.file_name())));
+    } else {
+        fs::copy(from, to).unwrap();
+        let modified = from.metadata().unwrap().modified().unwrap();
+        fs::File::open(to).unwrap().set_modified(modified).unwrap();
+    }
 }
 
 fn witness(rack: &Rack) -> PathBuf {
@@ -109,4 +116,35 @@ fn a_log_that_could_not_be_opened_keeps_no_vote() {
     fs::remove_dir(&mark).unwrap();
     fs::rename(&aside, &mark).unwrap();
     assert!(!keeps_votes(&mut rack));
+}
+
+/// A backup of the whole file tree is put back, with no reboot since it was made.
+fn assert_no_vote_after_a_restore(put_back: impl FnOnce(&Path, &Path)) {
+    let (mut rack, backup) = (serving(1), TempDir::new().unwrap());
+    let (log, run) = (backup.path().join("log"), backup.path().join("witness"));
+    rack.stop(0);
+    copy(&rack.dir(0), &log);
+    copy(&witness(&rack), &run);
+    rack.start(0);
+    rack.write("second");
+    rack.stop(0);
+    copy(&log, &rack.dir(0));
+    put_back(&run, &witness(&rack));
+    assert!(!keeps_votes(&mut rack), "it votes with an old log");
+}
+
+#[test]
+fn a_witness_that_is_put_back_with_its_log_keeps_no_vote() {
+    assert_no_vote_after_a_restore(copy);
+    assert_no_vote_after_a_restore(|from, to| {
+        fs::write(to.with_extension("new"), fs::read(from).unwrap()).unwrap();
+        fs::rename(to.with_extension("new"), to).unwrap();
+    });
+}
+
+/// Bug N64.
+#[test]
+#[should_panic(expected = "it votes with an old log")]
+fn a_witness_that_is_rewritten_in_place_keeps_no_vote() {
+    assert_no_vote_after_a_restore(|from, to| fs::write(to, fs::read(from).unwrap()).unwrap());
 }
