@@ -23,7 +23,7 @@ up, and a [cold start](cold-starts-are-unanimous.md) waits for every node.
 | A reboot | It draws new ids. The file is gone, and a copy would fail its checksum, which covers the id of the boot. |
 | The disk or the directory is put back from a copy under a running machine | It draws new ids, unless the copy lacks nothing that was acted on. So it does if [newer files are left in place](n63-a-backup-copied-over-the-log-kept-its-votes.md). |
 | The witness is put back from a backup too | It draws new ids, with [one exception](n64-a-restored-witness-was-believed.md). |
-| A write or a sync fails, or the log cannot be opened | It draws new ids. The witness is destroyed, since what can be read may not be on the disk. |
+| A write or a sync fails, the relay [panics](n65-a-panic-left-the-witness.md), or the log cannot be opened | It draws new ids. The witness is destroyed, since what can be read may not be on the disk. |
 | A second process starts on the directory, or on a copy | The witness is locked, so that process has no ids, and the first loses nothing. |
 | A snapshot of the machine is resumed **with its memory** | It keeps the ids, and that is not safe. See below. |
 
@@ -42,7 +42,7 @@ It finds no fork in 1,087,012 states (two terms, two faults) and 2,659,145 (thre
 **Cost.** There is one more setting, about 30 more bytes in each write to the log, and one write to a file in memory after each sync. A node that keeps its votes may vote, and lead, before it has checked its share of history, as in a cold start.
 
 **Tests.** `a_bare_majority_outlasts_the_restart_of_one_of_its_processes` now passes, and `two_relays_of_three_outlast_restarts_of_their_processes` shows it on real relays.
-The rest of `bare_majority.rs` tries the rows above in the simulator, and `witnesses.rs` tries them on real files, but for the reboot and the failed write.
+The rest of `bare_majority.rs` tries the rows above in the simulator, and `witnesses.rs` tries them on real files, but for the reboot and the failed write, which is tried on a real relay.
 `every_fault_leaves_one_history_when_processes_keep_their_ids` mixes them with all other faults, and so does `HAWSER_HARSH=witness` in the whole system's simulator.
 `the_checker_catches_a_witness_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines` and
 `a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.

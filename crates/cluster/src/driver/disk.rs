@@ -192,6 +192,10 @@ impl Disk {
         self.threads.clear();
     }
 
+    pub(super) fn witness(&self) -> Option<&Path> {
+        self.witness.as_ref().map(|file| file.path.as_path())
+    }
+
     pub(super) fn poll(&self) -> Option<Done> {
         // This comes first, so that it seldom follows the answer to the write that found no room.
         self.files.take_found_full().then_some(Done::Full).or_else(|| self.done.try_recv().ok())

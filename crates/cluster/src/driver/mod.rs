@@ -160,6 +160,13 @@ impl Driver {
         Err(failure.clone().into())
     }
 
+    /// The file by which the next process would keep this one's votes. A panic hook that ends the
+    /// process must first delete it: Raft panics on finding that it has forgotten entries, and the
+    /// log's engine does when a sync fails.
+    pub fn witness(&self) -> Option<&Path> {
+        self.disk.witness()
+    }
+
     /// A handle by which other threads can end a turn.
     pub fn waker(&self) -> Waker {
         self.waker.clone()

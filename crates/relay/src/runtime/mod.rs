@@ -23,6 +23,7 @@ mod threads;
 mod tls;
 mod workers;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,7 @@ use crate::node::Node;
 pub struct Relay {
     threads: Threads,
     certificate: Arc<Certificate>,
+    witness: Option<PathBuf>,
 }
 
 /// Controls a [`Relay`] from any thread.
@@ -101,7 +103,7 @@ impl Relay {
 
         let polls = (0..config.gateways()).map(|_| devices::poll());
         let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
-        let waker = driver.waker();
+        let (waker, witness) = (driver.waker(), driver.witness().map(PathBuf::from));
         let mut threads = Threads::new(Shared::new(Mailbox::new(move || waker.wake()), mailboxes));
 
         let workers = Workers::start(config.workers(), &disk, &mut threads)?;
@@ -134,7 +136,12 @@ impl Relay {
             port.serve(admin, shared);
             Ok(())
         })?;
-        Ok(Self { threads, certificate })
+        Ok(Self { threads, certificate, witness })
+    }
+
+    /// The file that a panic hook [must delete](Driver::witness) if it ends the process.
+    pub fn witness(&self) -> Option<PathBuf> {
+        self.witness.clone()
     }
 
     /// A handle by which to control it.

@@ -1,0 +1,14 @@
+# A relay whose sync had failed kept its votes
+
+Bug: N65
+
+**How it showed.** A real relay's `fdatasync` was made to fail. It exited, and the next process kept its votes on a log that might be only in the page cache.
+
+**Cause.** The log's engine panics when a sync fails. The log's thread would have caught that and destroyed the [witness](r21-a-restart-stops-a-bare-majority.md), but the relay's panic hook
+ends the process first. The same went for Raft's panic on finding that a [resumed machine](n44-a-relay-resumed-with-its-memory.md) has forgotten entries.
+
+**Fix.** The hook deletes the witness.
+
+**Cost.** After any panic the node restarts under new ids, so a cluster with no node to spare stops, as after a reboot.
+
+**Test.** `a_relay_whose_sync_has_failed_leaves_its_successor_no_vote` fails without the fix.
