@@ -163,7 +163,10 @@ impl Node {
 
     /// Keeps the sequencer's entry for the next pulse.
     fn sequence(&mut self, shard: u16, entry: &[u8], fence: Fence) {
-        if self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
+        // What came before a removal does not wait with it. A reign's first entry must not.
+        let must_wait = fence == Fence::Predecessors
+            && !self.cluster.has_outlasted_predecessors(ShardId(shard));
+        if must_wait || self.shards[usize::from(shard)].batch.len() + entry.len() > BATCH_BYTES {
             self.append(shard);
         }
         let state = &mut self.shards[usize::from(shard)];
