@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::event::Event;
 use crate::ids::NodeId;
 use crate::lane::Lane;
+use crate::membership::majority;
 use crate::peer::Peer;
 use crate::roster::Standing;
 use crate::shard::Shard;
@@ -53,9 +54,19 @@ impl Cluster {
     }
 
     pub(super) fn review_clocks(&mut self, now: Instant) {
-        let (Context { config, peers, .. }, first) = (&self.context, &self.shards[0]);
+        let (Context { config, peers, roster, .. }, first) = (&self.context, &self.shards[0]);
         let peers = peers.iter().filter_map(|(node, peer)| Some((*node, peer.clock.clone()?)));
-        let is_quorum = |nodes: &[NodeId]| first.has_quorum_on(|node| nodes.contains(&node));
+        // While a node replays its log, shard 0's voters may be a few of today's, or just one.
+        let listed =
+            Vec::from_iter(first.predates(roster).then(|| roster.voters()).into_iter().flatten());
+        // A joiner may be sent a snapshot before any list that has it.
+        let is_listed = roster.standing(config.id).is_some();
+        let is_quorum = |nodes: &[NodeId]| {
+            let on_list = listed.iter().filter(|node| nodes.contains(node)).count();
+            is_listed
+                && first.has_quorum_on(|node| nodes.contains(&node))
+                && (listed.is_empty() || on_list >= majority(listed.len()))
+        };
         self.clock.review(config.id, peers, is_quorum, now, 2 * config.timing.touch_timeout());
     }
 

@@ -5,6 +5,7 @@ use std::time::Instant;
 use super::Shard;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
+use crate::roster::Roster;
 use crate::status::ShardStatus;
 
 /// Measures lag in time: the latest moment as of which everything committed has been applied.
@@ -55,6 +56,11 @@ impl Shard {
 
     pub(crate) fn is_founded(&self) -> bool {
         self.applied > 0
+    }
+
+    /// Whether Raft is going by a membership from before this list.
+    pub(crate) fn predates(&self, roster: &Roster) -> bool {
+        roster.succeeds(&self.membership.roster)
     }
 
     pub(crate) fn has_quorum_on(&self, nodes: impl Fn(NodeId) -> bool) -> bool {

@@ -141,3 +141,54 @@ fn no_short_leap_of_one_nodes_clocks_puts_any_node_ahead() {
         }
     }
 }
+
+/// The node's log begins when it was the only one, and its own clock was then a majority.
+#[test]
+fn a_node_that_replays_its_log_does_not_go_by_the_clocks_of_an_earlier_list() {
+    let mut world = World::serving(29, 1, 1);
+    (world.snapshots, world.padding) = (0.0, 100_000);
+    world.run(secs(2));
+    world.padding = 0;
+    for id in 1..3 {
+        world.start(NodeId(id));
+        world.cluster(NodeId(0)).change_nodes(Change::Add(node(id))).unwrap();
+    }
+    world.run_until("three serve", secs(20), World::all_serve);
+    world.run(secs(1));
+    world.kill(NodeId(0));
+    world.clock_offsets.insert(NodeId(0), secs(365 * 86_400));
+    world.start(NodeId(0));
+    let end = world.hardware.now() + secs(2);
+    while world.step(end) {
+        let truth = secs(1_800_000_000) + world.elapsed();
+        assert!(world.cluster(NodeId(0)).wall_time() <= truth, "it believes its own clock");
+    }
+    assert!(world.cluster(NodeId(0)).knows_time());
+}
+
+/// A joiner is sent a snapshot from when there was one node, perhaps before it is sent the list.
+#[test]
+fn a_joiner_does_not_go_by_the_clocks_of_a_snapshots_list() {
+    for seed in 0..20 {
+        let mut world = World::serving(seed, 1, 1);
+        world.snapshots = 1.0;
+        world.run(ms(100));
+        world.snapshots = 0.0;
+        world.run(secs(16));
+        world.config.may_found = false;
+        for id in 1..4 {
+            world.start(NodeId(id));
+            world.cluster(NodeId(0)).change_nodes(Change::Add(node(id))).unwrap();
+            if id < 3 {
+                world.run_until("it serves", secs(10), World::all_serve);
+                world.run(secs(1));
+            }
+        }
+        world.clock_offsets.insert(NodeId(0), secs(365 * 86_400));
+        let end = world.hardware.now() + secs(2);
+        while world.step(end) {
+            let truth = secs(1_800_000_000) + world.elapsed();
+            assert!(world.cluster(NodeId(3)).wall_time() <= truth, "seed {seed}");
+        }
+    }
+}
