@@ -317,3 +317,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A relay whose sync had failed kept its votes](n65-a-panic-left-the-witness.md)
 - [A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
 - [A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
+- [An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)

@@ -396,6 +396,26 @@ fn nor_do_they_whichever_relay_it_is_and_whenever_in_the_first_minute() {
     }
 }
 
+/// After a long outage it dials one relay every 24 s on average, so a round takes minutes.
+#[test]
+fn an_idle_device_finds_the_one_relay_that_is_back_within_a_round_of_dials_after_any_outage() {
+    for seed in 0..90 {
+        let mut world = World::new(seed);
+        world.federation.relays[4..].iter_mut().for_each(|relay| relay.retired = seed % 2 == 0);
+        world.enrol("p0");
+        world.settle();
+        (0..9).for_each(|node| world.set_health(node, Health::Dead));
+        world.run(600_000 + 7000 * seed);
+        world.set_health(seed as usize % 9, Health::Up);
+        let mut waited_s = 0;
+        while world.phones[0].device.relay().is_none() {
+            assert!(waited_s < 9 * 29, "seed {seed}");
+            world.run(1000);
+            waited_s += 1;
+        }
+    }
+}
+
 #[test]
 fn a_device_follows_a_referral_within_its_region_and_misses_nothing() {
     let (mut world, group) = pair(1, 0);

@@ -155,3 +155,34 @@ fn a_withdrawn_change_that_is_recorded_all_the_same_is_undone() {
     world.run(secs(5));
     assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Active));
 }
+
+/// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied, and started with this configuration.
+fn empty_the_last_founder(configured: [u16; 3]) {
+    let mut world = World::serving(30, 3, 1);
+    world.config.may_found = false;
+    for (new, old) in [(3, 1), (4, 2)] {
+        world.start(NodeId(new));
+        world.cluster(NodeId(0)).change_nodes(Change::Add(node(new))).unwrap();
+        world.run_until("it serves", secs(10), World::all_serve);
+        world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(old))).unwrap();
+        world.run(secs(5));
+        world.stop(NodeId(old));
+    }
+    world.cut_power(NodeId(0));
+    world.hardware.disk(NodeId(0)).restore(Backup::default());
+    world.config.nodes = configured.map(node).into();
+    world.start(NodeId(0));
+    world.drain(&[0, 3, 4].map(NodeId), secs(60));
+}
+
+#[test]
+fn an_emptied_node_whose_first_peers_have_all_gone_rejoins_if_it_is_told_of_the_new_ones() {
+    empty_the_last_founder([0, 3, 4]);
+}
+
+/// Bug N68. It cannot tell its callers from removed nodes, whose keys may have been thrown away.
+#[test]
+#[should_panic(expected = "that every member serves the whole history")]
+fn an_emptied_node_whose_configured_peers_have_all_gone_rejoins() {
+    empty_the_last_founder([0, 1, 2]);
+}
