@@ -318,3 +318,9 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
 - [A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
 - [An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
+- [N63: A backup that was copied over the log kept its votes](n63-a-backup-copied-over-the-log-kept-its-votes.md)
+- [N64: A witness that was restored with its log was believed](n64-a-restored-witness-was-believed.md)
+- [N65: A relay whose sync had failed kept its votes](n65-a-panic-left-the-witness.md)
+- [N66: A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
+- [N67: A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
+- [N68: An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)

@@ -36,3 +36,4 @@ After any change of leader, a removal waits for up to 650 ms, and what follows i
 **Tests.** `a_deposed_leader_writes_no_message_that_a_removed_device_could_read` now passes, as does `a_deposed_leader_that_was_suspended_writes_no_message_that_a_removed_device_could_read`. `a_new_leader_takes_messages_at_once_but_no_removal_until_the_old_lease_has_ended` and
 `no_lease_runs_once_a_successor_has_outlasted_it` cover the successor's side, and `a_leader_that_is_in_touch_with_a_bare_and_distant_majority_never_lacks_its_lease` the cost.
 `a_deposed_leader_whose_clocks_stood_still_writes_no_message_that_a_removed_device_could_read` is expected to fail.
+The first test's body became a helper that can also stop the clocks. That was checked independently: with both clocks running it has the same seeds, pauses and limit as before.

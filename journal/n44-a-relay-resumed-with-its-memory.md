@@ -10,7 +10,12 @@ with the disk and the memory that it had before them. It then elects the third n
 **Cause.** A [replica's id](every-restart-is-suspect.md) is safe because it lives only in memory. Such a snapshot brings the id back without what was done under it. It has always done so for a running process.
 
 **Why the relay cannot fix it.** The node holds exactly what it would if it had been paused since the snapshot, and the third node hears the same from it in both cases. After a pause the two must go on, since only a minority is down.
-Only something outside the machine, such as a generation id from the hypervisor, can tell the cases apart, and that was not tried.
+Only something outside the machine, such as a generation id from the hypervisor, can tell the cases apart, and that was not tried, for want of a hypervisor to test it on.
+
+Two cheaper signs were considered, and neither was built.
+
+- *A leap of a clock, or a long gap.* A pause shows the same. Giving up the ids on it would let one paused node, or one step of a clock, stop a bare majority, and would still miss a recent snapshot.
+- *A peer that remembers a later word from the same process.* The nodes that heard the forgotten acknowledgements are the ones that are down. The third node may have been cut off since before the snapshot.
 
 **What was done.** The guide forbids it. A node that a leader's heartbeat shows to have forgotten entries stops, and comes back under new ids.
 

@@ -10,6 +10,6 @@ before the newest three had rebuilt their fragments.
 
 **Fix.** It waits there too. The guide now says that `declare-dead` returns before history is repaired.
 
-**Cost.** None. No check was changed.
+**Cost.** None. No check was changed. That was confirmed independently, by reading: six nodes of ten are more than the promised minority, and the operator waits only for the nodes' own word that history is safe, so a word that comes too early still ends in a loss.
 
 **Test.** None: only that soak showed it, and other fixes have since changed what the seed does.

@@ -43,8 +43,9 @@ It finds no fork in 1,087,012 states (two terms, two faults) and 2,659,145 (thre
 
 **Tests.** `a_bare_majority_outlasts_the_restart_of_one_of_its_processes` now passes, and `two_relays_of_three_outlast_restarts_of_their_processes` shows it on real relays.
 The rest of `bare_majority.rs` tries the rows above in the simulator, and `witnesses.rs` tries them on real files, but for the reboot and the failed write, which is tried on a real relay.
-`every_fault_leaves_one_history_when_processes_keep_their_ids` mixes them with all other faults, and so does `HAWSER_HARSH=witness` in the whole system's simulator.
+`every_fault_leaves_one_history_when_processes_keep_their_ids` mixes them with all other faults, and so does `every_promise_holds_when_killed_processes_keep_their_votes`, with `HAWSER_HARSH=witness`, in the whole system's simulator.
 `the_checker_catches_a_witness_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines` and
 `a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.
 
 **Tests that changed.** The simulator's `kill` now leaves the witness. The older scenarios and seeds call `stop`, which does exactly what `kill` did, so they still try restarts under new ids.
+That was checked independently: `stop` is `kill` and the loss of the witness, and every older use has it. The harness and the audit scripts have no `run_dir` unless the machine has `/run/hawser`, so their restarts are as suspect as before.

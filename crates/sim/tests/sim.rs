@@ -144,3 +144,12 @@ fn a_vote_under_an_old_id_is_caught() {
 fn a_node_that_is_ready_before_it_is_repaired_is_caught() {
     assert_caught(Plant::ReadyBeforeRepair, Promise::Kept);
 }
+
+/// In the other runs every restart is under new ids.
+#[test]
+fn every_promise_holds_when_killed_processes_keep_their_votes() {
+    let mut soak = Command::new(env!("CARGO_BIN_EXE_hawser-sim"));
+    soak.args(["soak", "--from=0", "--seeds=60"]).env("HAWSER_HARSH", "witness");
+    let output = soak.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
