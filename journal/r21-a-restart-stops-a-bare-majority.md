@@ -47,5 +47,8 @@ The rest of `bare_majority.rs` tries the rows above in the simulator, and `witne
 `the_checker_catches_a_witness_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines` and
 `a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.
 
+With `HAWSER_HARSH=witness,halves,pounce,members,strict`, which puts back the log or the archive alone with no reboot, 1,500 fresh seeds from 59424764438157 passed. Three real relays with a `run_dir` were killed or
+lost their unsynced writes 47 times in 100 s under load, 15 of them while the third was cut off, and every promise held.
+
 **Tests that changed.** The simulator's `kill` now leaves the witness. The older scenarios and seeds call `stop`, which does exactly what `kill` did, so they still try restarts under new ids.
 That was checked independently: `stop` is `kill` and the loss of the witness, and every older use has it. The harness and the audit scripts have no `run_dir` unless the machine has `/run/hawser`, so their restarts are as suspect as before.
