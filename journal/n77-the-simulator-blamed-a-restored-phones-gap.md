@@ -11,4 +11,6 @@ reports each that it gives up. The checker allowed such a report only in a run w
 
 **Cost.** None. Those seeds and 1,500 more pass.
 
-**Test.** `every_promise_holds_when_phones_are_put_back_from_backups`, of whose 60 seeds 11 failed before. Nobody but its author has yet checked this change to the checker.
+**Test.** `every_promise_holds_when_phones_are_put_back_from_backups`, of whose 60 seeds 11 failed before.
+
+Checked independently, by reading: such a report excuses nothing at the end of the run, where a restored phone may lack a message only if a commit before it needed its original's key.
