@@ -319,6 +319,7 @@ impl Desk {
         grant.warrant_bytes = turn.warrants.encoded_len();
         grant.packages = turn.reseat.clone();
         turn.lease_ms = self.turns.lease(member, grant, usual, now.instant).as_millis() as u32;
+        self.turns.note_sent(&turn);
         turn
     }
 

@@ -13,7 +13,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::wire::Need;
+use hawser_protocol::wire::{Need, Turn};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::attempts::Attempts;
@@ -104,6 +104,8 @@ pub(crate) struct Turns {
     has_leased: bool,
     /// When the latest turn began.
     leased_at: Instant,
+    /// That turn as it was sent, until it has been repeated or has ended.
+    sent: Option<Box<Turn>>,
     spacing: Spacing,
 }
 
@@ -123,6 +125,7 @@ impl Turns {
             rejoins_yield: 0,
             has_leased: false,
             leased_at: now,
+            sent: None,
             spacing: Spacing::new(now),
         }
     }
@@ -166,6 +169,17 @@ impl Turns {
     pub(crate) fn other_sessions(&self, origin: Origin) -> impl DoubleEndedIterator<Item = Origin> {
         let is_other = move |other: &Origin| other.device == origin.device && *other != origin;
         self.volunteers.iter().map(|volunteer| volunteer.origin).filter(is_other)
+    }
+
+    pub(super) fn note_sent(&mut self, turn: &Turn) {
+        self.sent = Some(Box::new(turn.clone()));
+    }
+
+    /// The present turn once more, if its holder now asks from another session. It was most likely sent
+    /// to a dead one. The lease is no longer for that.
+    pub(crate) fn repeat_for(&mut self, origin: Origin) -> Option<Box<Turn>> {
+        let Phase::Leased { holder, .. } = self.phase else { return None };
+        self.sent.take_if(|_| holder.device() == origin.device && holder.origin != origin)
     }
 
     /// The device gives back its turn, if it has one.
@@ -258,6 +272,7 @@ impl Turns {
             }
             _ => {}
         }
+        self.sent = None;
         self.queue.drop_silent();
     }
 
@@ -392,6 +407,7 @@ impl Turns {
         self.phase = Phase::Open;
         self.just_folded = std::mem::take(&mut self.collected);
         self.grants.clear();
+        self.sent = None;
         self.has_leased = false;
         self.attempts = Attempts::default();
         self.volunteers.retain(|volunteer| still_volunteers(volunteer.device()));

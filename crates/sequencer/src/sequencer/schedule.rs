@@ -95,6 +95,9 @@ impl Sequencer {
         for addition in ask.additions.into_iter().filter(own).filter(|_| outcome.is_ok()) {
             desk.additions.add(addition, now);
         }
+        if let Some(turn) = desk.turns.repeat_for(origin) {
+            self.notify(origin, *turn);
+        }
         if let Some(collect) = collect {
             self.notify(origin, collect);
             outcome = Ok(());

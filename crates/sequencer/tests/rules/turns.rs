@@ -3,9 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_protocol::wire::{Commit, Need, Reason, Turn, notice::Kind};
+use hawser_protocol::wire::{Ask, Commit, Need, Reason, Turn, notice::Kind};
+use hawser_sequencer::Origin;
 
 use crate::dock::Dock;
+use crate::phone::GROUP;
 
 #[test]
 fn a_few_askers_take_turns_in_order() {
@@ -40,6 +42,25 @@ fn a_holder_that_stalls_costs_one_lease_and_may_still_win() {
     dock.node.wait(Duration::from_millis(u64::from(slow.1.lease_ms) + 1));
     assert_eq!(dock.only_turn().0, 2, "asking again does not keep the turn");
     dock.take(slow);
+}
+
+#[test]
+fn a_turn_is_sent_once_more_to_a_holder_that_has_dialled_again() {
+    let mut dock = Dock::open(3);
+    dock.ask(1, Need::Turn);
+    dock.ask(2, Need::Turn);
+    let lost = dock.only_turn();
+    let mut ask_from = |session| {
+        let origin = Origin { node: 1, session, device: dock.id(1), near: true };
+        let ask = Ask { group: GROUP, need: Need::Turn.into(), ..Ask::default() };
+        dock.node.host.sequencer.handle_request(dock.node.host.now, origin, ask.into());
+        dock.node.tick();
+        dock.turns()
+    };
+    assert_eq!(ask_from(1), std::slice::from_ref(&lost), "the turn was not repeated");
+    assert_eq!(ask_from(2), []);
+    dock.node.wait(Duration::from_millis(u64::from(lost.1.lease_ms) + 1));
+    assert_eq!(dock.only_turn().0, 2, "dialling again does not keep the turn");
 }
 
 #[test]
