@@ -325,3 +325,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N67: A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
 - [N68: An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
 - [N73: A turn that went to a dead connection was held against its holder](n73-a-turn-sent-to-a-dead-connection.md)
+- [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)

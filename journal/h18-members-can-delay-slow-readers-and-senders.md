@@ -74,8 +74,8 @@ for each message, those of a copy that was not logged and of a blank, so it neve
 
 ## In the simulator
 
-After these fixes 2,000 fresh `--hostile` seeds passed, and 1,199 of 1,200 with `HAWSER_HARSH=gang`. Seed 91200808 fails with or without them. In it two people take turns at poisoning commits for too few
-to be suspended, so there is never a moment at which no honest member is rejoining, and the simulator waits for one.
+After these fixes 2,000 fresh `--hostile` seeds passed, and 1,199 of 1,200 with `HAWSER_HARSH=gang`. Seed 91200808 failed with or without them. In it two people take turns at poisoning commits for too few
+to be suspended, so there is never a moment at which no honest member is rejoining, and the simulator waited for one. [It now times those rejoins instead](the-hostile-bounds-were-tightened-again.md).
 
 Four colluders once delayed an addition past 10 s, in seed 91200579. That seed passed even before these fixes, and nothing like it was found again. People take turns, so each colluder can still add
 a lease and a second's pause to another person's wait.

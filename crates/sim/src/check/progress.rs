@@ -6,12 +6,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_adversary::is_hostile_group;
-use hawser_client::{Device, Event, GroupEvent, GroupView, Status, Wish};
+use hawser_client::{Device, Event, GroupEvent, GroupView, Status, Via, Wish};
 use hawser_protocol::GroupId;
 
 use super::diary::{Command, Diary, Order};
 use crate::coverage::Coverage;
 use crate::violation::{Verdict, broken};
+
+/// An attacker's own group may start with no honest member holding keys. They then rejoin one by one,
+/// and the relay leaves this long between rejoins, for senders.
+const REJOIN_SPACING: Duration = Duration::from_secs(1);
 
 /// Something that a phone waits for in a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +38,8 @@ pub(crate) struct Progress {
     waits: BTreeMap<(usize, GroupId, Wait), u64>,
     /// What each wish was, to say so if it is late.
     wishes: BTreeMap<(usize, GroupId, Wait), String>,
+    /// When each phone first rejoined each group of an attacker's.
+    rejoined_ms: BTreeMap<(GroupId, usize), u64>,
     /// The longest that any wait has taken, in each group.
     longest_ms: BTreeMap<GroupId, u64>,
 }
@@ -90,6 +96,12 @@ impl Progress {
         event: &GroupEvent,
         now_ms: u64,
     ) {
+        if let GroupEvent::Entered(entered) = event
+            && matches!(entered.via, Via::Rejoining(_))
+            && is_hostile_group(group)
+        {
+            self.rejoined_ms.entry((group, phone)).or_insert(now_ms);
+        }
         let ended = match *event {
             GroupEvent::Saved { id, .. } | GroupEvent::Failed { id, .. } => Wait::Message(id),
             GroupEvent::Ended { wish, .. } => Wait::Wish(wish),
@@ -119,10 +131,23 @@ impl Progress {
         self.waits.is_empty()
     }
 
-    /// Fails if any wait has lasted as long as its group's `bound`.
+    /// Whether nothing is awaited but rejoins, in groups that pass this test.
+    pub(crate) fn is_only_rejoining(&self, test: impl Fn(GroupId) -> bool) -> bool {
+        self.waits.keys().all(|&(_, group, wait)| wait == Wait::Rejoin && test(group))
+    }
+
+    /// Forgets how long the waits took that have ended.
+    pub(crate) fn forget_longest(&mut self) {
+        self.longest_ms.clear();
+    }
+
+    /// Fails if any wait has lasted as long as its group's `bound`. In an attacker's group, each other
+    /// phone's first rejoin adds its spacing to the waits that it went ahead of.
     pub(crate) fn check(&self, bound: impl Fn(GroupId) -> Duration, now_ms: u64) -> Verdict {
         for (&(phone, group, wait), since_ms) in &self.waits {
-            let bound = bound(group);
+            let rejoins = self.rejoined_ms.range((group, 0)..=(group, usize::MAX));
+            let ahead = rejoins.filter(|((_, other), at_ms)| *other != phone && *at_ms >= since_ms);
+            let bound = bound(group) + REJOIN_SPACING * ahead.count() as u32;
             if u128::from(now_ms - since_ms) >= bound.as_millis() {
                 let wish = self.wishes.get(&(phone, group, wait)).map_or("", String::as_str);
                 broken!(
@@ -142,14 +167,16 @@ impl Progress {
     }
 }
 
-/// Whether a phone is on its way out of a group in which no honest member is online to commit that.
-/// Nobody can commit their own removal, so it waits for one, and so does all that it asked for since.
+/// Whether a phone has read its own departure from a group in which no honest member is online to
+/// commit that. Nobody can commit their own removal, so it waits for one, and so does all that it
+/// asked for since.
 pub(crate) fn is_stranded(phones: &[Watched], phone: usize, group: GroupId) -> bool {
     let stays = |(diary, device): (&Diary, &Device)| {
         let is_active = |view: GroupView| is_seated(view.status()) && view.request().is_none();
         device.group(group).is_some_and(is_active) && !is_going(diary, device, group)
     };
-    phones[phone].is_some_and(|(diary, device)| is_going(diary, device, group))
+    let is_departing = |it: &Device| it.group(group).is_some_and(|view| view.is_departing(it.id()));
+    phones[phone].is_some_and(|(_, device)| is_departing(device))
         && !phones.iter().flatten().copied().any(stays)
 }
 
@@ -165,7 +192,8 @@ fn is_seated(status: Status) -> bool {
     matches!(status, Status::Member | Status::Rejoining | Status::Unconfirmed)
 }
 
-/// Whether this is an attacker's group that the user has not accepted, which may pause at any time.
+/// Whether this is an attacker's group that the phone has not taken up, or has paused for its quota.
 fn is_ignored(device: &Device, group: GroupId) -> bool {
-    is_hostile_group(group) && device.group(group).is_none_or(|it| it.request().is_some())
+    let is_paused = |view: GroupView| view.request().is_some_and(|it| it.paused);
+    is_hostile_group(group) && device.group(group).is_none_or(is_paused)
 }
