@@ -326,3 +326,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N68: An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
 - [N73: A turn that went to a dead connection was held against its holder](n73-a-turn-sent-to-a-dead-connection.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
+- [N76: Two members that poisoned in turn kept a victim from making any change](n76-two-poisoners-kept-a-victim-from-any-change.md)

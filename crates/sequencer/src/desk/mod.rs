@@ -15,6 +15,7 @@ mod recovery;
 mod removals;
 mod repair;
 mod reseat_packages;
+mod respite;
 mod search;
 mod tree_search;
 mod turned_away;
@@ -44,6 +45,7 @@ use self::removals::Removals;
 pub(crate) use self::removals::{check_removal, check_targets, find_siblings, split};
 use self::repair::Repair;
 pub(crate) use self::reseat_packages::ReseatPackages;
+use self::respite::Respite;
 pub(crate) use self::tree_search::TreeSearch;
 use self::turned_away::TurnedAway;
 use self::turns::{Demand, Turns};
@@ -82,6 +84,7 @@ pub(crate) struct Desk {
     /// Since the group halted.
     pub(crate) turned_away: TurnedAway,
     pacing: Pacing,
+    respite: Option<Respite>,
     /// A suspended member that is online, to commit a departure if nobody else does.
     standby: Option<Origin>,
     /// Whether the last commit removed nobody although a removal was waiting.
@@ -121,6 +124,7 @@ impl Desk {
             latecomers: Latecomers::default(),
             turned_away: TurnedAway::default(),
             pacing: Pacing::new(now),
+            respite: None,
             standby: None,
             overtaken: false,
             proposed: None,
@@ -187,9 +191,9 @@ impl Desk {
             may_rejoin: paused_until.is_none() && (!removing || !self.overtaken || unanswered),
         };
         if let Some(next) = self.turns.next(&demand, tree, now) {
-            return next;
+            return self.with_respite(next, state, now);
         }
-        let spare = self.turns.spare(&demand, now);
+        let spare = self.turns.spare(&demand, now).map(|it| self.with_respite(it, state, now));
         let next = if removing { self.removals.search(now) } else { self.chore(tree, state, time) };
         let Move::Wait(_) = next else { return next };
         let standby = || {
@@ -413,6 +417,7 @@ impl Desk {
             self.check_may_commit(member.owner, state, now)?;
         }
         let quiet = self.removals.is_empty()
+            && self.respite_until(member, now.instant).is_none()
             && (self.tip.is_halted() || self.pacing.paused_until(now.instant).is_none());
         let queued = || Reason::Queued.because("others are committing; wait for a turn");
         self.turns.offer(member, quiet, now.instant).ok_or_else(queued)
@@ -516,7 +521,7 @@ impl Desk {
         let Now { instant: now, wall_ms } = now;
         let Proposed { tree, change, grant, repair_bytes } = self.proposed.take()?;
         self.removals.prune(&self.tip, state);
-        self.standby = None;
+        (self.standby, self.respite) = (None, None);
         if !self.tip.is_halted() {
             self.turned_away = TurnedAway::default();
         }
@@ -532,6 +537,7 @@ impl Desk {
                 if let Some(suspect) = excuse.suspect {
                     self.pacing.holds.note_rejoin(owner, suspect, now);
                 }
+                self.respite = Some(Respite::new(change.committer, now));
                 self.pacing.charge_group(change.closes_window, now);
             } else {
                 self.pacing.charge_commit(change, &grant, state, now);

@@ -120,6 +120,11 @@ impl Recovery {
         self.excused.remove(&device)
     }
 
+    /// Whether anybody has reported one of a person's recent commits, rejoins apart.
+    pub(super) fn is_reported(&self, owner: Owner) -> bool {
+        self.authors.iter().any(|it| it.owner == owner && !it.rejoin && !it.victims.is_empty())
+    }
+
     /// Whether a reseat is due, and its key packages are not being chosen for this epoch yet.
     pub(crate) fn needs_packages(&mut self, epoch: u64) -> bool {
         self.packages.take_if(|it| it.epoch() != epoch || self.due.is_none());

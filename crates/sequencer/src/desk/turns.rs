@@ -209,6 +209,12 @@ impl Turns {
         self.queue.iter().any(|waiter| waiter.member.device() == device)
     }
 
+    /// Where a device is, if it is in the queue for anything but a rejoin.
+    pub(super) fn changer(&self, device: DeviceId) -> Option<Origin> {
+        let waiter = self.queue.iter().find(|it| it.member.device() == device)?;
+        (!waiter.is_rejoining()).then_some(waiter.member.origin)
+    }
+
     /// The terms of a device's turn in this epoch, if it has had one.
     pub(super) fn grant(&self, device: DeviceId) -> Option<&Grant> {
         self.grants.iter().find(|(holder, _)| holder.device() == device).map(|(_, grant)| grant)

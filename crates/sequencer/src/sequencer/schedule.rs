@@ -94,6 +94,7 @@ impl Sequencer {
             |it: &Addition| it.asker == origin.device && it.signature.len() == SIGNATURE_BYTES;
         for addition in ask.additions.into_iter().filter(own).filter(|_| outcome.is_ok()) {
             desk.additions.add(addition, now);
+            desk.note_claiming(origin.device);
         }
         if let Some(turn) = desk.turns.repeat_for(origin) {
             self.notify(origin, *turn);

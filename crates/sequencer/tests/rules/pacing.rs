@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hawser_mls::{Padding, Proposal};
 use hawser_protocol::sequence_data;
-use hawser_protocol::wire::{Ask, Need, Policy, Post, Reason, Turn, Who};
+use hawser_protocol::wire::{Addition, Ask, Need, Policy, Post, Reason, Turn, Who};
 
 use crate::commits::external_commit;
 use crate::dock::Dock;
@@ -256,6 +256,47 @@ fn a_reported_commits_author_waits_for_each_victims_rejoin_but_only_once_for_eac
     assert!(is_held_after_rejoin(1, first));
     assert!(is_held_after_rejoin(3, first));
     assert!(!is_held_after_rejoin(1, first + 1));
+}
+
+/// Whichever of the two has not just been reported asks at once, and the victim needs over a second.
+#[test]
+fn two_members_that_poison_in_turn_leave_their_victim_a_change_of_its_own() {
+    let mut dock = Dock::open(8);
+    dock.commit(2, vec![]);
+    for (round, other) in [3, 2, 3].into_iter().enumerate() {
+        dock.phones[1].group = None;
+        let unreadable = dock.phones[0].mls().epoch().0;
+        let ask = Ask { group: GROUP, need: Need::Rejoin.into(), unreadable, ..Ask::default() };
+        let entry = dock.public_entry(1);
+        dock.node.request(dock.id(1), ask);
+        let commit = external_commit(&mut dock, 1, &entry);
+        dock.node.request(dock.id(1), commit);
+        dock.follow();
+        dock.turns();
+        if round == 0 {
+            // A turn to reseat lapses, and nothing is known against the second member yet.
+            dock.node.wait(Duration::from_secs(2));
+            dock.commit(other, vec![]);
+            dock.node.wait(Duration::from_secs(2));
+            continue;
+        }
+        dock.ask(other, Need::Turn);
+        dock.node.wait(Duration::from_millis(900));
+        // The first time it wants nothing, and the other member waits only for a moment.
+        if round == 1 {
+            dock.node.wait(Duration::from_millis(100));
+            let turn = dock.only_turn();
+            dock.take(turn);
+            dock.node.wait(Duration::from_secs(2));
+        } else {
+            let (asker, signature) = (dock.id(1), vec![0; 64].into());
+            let additions = vec![Addition { asker, signature, ..Addition::default() }];
+            dock.node.request(asker, Ask { group: GROUP, additions, ..Ask::default() });
+            dock.node.wait(Duration::from_millis(400));
+            dock.ask(1, Need::Proposal);
+            assert_eq!(dock.only_turn().0, 1, "the victim would have been cut off again");
+        }
+    }
 }
 
 #[test]
