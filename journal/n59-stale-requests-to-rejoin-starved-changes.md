@@ -10,6 +10,9 @@ those that came afterwards. Each then got a turn, which its device gave back or 
 
 **The fix.** Such a request names the epoch that its device could not read. If the last reseat is later than that, the leader does not queue it. A device that the reseat leaves without keys asks again once it has read it, and names the reseat's epoch.
 
+At first that also shut out a device that was no member at the reseat, and so never read it. If it was then added by a Welcome that it could not read, it still named the old epoch, and was given no turn until that
+report lapsed, an hour later. Seed 167137843960362 of `HAWSER_HARSH=poison --hostile` showed that. The rule now covers only seats that went through the reseat.
+
 **What it cost.** Nothing. It is one more rule of the protocol.
 
-**The test.** `a_request_to_rejoin_that_a_reseat_has_overtaken_takes_no_turn` fails without the fix.
+**The test.** `a_request_to_rejoin_that_a_reseat_has_overtaken_takes_no_turn` fails without the fix, and `a_reseat_does_not_answer_a_device_that_was_added_after_it` without its correction.

@@ -108,9 +108,10 @@ impl Recovery {
         }
     }
 
-    /// Whether there has been a reseat since the epoch that a report names, if it names one.
-    pub(crate) fn has_reseated(&self, unreadable: u64) -> bool {
-        (1..self.reseats.epoch).contains(&unreadable)
+    /// Whether a seat that began in the epoch `seated` has been through a reseat since the epoch that
+    /// a report names, if it names one.
+    pub(crate) fn has_reseated(&self, seated: u64, unreadable: u64) -> bool {
+        seated <= self.reseats.epoch && (1..self.reseats.epoch).contains(&unreadable)
     }
 
     /// Whether a device's rejoin is another person's doing, by its own report. Otherwise whoever

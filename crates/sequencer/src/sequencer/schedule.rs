@@ -57,7 +57,7 @@ impl Sequencer {
         let reporter = self.state.person(origin.device).filter(|_| ask.unreadable > 0);
         let (desk, state) = self.desk_and_state(group)?;
         let member = Candidate::new(state, origin);
-        desk.tip.seat(origin.device)?;
+        let seated = desk.tip.seat(origin.device)?.epoch;
         if let Some(person) = reporter {
             desk.recovery.count_people(&desk.tip, state);
             desk.recovery.report(member, person, ask.unreadable);
@@ -66,7 +66,8 @@ impl Sequencer {
             return self.restate_end(group, origin.device);
         }
         // A slow device has yet to read the reseat. If that leaves it without keys, it asks again.
-        let is_answered = need == Need::Rejoin && desk.recovery.has_reseated(ask.unreadable);
+        let is_answered =
+            need == Need::Rejoin && desk.recovery.has_reseated(seated, ask.unreadable);
         let need = if is_answered { Need::Nothing } else { need };
         let (need, volunteers) =
             if need == Need::Departure { (Need::Nothing, true) } else { (need, false) };
