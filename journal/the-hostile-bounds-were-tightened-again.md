@@ -28,8 +28,7 @@ They are then held to the usual 10 s from when they began, and the timed part of
 ## What else failed
 
 - A rotation that waited over 10 s was a bug, [N73](n73-a-turn-sent-to-a-dead-connection.md).
+- So was an addition that two poisoners kept waiting, [N76](n76-two-poisoners-kept-a-victim-from-any-change.md).
 - With `HAWSER_HARSH=gang,stormy,strict,people,churn`, an Add in an honest group waited over 5 s in one seed of about 400, 91200239. No attacker had a part in it. Its user had queued three additions with messages between
   them. Each addition waits for the messages before it, and each message for the additions before it, so they took about 1.5 s each in turn. The check times a request from when it was made, so it
   counts that queue. Neither the device nor the check was changed. Seeds 91200582 and 91200659 had failed by the same bound, but no longer do, and were not traced.
-
-SOAK
