@@ -37,6 +37,11 @@ def wait_until(test, what, seconds=90):
         time.sleep(0.2)
 
 
+def kept_votes(folder):
+    """How many of the relays' processes under a folder have said that they kept their votes."""
+    return sum(log.read_bytes().count(b"keeps its votes") for log in folder.glob("**/nodes/*/log") if log.is_file())
+
+
 class Relay:
     def __init__(self, hawser, federation, name, host):
         self.hawser, self.name, self.host = hawser, name, host

@@ -17,7 +17,7 @@ import costs
 import doctor
 from check import check
 from port import Port
-from relays import REGIONS, Relays
+from relays import REGIONS, Relays, kept_votes
 from scenes import SCENES
 from search import blindness, leaks
 
@@ -80,6 +80,8 @@ def play(how, binaries, folder, *more):
     """Keeps a run's folder only as evidence."""
     began = time.monotonic()
     summary, problems = how(binaries, folder, *more)
+    if kept := kept_votes(folder):
+        summary += f"; {kept} restarts kept their votes"
     if not problems:
         shutil.rmtree(folder)
     return f"{summary} ({time.monotonic() - began:.0f} s)", problems

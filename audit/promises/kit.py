@@ -262,5 +262,7 @@ def main(*cases):
             for world in worlds:
                 if exited := world.end():
                     expect("D8", "no relay exits by itself", False, exited)
+            if kept := audit_relays.kept_votes(folder):
+                note(kept, "restarts kept their votes")
             note(folder) if os.environ.get("KEEP") else shutil.rmtree(folder)
     sys.exit(1 if broken else 2 if failed else 0)
