@@ -53,12 +53,13 @@ impl Group {
         let (verdict, exit) = commit.unzip();
         let mut exit = exit.flatten();
         if !self.has_current_keys() {
-            let updates = self.offers.held().updates;
+            let hawser_mls::Held { commits, updates, .. } = self.offers.held();
             let find = |key: &[u8]| {
                 let own = exit.as_ref().filter(|it| it.leaf.encryption_key() == key);
                 let update = updates.iter().find(|it| it.encryption_key() == key);
                 own.map(|it| it.leaf_secret.clone())
                     .or(update.map(UpdateSecret::leaf_secret))
+                    .or_else(|| commits.iter().find_map(|it| it.leaf_secret(key)))
                     .or_else(|| shelf.leaf_secret(key))
             };
             let (link, closes) = (

@@ -21,13 +21,10 @@ pub(crate) use psk::{find_external_psk, psk_secret};
 pub(crate) use secret_tree::{RatchetLimits, SecretTree, Slot, Step};
 #[cfg(feature = "dealer")]
 pub(crate) use treekem::open_path_secret;
-pub(crate) use treekem::{OwnPath, PathKeys};
+pub(crate) use treekem::{OwnPath, PathKeys, node_key_pair};
 pub(crate) use welcome::{GroupSecrets, open_welcome, seal_welcome};
 
 #[cfg(feature = "dealer")]
 pub use secret_tree::skipped_generations;
 #[cfg(test)]
-pub(crate) use {
-    envelope::sender_data_key, key_schedule::welcome_secret, secret_tree::Ratchet,
-    treekem::node_key_pair,
-};
+pub(crate) use {envelope::sender_data_key, key_schedule::welcome_secret, secret_tree::Ratchet};
