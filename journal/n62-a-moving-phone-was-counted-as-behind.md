@@ -14,6 +14,9 @@ The generator looks once, at the end, for phones that have not caught up. A trac
 
 A phone that had caught up when it dialled, in the last two seconds, and has nothing to send, is not counted as behind. Whatever it lacks is then reported as lost, so the check is no less strict.
 
+The audit's `turnover` then failed once in the same way. Its drain had ended with every phone at rest, and at the last look one was not. That phone held errands for a seat that it had never been given, which
+are called moot only if it has caught up, so they were reported as unanswered. No trace shows that it was changing relays. Such errands no longer keep a moving phone from being taken as caught up.
+
 ## What it costs
 
 Nothing.

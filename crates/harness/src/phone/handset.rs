@@ -294,8 +294,7 @@ impl Phone {
         }
         let awaits_keys = self.device.groups().any(|view| view.delayed() > 0);
         census.busy += u64::from(!self.device.is_settled() || awaits_keys);
-        let is_moving = self.moved.is_some_and(|at| at.elapsed() < MOVE) && !self.has_errands();
-        census.moving += u64::from(is_moving && !self.device.is_settled() && !awaits_keys);
+        census.moving += u64::from(self.is_moving() && !self.device.is_settled() && !awaits_keys);
         for view in self.device.groups().filter(|view| view.status() == Status::Member) {
             census.count_seat(
                 self.around.names.group(view.id()),
@@ -305,9 +304,14 @@ impl Phone {
         }
     }
 
+    /// Whether it had caught up when it dialled just now, and has given its device nothing to do.
+    fn is_moving(&self) -> bool {
+        self.moved.is_some_and(|at| at.elapsed() < MOVE) && !self.seats.iter().any(Seat::is_busy)
+    }
+
     /// At the very end: errands for a seat that never came are moot, unless it may yet come.
     pub(super) fn give_up_waiting_for_seats(&mut self) {
-        if self.device.is_settled() {
+        if self.device.is_settled() || self.is_moving() {
             self.seats.iter_mut().for_each(|seat| seat.give_up(&mut self.notes));
         }
     }

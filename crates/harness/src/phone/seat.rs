@@ -147,7 +147,12 @@ impl Seat {
     }
 
     pub(super) fn has_errands(&self) -> bool {
-        !(self.held.is_empty() && self.sends.is_empty() && self.wishes.is_empty())
+        self.is_holding() || self.is_busy()
+    }
+
+    /// Whether the device has errands that have not ended.
+    pub(super) fn is_busy(&self) -> bool {
+        !(self.sends.is_empty() && self.wishes.is_empty())
     }
 
     pub(super) fn give_up(&mut self, notes: &mut Notes) {
