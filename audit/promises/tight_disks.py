@@ -64,7 +64,11 @@ def crash(world, lost):
     for node in lost:
         node.kill()
     world.heal()
-    wait_until(lambda: all(node.ready() for node in world.nodes if node.process), "the other five are ready")
+    try:
+        wait_until(lambda: all(node.ready() for node in world.nodes if node.process), "the other five are ready")
+    except RuntimeError:
+        note(world.admin("status").out)
+        raise
     return "4 of 9 crash for good as the partition heals"
 
 
