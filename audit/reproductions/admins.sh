@@ -19,6 +19,7 @@ quietly ada create Quay bram chidi eve >/dev/null
 for who in bram eve; do quietly $who accept Quay >/dev/null; done
 as ada policy Quay --promote=eve
 as ada remove Quay eve
+sleep 1 # An addition that may have come before a removal is refused.
 as bram add Quay eve
 quietly eve read Quay >/dev/null
 as eve remove Quay ada
