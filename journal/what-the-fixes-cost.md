@@ -18,3 +18,26 @@ The clients' CPU is 8% higher, and the ranges do not overlap. Each commit ran it
 
 Each bug's own entry has its cost in availability, formats and protocol. The largest are [R1's](r1-cut-off-nodes-were-written-off.md), by which messages wait once
 dead nodes have filled the disks, and [R3's](r3-restored-founders-formed-a-second-cluster.md), by which a cold start takes 1.8 s longer.
+
+## After the later fixes
+
+The same workload ran on release builds of `48cb672` and `ca051e1`, alternately and with no warm-up run, on another 32-core VM that ran nothing else. Its host
+was much quieter, so these figures cannot be compared with those above. *Stolen* is the CPU-seconds that it withheld. Fixes after `ca051e1` were not measured.
+
+| Run | Commit | Stolen | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Longest removal | Clients' CPU |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `48cb672` | 50 | 7.9 ms | 18.5 ms | 271.1 s | 30,890 | 462 ms | 404 s |
+| 2 | `ca051e1` | 4 | 8.0 ms | 17.0 ms | 272.1 s | 30,768 | 470 ms | 445 s |
+| 3 | `48cb672` | 17 | 7.9 ms | 16.8 ms | 268.9 s | 31,140 | 468 ms | 401 s |
+| 4 | `ca051e1` | 2 | 7.8 ms | 17.0 ms | 264.7 s | 31,630 | 463 ms | 434 s |
+| 5 | `48cb672` | 4 | 7.6 ms | 15.4 ms | 260.4 s | 32,157 | 466 ms | 387 s |
+| 6 | `ca051e1` | 9 | 8.0 ms | 17.6 ms | 271.0 s | 30,889 | 463 ms | 444 s |
+
+Every promise held in all six runs, and each met the goals for excess p99 (40 ms overall, and 100 ms in each size class) and for removals (1 s).
+Both commits miss [the guide's](../docs/performance.md) goal of half the baseline's relay CPU, which was 362 s on another VM. The longest catch-up took 72 s in
+every run of both commits, against a p99 under 200 ms, and we did not look into why.
+
+The medians of overall excess and of the relays' CPU are within the earlier commit's ranges, although the host withheld more from that commit's runs. In groups of
+over 1,000, the excess p99 was 20.1 to 33.8 ms, against 17.3 to 23.4 ms before. The clients' median CPU is 11% higher, and the ranges do not overlap.
+Each commit again ran its own load generator, so we cannot say how much of that is the device's. The workload has no node failures and no poisoned commits,
+so it does not show what the fixes cost during those.
