@@ -12,7 +12,7 @@ confirmation tag cuts everyone off and no message fell into the gap. So it has a
 |---|---|
 | 200 with `poison`, on the first version of the fix | 15 failed. In two of the three that we traced, a victim gave up a sender's messages while another member could supply them, which is fixed. In the third, a message waited behind one that nobody could supply, and the check now waits that out. |
 | 200 with `poison` after that | None failed. |
-| 919 with `poison` on a later commit | None lost a message, and four waited too long. In two, a rejoin took over 10 s under repeated poison. In one, poison left no moment at which every phone was idle. In one, a rotation took over 5 s in a group with no attacker. These were not diagnosed: seeds 167137843960165, 167137843960362, 167137843960057 and 167137843960459. [Earlier soaks](attacks-are-drawn-from-a-grammar.md#the-soak) had the like. |
+| 919 with `poison` on a later commit | None lost a message, and four waited too long. In two, a rejoin took over 10 s under repeated poison. In one, poison left no moment at which every phone was idle. In one, a rotation took over 5 s in a group with no attacker. These were not diagnosed: seeds 167137843960165, 167137843960362, 167137843960057 and 167137843960459. [Earlier soaks](attacks-are-drawn-from-a-grammar.md#the-soak) had the like. All four pass since [the bounds were tightened](the-hostile-bounds-were-tightened-again.md), but their traces have changed. Only the second was traced, on a later commit, where it showed a flaw in the fix of [N59](n59-stale-requests-to-rejoin-starved-changes.md). |
 | 5,429 with `--hostile` alone, of the 10,000 that were planned | One failed, by a fault of the check: it timed the rejoin of a device that was departing, with no honest member left to remove it. That seed passes with the check mended. |
 | 10,000 with `backups,days`, before the fix of X3 | Two failed. In one, the check misplaced a message after others of unknown fate, which is mended, though that seed was not replayed. In the other, a node was cut off for under three seconds while 40 days passed at a stroke, so a phone was shown a head that was weeks old, and later raised an alarm at a true gap. That one is not excused. |
 

@@ -29,6 +29,10 @@ They are then held to the usual 10 s from when they began, and the timed part of
 
 - A rotation that waited over 10 s was a bug, [N73](n73-a-turn-sent-to-a-dead-connection.md).
 - So was an addition that two poisoners kept waiting, [N76](n76-two-poisoners-kept-a-victim-from-any-change.md).
+- With `gang,poison`, two seeds said that a message was never read, by faults of the simulator. **Both corrections allow more than before, and somebody else should check them.**
+  - In 91300674 the run leapt 60 days ahead 0.9 s after a victim had asked for keys, and before the answer. It now runs for 30 s first, and on that commit the message was then read.
+  - In 91300834 a message waited behind an earlier one that was itself excused, as its epoch had begun 72 days before. Waiting was excused only behind one that had no supplier. It now is behind any poisoned one that
+    cannot be had. That excuse still ends after 60 days, and the message was then read.
 - With `HAWSER_HARSH=gang,stormy,strict,people,churn`, an Add in an honest group waited over 5 s in one seed of about 400, 91200239. No attacker had a part in it. Its user had queued three additions with messages between
   them. Each addition waits for the messages before it, and each message for the additions before it, so they took about 1.5 s each in turn. The check times a request from when it was made, so it
   counts that queue. Neither the device nor the check was changed. Seeds 91200582 and 91200659 had failed by the same bound, but no longer do, and were not traced.

@@ -49,7 +49,7 @@ impl<'a> Unread<'a> {
                 && ledger.was_member(group, diary.device, it.epoch)
                 && earlier.is_poisoned()
                 && !earlier.has_ended()
-                && !earlier.has_supplier()
+                && earlier.cannot_be_had()
         })
     }
 
