@@ -328,3 +328,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [N76: Two members that poisoned in turn kept a victim from making any change](n76-two-poisoners-kept-a-victim-from-any-change.md)
 - [N72: The author of a spoilt commit lost the messages of its own gap](n72-a-spoilt-commits-author-lost-its-leaf-key.md)
+- [N78: Colluders delay another member's change by a second each](n78-colluders-delay-a-change-by-a-second-each.md)

@@ -36,3 +36,8 @@ They are then held to the usual 10 s from when they began, and the timed part of
 - With `HAWSER_HARSH=gang,stormy,strict,people,churn`, an Add in an honest group waited over 5 s in one seed of about 400, 91200239. No attacker had a part in it. Its user had queued three additions with messages between
   them. Each addition waits for the messages before it, and each message for the additions before it, so they took about 1.5 s each in turn. The check times a request from when it was made, so it
   counts that queue. Neither the device nor the check was changed. Seeds 91200582 and 91200659 had failed by the same bound, but no longer do, and were not traced.
+
+## The soak
+
+With all of this, 900 fresh `--hostile` seeds passed, and 799 of 800 with `gang`. The other is [N78](n78-colluders-delay-a-change-by-a-second-each.md), which is open. Just before the last two corrections, 1,199 of 1,200 passed with
+`gang,poison`, and the other was 91300834. In two of those the poison never paused. That is far short of 20,000 seeds, so failures that are rarer than one in a thousand may remain.

@@ -391,3 +391,24 @@ fn nor_can_four_members_together() {
     let rate = flood(SENDER..SENDER + 4, 30);
     assert!(rate <= 650_000, "{rate} bytes a second");
 }
+
+/// Bug N78. Each rejoin pauses the group for a second.
+#[test]
+#[should_panic(expected = "no turn in 10 s")]
+fn colluders_who_rejoin_on_ordinary_turns_delay_a_change_by_under_ten_seconds() {
+    let mut dock = Dock::open(20);
+    (1..20).chain([0]).for_each(|phone| dock.ask(phone, Need::Turn));
+    for _ in 0..200 {
+        for (phone, _) in dock.turns() {
+            if phone == 0 {
+                return;
+            }
+            dock.phones[phone].group = None;
+            let entry = dock.public_entry(phone);
+            let commit = external_commit(&mut dock, phone, &entry);
+            dock.node.request(dock.id(phone), commit);
+        }
+        dock.node.wait(STEP);
+    }
+    panic!("no turn in 10 s");
+}
