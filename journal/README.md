@@ -329,3 +329,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N76: Two members that poisoned in turn kept a victim from making any change](n76-two-poisoners-kept-a-victim-from-any-change.md)
 - [N72: The author of a spoilt commit lost the messages of its own gap](n72-a-spoilt-commits-author-lost-its-leaf-key.md)
 - [N78: Colluders delay another member's change by a second each](n78-colluders-delay-a-change-by-a-second-each.md)
+- [N74: The words of an edit that failed outlasted their message](n74-a-failed-edit-outlasted-its-message.md)

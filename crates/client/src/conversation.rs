@@ -92,7 +92,13 @@ impl Conversation {
                 return None;
             }
             kind if is_bookkeeping(&kind) => return None,
-            kind => Body::Notice(kind),
+            mut kind => {
+                // Nothing would erase these words when the message that they were for has gone.
+                if unsent(&mut kind).and_then(|it| it.take_if(|it| is_edit(it))).is_some() {
+                    self.erase(source, kind.clone());
+                }
+                Body::Notice(kind)
+            }
         };
         self.add(source, body);
         self.items.last()
@@ -352,6 +358,10 @@ fn unsent(kind: &mut Kind) -> Option<&mut Option<Bytes>> {
         Kind::Failed { payload, .. } | Kind::Unknown { payload, .. } => Some(payload),
         _ => None,
     }
+}
+
+fn is_edit(payload: &[u8]) -> bool {
+    matches!(Payload::parse(payload).and_then(|it| it.kind), Some(payload::Kind::Edit(_)))
 }
 
 pub(crate) fn is_bookkeeping(kind: &Kind) -> bool {

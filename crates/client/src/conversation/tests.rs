@@ -112,6 +112,24 @@ fn a_disappearing_message_that_was_not_sent_leaves_only_its_failure() {
 }
 
 #[test]
+fn an_edit_that_failed_does_not_outlast_its_message() {
+    let (reason, payload) = (String::new, || Some(Payload::edit(1, "secret two").to_bytes()));
+    for kind in [
+        Kind::Failed { reason: reason(), payload: payload() },
+        Kind::Unknown { reason: reason(), payload: payload() },
+    ] {
+        let text = Text { body: "secret one".into(), reply_to: 0, lifetime_s: 60, file: None };
+        let mut entries = timeline([("ada", text.into())]);
+        let ends = Some(crate::timeline::Errand::Message(2));
+        entries.push(Entry { group: GROUP, time_ms: 2000, ends, kind });
+        let items = read(&mut entries, 61_000).into_items();
+        assert_eq!((items.len(), entries[1].ends), (1, ends));
+        assert!(!holds(&entries, "secret"));
+        assert!(!String::from_utf8_lossy(&crate::store::encode(&items)).contains("secret"));
+    }
+}
+
+#[test]
 fn a_person_has_one_reaction_to_a_message() {
     let mut entries = timeline([
         ("ada", Payload::text("Done")),
