@@ -9,6 +9,7 @@
 //! Until then it is in [`GroupView::unsent`](crate::GroupView::unsent). The exception is a message
 //! that was [delayed](Kind::Delayed), which enters when it can be read, with the log's time.
 
+mod errands;
 mod scribe;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::event::{MessageId, Peer};
 use crate::store::{LoadError, decode, encode};
 use crate::wish::WishId;
+pub use errands::Errands;
 pub use scribe::Scribe;
 
 /// Counts a device's entries from 1, across all its groups. 0 is before the first.

@@ -3,7 +3,6 @@
 //! It does no I/O. `web/src/worker` is its driver, and owns the sockets, the clock and IndexedDB.
 //! Bytes cross as typed arrays, and all else as JSON in the shapes of `web/src/model.ts`.
 
-mod errands;
 mod error;
 mod linking;
 mod notes;

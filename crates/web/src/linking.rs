@@ -1,10 +1,9 @@
 //! Waiting for a person's new device to enrol, and then adding it to their groups.
 
+use hawser_client::timeline::Errands;
 use hawser_client::{Device, GroupView, Status, Wish};
 use hawser_protocol::DeviceId;
 use serde::{Deserialize, Serialize};
-
-use crate::errands::Errands;
 
 const GLANCE_MS: u64 = 1500;
 /// A device is listed a moment before its key packages arrive, so an addition may fail at first.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use hawser_client::habits::Habits;
+use hawser_client::timeline::Errands;
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::errands::Errands;
 use crate::linking::Linking;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -128,15 +128,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Label { group, name, topic } => {
             let label = Label::edit(name.as_deref(), topic.as_deref());
-            let group = group.parse()?;
-            let id = phone.device.rename(group, &label, now_ms)?;
-            // Each half is a message of its own, and the topic's is the later.
-            let name = name.filter(|it| !it.is_empty()).map(|_| "change the name");
-            let halves = topic.map(|_| "change the topic").into_iter().chain(name);
-            for (id, purpose) in (0..=id).rev().zip(halves) {
-                phone.notes.errands.note(group, Errand::Message(id), purpose);
-            }
-            id.into()
+            phone.notes.errands.rename(&mut phone.device, group.parse()?, &label, now_ms)?.into()
         }
         Request::Add { group, people } => wish(phone, &group, Wish::AddPeople(people))?,
         Request::Remove { group, people } => {

@@ -1,7 +1,7 @@
 //! What the command line says of requests that meet a group which has changed.
 
-use crate::fleet::Fleet;
-use crate::member::Member;
+use crate::fleet::{Fleet, eventually};
+use crate::member::{Member, text};
 
 /// Ana and Ben are the admins of a group with Cho, and Ben's device knows that.
 fn scene() -> (Fleet, [Member; 3]) {
@@ -48,6 +48,24 @@ fn a_message_is_not_sent_by_the_command_that_finds_a_removal_refused() {
     ben.fails(&["send", "quay", "not for Cho"], 3, "only admins may remove");
     ben.ok(&["send", "quay", "for all"]);
     cho.expect("quay", &["ben: for all"]);
+}
+
+#[test]
+fn each_queued_request_that_fails_is_named_in_the_timeline() {
+    let (mut fleet, [ana, ben, _]) = scene();
+    fleet.end(0, "TERM");
+    ben.fails(&["remove", "quay", "cho", "--timeout=1s"], 4, "not confirmed");
+    ben.fails(&["remove", "quay", "ana", "--timeout=1s"], 4, "not confirmed");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    ana.ok(&["policy", "quay", "--demote=ben"]);
+    let purposes = eventually("both to fail", || {
+        let failures = ben.timeline("quay").into_iter().filter(|it| it["kind"] == "failed");
+        let purpose = |it: &str| it.split_once("You had asked to ").map(|it| it.1.to_owned());
+        let purposes = Vec::from_iter(failures.map(|it| purpose(text(&it["reason"]))));
+        (purposes.len() == 2).then_some(purposes)
+    });
+    assert_eq!(purposes, ["remove cho", "remove ana"].map(|it| Some(it.into())));
 }
 
 #[test]

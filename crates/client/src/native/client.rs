@@ -146,14 +146,20 @@ impl Client {
     /// Makes an [edit](crate::Label::edit) of a group's name or topic. Only an admin may, if it has any.
     pub async fn rename(&self, group: GroupId, name: &str) -> Result<Ticket, Error> {
         let name = name.to_owned();
-        let id = self.run(move |device, now| device.rename(group, &name, now)).await?;
-        Ok(Ticket { group, errand: Errand::Message(id) })
+        let renaming = self.handle.command(move |tenure, _| {
+            let now_ms = tenure.now_ms();
+            Ok(tenure.errands.rename(&mut tenure.device, group, &name, now_ms)?)
+        });
+        Ok(Ticket { group, errand: Errand::Message(renaming.await?) })
     }
 
     /// Asks to add, remove, leave, rotate or change the policy.
     pub async fn wish(&self, group: GroupId, wish: Wish) -> Result<Ticket, Error> {
-        let id = self.run(move |device, now| device.wish(group, wish, now)).await?;
-        Ok(Ticket { group, errand: Errand::Wish(id) })
+        let wishing = self.handle.command(move |tenure, _| {
+            let now_ms = tenure.now_ms();
+            Ok(tenure.errands.wish(&mut tenure.device, group, wish, now_ms)?)
+        });
+        Ok(Ticket { group, errand: Errand::Wish(wishing.await?) })
     }
 
     /// See [`Device::dismiss_failed_removal`].

@@ -12,13 +12,16 @@ use super::links::{Bell, Links, News};
 use super::seal::random;
 use super::store::{Notes, Store};
 use super::{Error, State};
-use crate::timeline::Scribe;
+use crate::store::{decode, encode};
+use crate::timeline::{Errands, Scribe};
 use crate::{
     CommandError, Config, Device, Event, FetchId, GroupEvent, GroupView, Listing, LookupId,
     MessageId, Status,
 };
 
 const REGION: &str = "region";
+/// The one pair that is not the device's. Notes will not do, as they are not sealed.
+const ERRANDS: &[u8] = b"errands";
 /// How long unanswered questions may keep the device from another process.
 const LEASE: Duration = Duration::from_secs(2);
 /// The same for a part of a file, which would otherwise start again.
@@ -40,6 +43,8 @@ pub(super) enum Question {
 pub(super) struct Tenure {
     pub(super) device: Device,
     pub(super) questions: Vec<Question>,
+    pub(super) errands: Errands,
+    saved_errands: Errands,
     scribe: Scribe,
     links: Links,
     began: (Instant, Duration),
@@ -68,8 +73,13 @@ impl Tenure {
         let region = store.note(REGION)?.and_then(|it| it.try_into().ok()).unwrap_or_default();
         let load = if store.is_latest()? { Device::resume } else { Device::load };
         let config = Config { any_relay: true, ..Config::watchful(region) };
-        let device = load(store.pairs()?, config, random())?;
+        let mut pairs = store.pairs()?;
+        let saved = pairs.extract_if(.., |(key, _)| key == ERRANDS).next();
+        let errands: Errands = saved.map(|(_, it)| decode(&it)).transpose()?.unwrap_or_default();
+        let device = load(pairs, config, random())?;
         let mut tenure = Self {
+            saved_errands: errands.clone(),
+            errands,
             scribe: Scribe::new(&device),
             links: Links::new(device.federation(), runtime, bell),
             device,
@@ -129,8 +139,13 @@ impl Tenure {
     pub(super) fn turn(&mut self, store: &mut Store, state: &mut State) -> Result<(), Error> {
         self.device.reseed(random());
         self.listen();
-        while let Some(batch) = self.device.poll_batch() {
-            let entries = self.scribe.write(&self.device, &batch.events, self.now_ms());
+        while let Some(mut batch) = self.device.poll_batch() {
+            let mut entries = self.scribe.write(&self.device, &batch.events, self.now_ms());
+            entries.iter_mut().for_each(|entry| self.errands.explain(entry));
+            if self.errands != self.saved_errands {
+                self.saved_errands.clone_from(&self.errands);
+                batch.changes.push((ERRANDS.into(), Some(encode(&self.errands))));
+            }
             store.save(batch.changes, &entries, &std::mem::take(&mut self.notes))?;
             self.device.handle_saved();
         }

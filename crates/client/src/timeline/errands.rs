@@ -2,25 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use hawser_client::timeline::{Entry, Errand, Kind};
-use hawser_client::{CommandError, Device, PolicyEdit, Wish, WishId};
 use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
+
+use super::{Entry, Errand, Kind};
+use crate::{CommandError, Device, Label, MessageId, PolicyEdit, Wish, WishId};
 
 /// A longer list of people is cut short.
 const NAMES: usize = 4;
 
-/// The purpose of each errand that has yet to end, in words that can follow "to".
+/// The purpose of each errand that has yet to end, in words that can follow "to". A driver saves
+/// this with the device.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Errands(BTreeMap<String, String>);
+pub struct Errands(BTreeMap<String, String>);
 
 impl Errands {
-    pub(crate) fn note(&mut self, group: GroupId, errand: Errand, purpose: &str) {
+    /// Must follow the command that began the errand.
+    pub fn note(&mut self, group: GroupId, errand: Errand, purpose: &str) {
         self.0.insert(key(group, errand), purpose.into());
     }
 
     /// [`Device::wish`], with a note of it.
-    pub(crate) fn wish(
+    pub fn wish(
         &mut self,
         device: &mut Device,
         group: GroupId,
@@ -33,8 +36,26 @@ impl Errands {
         Ok(id)
     }
 
+    /// [`Device::rename`], with a note of it.
+    pub fn rename(
+        &mut self,
+        device: &mut Device,
+        group: GroupId,
+        edit: &str,
+        now_ms: u64,
+    ) -> Result<MessageId, CommandError> {
+        let id = device.rename(group, edit, now_ms)?;
+        // Each half is a message of its own, and the topic's is the later.
+        let topic = edit.contains('\n').then_some("change the topic");
+        let name = (!Label::parse(edit).name.is_empty()).then_some("change the name");
+        for (id, purpose) in (0..=id).rev().zip(topic.into_iter().chain(name)) {
+            self.note(group, Errand::Message(id), purpose);
+        }
+        Ok(id)
+    }
+
     /// Takes each new entry, and adds to one that tells of a failure.
-    pub(crate) fn explain(&mut self, entry: &mut Entry) {
+    pub fn explain(&mut self, entry: &mut Entry) {
         let purpose = entry.ends.and_then(|errand| self.0.remove(&key(entry.group, errand)));
         if let Some(purpose) = purpose
             && let Kind::Failed { reason, .. } | Kind::Unknown { reason, .. } = &mut entry.kind
