@@ -22,3 +22,6 @@ the history that it passes, and until it has run again, its earlier results stay
 **Tests.** In `web/tests/hostile.spec.ts`, "one member's long messages do not keep a phone from starting" and "a start reads no history, and old messages are still found, changed and erased".
 The second replaces "a start does not hold the whole history twice", which allowed one transaction 60% of all that a start decrypted, and means nothing now that a start decrypts no history.
 `a_history_reads_as_a_whole_conversation_does_through_evictions_and_restarts`, `words_leave_the_disk_from_segments_that_are_not_in_memory` and `no_kind_of_flood_makes_a_segment_or_the_memory_grow` try the rest.
+
+Checked independently: the new test is stricter than the one that it replaces. That allowed one transaction about 20 MB, and this allows a whole start 200 kB.
+`web/tests/history.spec.ts` and `late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation` were written to break the fix with failed saves and delayed messages, and did not.

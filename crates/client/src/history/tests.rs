@@ -149,6 +149,53 @@ fn a_history_reads_as_a_whole_conversation_does_through_evictions_and_restarts()
     }
 }
 
+/// Records come out of order, so the ranges of segments overlap.
+#[test]
+fn late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation() {
+    for seed in 0..30 {
+        let (mut chance, mut driver) = (Chance::new([seed; 32]), Driver::default());
+        let mut wholes = GROUPS.map(|group| (group, Conversation::new(group), Habits::default()));
+        let (mut held, mut seen) = (Vec::<Entry>::new(), Vec::<Entry>::new());
+        driver.restart();
+        for record in 1..=1000 {
+            let group = GROUPS[chance.below(2) as usize];
+            let next = entry(group, 1000 * record, random_kind(&mut chance, record));
+            let mut entries = Vec::new();
+            if chance.below(3) == 0 { &mut held } else { &mut entries }.push(next);
+            while !held.is_empty() && chance.below(5) == 0 {
+                let late = held.remove(chance.below(held.len() as u64) as usize);
+                let record = if let Kind::Message(it) = &late.kind { it.record } else { None };
+                entries.push(late);
+                for earlier in &seen {
+                    if let Kind::Message(message) = &earlier.kind
+                        && conversation::amended_record(earlier)
+                            .is_some_and(|it| Some(it) == record)
+                    {
+                        let kind = Kind::Reapplied(message.clone());
+                        entries.push(Entry { kind, ..earlier.clone() });
+                    }
+                }
+            }
+            for entry in entries {
+                let (_, whole, _) = wholes.iter_mut().find(|it| it.0 == entry.group).unwrap();
+                whole.push(driver.history.push(entry.clone()), entry.clone());
+                // Both must expire a late message at the same point, as in `compare`.
+                if entry.time_ms < driver.now_ms {
+                    driver.finish();
+                    whole.expire(driver.now_ms);
+                }
+                seen.push(entry);
+            }
+            match chance.below(40) {
+                0 => (driver.save(), driver.restart()).0,
+                1..4 => driver.save(),
+                4 => compare(&mut driver, &mut wholes, &mut chance),
+                _ => {}
+            }
+        }
+    }
+}
+
 fn compare(
     driver: &mut Driver,
     wholes: &mut [(GroupId, Conversation, Habits)],
@@ -178,11 +225,11 @@ fn compare(
         habits.read = habits.read.max(around);
         driver.ask(|history| history.mark_read(*group, around));
         assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
-        hits.extend(whole.search(&words).map(|item| item.position));
+        hits.extend(whole.search(&words).take(15).map(|item| (item.time_ms, item.position)));
     }
     hits.sort_by(|one, two| two.cmp(one));
     hits.truncate(15);
-    assert_eq!(driver.search(&words, 15), hits);
+    assert_eq!(driver.search(&words, 15), Vec::from_iter(hits.iter().map(|(_, it)| *it)));
 }
 
 #[test]
