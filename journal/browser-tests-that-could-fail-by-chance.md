@@ -9,5 +9,8 @@ These were found by reading the tests, and none had been seen to fail. Each stil
 | Those that wait for a toast or a progress bar | Either goes by itself, perhaps while the test is not running. | The page records each one that it shows. |
 | "a search leads far back into a long timeline, which scrolls" | The last line had to be seen within 50 ms of one of the scrolls. | It scrolls to the end, and then looks. |
 | "the app still opens after an update" | Each opening had three seconds in which to update. | Each waits for its update. |
+| "full relays refuse a file, then hold a message back" | The relays' reserve was set by the free space of a disk that others were using. | Their data is on a tmpfs of its own. Only where user namespaces are forbidden is it still on the real disk. |
+| "someone whose phone is swapped in one commit" | Only an epoch's first turn may add as well as remove. Closing the connection during that turn made two commits, and failed the test. | It asks another member's log whether there was one commit, and if not, sets the scene again. What the page says has no part in that choice. |
 
-`web/tests/disks.spec.ts` still sets the relays' reserve by the real disk's free space. It would fail if something else took or freed a sixteenth of that disk, or half of its free space, in those few seconds.
+Checked independently: the first five are as strict as before, but for one thing. The page recorded toasts and progress bars that were hidden too, so the tests would have passed
+if no toast were ever shown. It now records only those that are visible.

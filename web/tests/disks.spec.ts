@@ -2,10 +2,20 @@ import { randomBytes } from "node:crypto";
 import { statfsSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
+import { Harbor } from "./harbor";
 import { test } from "./phone";
 
 const GROUP = "Night shift";
 const MIB = 1 << 20;
+
+// On a shared disk, whatever else runs would move the free space by which the reserve is set.
+test.use({
+  harbor: async ({}, use) => {
+    const harbor = await Harbor.start({ volume: true });
+    await use(harbor);
+    await harbor.stop();
+  },
+});
 
 test("full relays refuse a file, then hold a message back, and say so", async ({
   harbor,
@@ -15,7 +25,7 @@ test("full relays refuse a file, then hold a message back, and say so", async ({
   const ada = await (await phone()).join(await harbor.invite("ada"));
   await chidi(["create", GROUP, "ada"]);
   await ada.visit(GROUP);
-  const { bavail, blocks, bsize } = statfsSync(harbor.dir);
+  const { bavail, blocks, bsize } = statfsSync(harbor.disk);
   const [freeMib, diskMib] = [(bavail * bsize) / MIB, (blocks * bsize) / MIB];
 
   // Files stop when the room above the reserve is under twice that, and an eighth of the disk.

@@ -4,10 +4,12 @@ import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import {
   appendFileSync,
+  mkdirSync,
   mkdtempSync,
   openSync,
   readFileSync,
   rmSync,
+  symlinkSync,
   writeFileSync,
 } from "node:fs";
 import { createServer, type Server } from "node:net";
@@ -24,18 +26,22 @@ export const passcodes = new Map<string, string>();
 
 export class Harbor {
   readonly dir = mkdtempSync(`${tmpdir()}/hawser-web-`);
+  /** A folder on the file system that the relays' data is on. */
+  disk = this.dir;
   private relays = new Map<string, ChildProcess>();
+  private holder?: ChildProcess;
 
   private constructor(
     readonly port: number,
     private claim: Server,
   ) {}
 
-  /** `web` is more for each relay's `[web]` table. */
-  static async start({ host = "127.0.0.1", web = "plain = true" } = {}) {
+  /** `web` is more for each relay's `[web]` table. With `volume`, nothing else shares their disk. */
+  static async start({ host = "127.0.0.1", web = "plain = true", volume = false } = {}) {
     const harbor = new Harbor(...(await claimPorts()));
     const nodes = RELAYS.map((name, n) => `--node=${name},${name},${host}:${harbor.port + 3 * n}`);
     await harbor.run(["init", `${harbor.dir}/harbor`, "--name=Harborline", ...nodes]);
+    if (volume) await harbor.mount();
     for (const name of RELAYS) {
       appendFileSync(harbor.config(name), `[web]\nroot = "${resolve("dist")}"\n${web}\n`);
       appendFileSync(harbor.config(name), "[disk]\nreserve_mib = 64\n");
@@ -43,6 +49,21 @@ export class Harbor {
     }
     for (const name of RELAYS) await harbor.ready(name);
     return harbor;
+  }
+
+  /** Puts the relays' data on a tmpfs in a user namespace, unless this system forbids those. */
+  private async mount() {
+    const point = `${this.dir}/volume`;
+    mkdirSync(point);
+    const script = 'mount -t tmpfs -o size=4g,nr_inodes=1m tmpfs "$0" && echo mounted && exec cat';
+    const holder = spawn("unshare", ["--map-root-user", "--mount", "sh", "-c", script, point]);
+    const ending = once(holder, "close").catch(() => {});
+    if (!(await Promise.race([once(holder.stdout, "data"), ending.then(() => null)]))) return;
+    [this.holder, this.disk] = [holder, `/proc/${holder.pid}/root${point}`];
+    for (const name of RELAYS) {
+      mkdirSync(`${this.disk}/${name}`);
+      symlinkSync(`${this.disk}/${name}`, `${this.dir}/harbor/nodes/${name}/data`);
+    }
   }
 
   launch(name: string) {
@@ -74,6 +95,7 @@ export class Harbor {
 
   async stop() {
     await Promise.all(RELAYS.map((name) => this.kill(name)));
+    this.holder?.kill();
     this.claim.close();
     rmSync(this.dir, { recursive: true });
   }

@@ -114,7 +114,7 @@ function noteGlimpses() {
   Object.assign(globalThis, { glimpses: new Set() });
   const look = () => {
     for (const it of document.querySelectorAll(".toast, progress")) {
-      glimpses.add(it.ariaLabel ?? it.textContent);
+      if (it.checkVisibility()) glimpses.add(it.ariaLabel ?? it.textContent);
     }
   };
   new MutationObserver(look).observe(document, { childList: true, subtree: true });
