@@ -217,6 +217,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A22: An admin who was being removed still added a stranger](a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](a23-handles-that-are-drawn-alike.md)
 - [A24: A deposed leader writes old-epoch messages after a removal](a24-a-deposed-leader-writes-old-epoch-messages.md)
+- [A24: The default policy let any member remove any other](a24-a-default-policy-let-anyone-remove.md)
 - [A25: A captured relay can revive a revoked phone](a25-a-captured-relay-can-revive-a-revoked-phone.md)
 - [H1: Strangers filled a relay's memory with Pongs](h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](h2-empty-creates-hung-leaders.md)
@@ -284,49 +285,46 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N41: A connected device that missed a departure does not learn that its group is forgotten](n41-a-connected-device-waits-in-a-forgotten-group.md)
 - [N42: An expired Welcome is called unreadable if the relay's time lags](n42-an-expired-welcome-is-called-unreadable.md)
 - [N43: A device that dialled as it expired was told that it had been revoked](n43-an-expired-device-was-told-it-was-revoked.md)
-- [A24: The default policy let any member remove any other](a24-a-default-policy-let-anyone-remove.md)
-- [N49: A leave waited for ever among members that connect briefly](n49-a-leave-waited-for-a-long-visit.md)
+- [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](n44-a-relay-resumed-with-its-memory.md)
+- [N45: A device left a relay that had just resumed](n45-a-device-left-a-relay-that-had-resumed.md)
+- [N46: One round of dials to closed relays could take too long](n46-one-round-of-closed-relays-took-too-long.md)
 - [N47: Asks started replays of trees without limit](n47-asks-started-replays-without-limit.md)
 - [N48: Unread records had no budget](n48-unread-records-had-no-budget.md)
-- [N53: A member could fill a browser's storage, and so stop the app for good](n53-a-member-could-fill-a-browser.md)
+- [N49: A leave waited for ever among members that connect briefly](n49-a-leave-waited-for-a-long-visit.md)
+- [N50: A leader that never opened kept its shard](n50-a-leader-that-never-opened-kept-its-shard.md)
+- [N51: A region that restarted under load never regained its votes](n51-a-restarted-region-got-no-votes-under-load.md)
 - [N52: A failure did not say what had failed](n52-a-failure-did-not-say-what-had-failed.md)
-- [N45: A device left a relay that had just resumed](n45-a-device-left-a-relay-that-had-resumed.md)
-- [N46: One round of dials to closed relays could take too long](n46-one-round-of-closed-relays-took-too-long.md)
-- [N58: A restored device blamed the relay for a message that its original gave up](n58-a-restored-device-blamed-the-relay.md)
-- [N57: Locating a cursor visited every past seat of its device](n57-a-cursor-visited-every-past-seat.md)
+- [N53: A member could fill a browser's storage, and so stop the app for good](n53-a-member-could-fill-a-browser.md)
+- [N54: The simulated operator did not wait after declaring nodes dead](n54-the-simulated-operator-did-not-wait-after-a-death.md)
 - [N55: A relay's reason for a refusal had no limit](n55-a-relays-reason-had-no-limit.md)
 - [N56: Tiny pictures took hundreds of megabytes](n56-tiny-pictures-took-much-memory.md)
-- [N45: A device left a relay that had just resumed](n45-a-device-left-a-relay-that-had-resumed.md)
-- [N46: One round of dials to closed relays could take too long](n46-one-round-of-closed-relays-took-too-long.md)
-- [N44: A relay that is resumed with its memory votes as if it had forgotten nothing](n44-a-relay-resumed-with-its-memory.md)
-- [N51: A region that restarted under load never regained its votes](n51-a-restarted-region-got-no-votes-under-load.md)
-- [N50: A leader that never opened kept its shard](n50-a-leader-that-never-opened-kept-its-shard.md)
-- [N54: The simulated operator did not wait after declaring nodes dead](n54-the-simulated-operator-did-not-wait-after-a-death.md)
-- [Soaking with the harsher faults](soaking-with-harsher-faults.md)
+- [N57: Locating a cursor visited every past seat of its device](n57-a-cursor-visited-every-past-seat.md)
+- [N58: A restored device blamed the relay for a message that its original gave up](n58-a-restored-device-blamed-the-relay.md)
 - [N59: Requests to rejoin that a reseat had already answered starved other changes](n59-stale-requests-to-rejoin-starved-changes.md)
-- [N69: A relay could pass off a message in a poisoned gap as an answer](n69-a-message-in-a-gap-passed-off-as-an-answer.md)
-- [N62: The load generator counted a phone that was changing relays as behind](n62-a-moving-phone-was-counted-as-behind.md)
-- [N71: A test could not restart a node, as its port had been taken](n71-a-stopped-nodes-port-was-taken.md)
-- [N75: The month's check took the log's own files for leaked descriptors](n75-the-logs-files-passed-for-a-leak.md)
 - [N60: An offer to commit a departure failed on full disks, and could go on without end](n60-an-offer-to-commit-a-departure-never-ended.md)
 - [N61: A relay alone could have an honest phone removed and revoked](n61-a-relay-had-an-honest-phone-evicted.md)
-- [N70: A replacement phone kept a group's old name](n70-a-replacement-phone-kept-an-old-name.md)
-- [N77: The simulator took a restored phone's report of its gap for a loss](n77-the-simulator-blamed-a-restored-phones-gap.md)
+- [N62: The load generator counted a phone that was changing relays as behind](n62-a-moving-phone-was-counted-as-behind.md)
 - [A backup that was copied over the log kept its votes](n63-a-backup-copied-over-the-log-kept-its-votes.md)
-- [A witness that was restored with its log was believed](n64-a-restored-witness-was-believed.md)
-- [A relay whose sync had failed kept its votes](n65-a-panic-left-the-witness.md)
-- [A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
-- [A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
-- [An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
 - [N63: A backup that was copied over the log kept its votes](n63-a-backup-copied-over-the-log-kept-its-votes.md)
+- [A witness that was restored with its log was believed](n64-a-restored-witness-was-believed.md)
 - [N64: A witness that was restored with its log was believed](n64-a-restored-witness-was-believed.md)
+- [A relay whose sync had failed kept its votes](n65-a-panic-left-the-witness.md)
 - [N65: A relay whose sync had failed kept its votes](n65-a-panic-left-the-witness.md)
+- [A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
 - [N66: A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
+- [A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
 - [N67: A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
+- [An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
 - [N68: An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
-- [N73: A turn that went to a dead connection was held against its holder](n73-a-turn-sent-to-a-dead-connection.md)
-- [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
-- [N76: Two members that poisoned in turn kept a victim from making any change](n76-two-poisoners-kept-a-victim-from-any-change.md)
+- [N69: A relay could pass off a message in a poisoned gap as an answer](n69-a-message-in-a-gap-passed-off-as-an-answer.md)
+- [N70: A replacement phone kept a group's old name](n70-a-replacement-phone-kept-an-old-name.md)
+- [N71: A test could not restart a node, as its port had been taken](n71-a-stopped-nodes-port-was-taken.md)
 - [N72: The author of a spoilt commit lost the messages of its own gap](n72-a-spoilt-commits-author-lost-its-leaf-key.md)
-- [N78: Colluders delay another member's change by a second each](n78-colluders-delay-a-change-by-a-second-each.md)
+- [N73: A turn that went to a dead connection was held against its holder](n73-a-turn-sent-to-a-dead-connection.md)
 - [N74: The words of an edit that failed outlasted their message](n74-a-failed-edit-outlasted-its-message.md)
+- [N75: The month's check took the log's own files for leaked descriptors](n75-the-logs-files-passed-for-a-leak.md)
+- [N76: Two members that poisoned in turn kept a victim from making any change](n76-two-poisoners-kept-a-victim-from-any-change.md)
+- [N77: The simulator took a restored phone's report of its gap for a loss](n77-the-simulator-blamed-a-restored-phones-gap.md)
+- [N78: Colluders delay another member's change by a second each](n78-colluders-delay-a-change-by-a-second-each.md)
+- [Soaking with the harsher faults](soaking-with-harsher-faults.md)
+- [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)

@@ -28,3 +28,11 @@ confirmation tag cuts everyone off and no message fell into the gap. So it has a
 
 Bad path secrets leave half of the group talking, so some 3,900 victims each post a Want and get an Answer, and all 8,000 members download and decrypt each of those. That is over 60 million deliveries, and one process plays all the phones.
 We take that to be why the run fell behind, but have not seen it finish on an idle machine. Two of the other runs missed the goal of 30 s by far, and we did not find out how much of that is the machine's load.
+
+**On a quieter machine,** with 32 cores, a load of 14 to 50 and a release build of `7bccd0e` without link-time optimisation, each of those three was run once more, and every promise held.
+
+| Part spoilt | Those online had keys again in | The drain took |
+|---|---|---|
+| `path-secrets` | 11.4 s | 78 s of the 200 allowed |
+| `confirmation-tag` | 12.3 s | 22 s |
+| `group-info` | 22.4 s | 21 s |

@@ -16,6 +16,7 @@ A phone that had caught up when it dialled, in the last two seconds, and has not
 
 The audit's `turnover` then failed once in the same way. Its drain had ended with every phone at rest, and at the last look one was not. That phone held errands for a seat that it had never been given, which
 are called moot only if it has caught up, so they were reported as unanswered. No trace shows that it was changing relays. Such errands no longer keep a moving phone from being taken as caught up.
+Checked independently, by reading: they end as they would have up to two seconds earlier, and the checker still judges whether each was rightly moot.
 
 ## What it costs
 

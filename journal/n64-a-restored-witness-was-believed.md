@@ -20,3 +20,4 @@ A file that is overwritten in place is refused if its times of modification and 
 
 **Tests that changed.** Two of the log's tests ran `cp` and `mkfifo`, and now do the same in their own process. Until a child has started its program it holds its parent's locks and ports, and that
 made another test fail to restart a node.
+Checked independently: the pipe and the copies are the same, and no assertion has changed.

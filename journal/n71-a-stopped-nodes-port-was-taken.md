@@ -22,3 +22,5 @@ Nothing.
 ## The test
 
 That test, unchanged. It showed the fault only by chance.
+
+A child process of another test could also have held the port, which [N64](n64-a-restored-witness-was-believed.md) mends.

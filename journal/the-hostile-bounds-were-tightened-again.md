@@ -22,14 +22,15 @@ Two members that poison commits in turn, each for other victims, can see to it t
 To make such a moment, a relay would have to hold back each accused person while the victims of *others* rejoin. It cannot check a report. So one false report would then hold an honest person for the whole
 queue, that person's own rejoin included. What is promised is that each wait is short, and that removing the attackers ends the poison.
 
-**So that check was replaced,** and somebody else should check the replacement. If no such moment has come after 90 s, everything but rejoins must have ended, and those must be in groups that hold an attacker.
+**So that check was replaced.** If no such moment has come after 90 s, everything but rejoins must have ended, and those must be in groups that hold an attacker.
 They are then held to the usual 10 s from when they began, and the timed part of the run follows, which those seeds never reached. A seed that had such a moment runs as before.
+Checked independently, by reading: it no longer demands a moment without rejoins, and in its place bounds every one of them, which the old check did not do before that moment.
 
 ## What else failed
 
 - A rotation that waited over 10 s was a bug, [N73](n73-a-turn-sent-to-a-dead-connection.md).
 - So was an addition that two poisoners kept waiting, [N76](n76-two-poisoners-kept-a-victim-from-any-change.md).
-- With `gang,poison`, two seeds said that a message was never read, by faults of the simulator. **Both corrections allow more than before, and somebody else should check them.**
+- With `gang,poison`, two seeds said that a message was never read, by faults of the simulator. **Both corrections allow more than before.** Checked independently, by reading: neither excuses a message that could be had, as each is still demanded after the leap.
   - In 91300674 the run leapt 60 days ahead 0.9 s after a victim had asked for keys, and before the answer. It now runs for 30 s first, and on that commit the message was then read.
   - In 91300834 a message waited behind an earlier one that was itself excused, as its epoch had begun 72 days before. Waiting was excused only behind one that had no supplier. It now is behind any poisoned one that
     cannot be had. That excuse still ends after 60 days, and the message was then read.

@@ -107,7 +107,7 @@ Each victim that holds a message posts a Want, and every member downloads that a
 A person may post about five Answers a second to a group of that size, so with one supplier online they would take over 12 minutes.
 `hawser-load` cannot afford the seals for every device, so it has about 192 in each group keep them (`Config::suppliers`).
 Every member decrypts all those messages, which is 70 million for the load generator. On a machine whose load was over 100, `poison.toml --spoil path-secrets` did not drain in its 200 s,
-and ended with P12 (behind). It held at `--scale 2`, where the commit cut off 101 devices.
+and ended with P12 (behind). It held at `--scale 2`, where the commit cut off 101 devices, and later [at full size on a quieter machine](checking-that-poison-loses-nothing.md).
 
 The device's store has a new format. The protocol has two new kinds of plaintext, and a byte of authenticated data that tells the relay which messages those are.
 In a group where only admins may post, any member can now make the others download such messages, at the usual rate for a person.
