@@ -23,3 +23,5 @@ which no page can achieve. It now demands that the passcode is not there althoug
 
 Checked independently: the test of a notified message fails if a notification holds the words. The test of mutes still fails if the muted message is notified, and the longer wait for search results
 is as strict.
+
+The test of the link was checked independently too. It fails if the link's secrets are not encrypted. It no longer asks that the link be absent, but it asks what that was for: that the profile enrols nobody.

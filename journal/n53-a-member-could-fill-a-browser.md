@@ -14,3 +14,6 @@ offers to open the app offline, where the user can do that, and ask to leave. Th
 its user may have to delete more than once.
 
 **Test.** "a phone that a member has filled can delete that group's messages, and leave", in `web/tests/losses.spec.ts`, under Chromium's own quota.
+
+Checked independently: that test passed without the reserve, as the save that failed left room enough. It now takes that room away, and fails without the reserve.
+"a double tap does not delete a group's messages" tries the new button.
