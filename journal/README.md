@@ -304,17 +304,11 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N60: An offer to commit a departure failed on full disks, and could go on without end](n60-an-offer-to-commit-a-departure-never-ended.md)
 - [N61: A relay alone could have an honest phone removed and revoked](n61-a-relay-had-an-honest-phone-evicted.md)
 - [N62: The load generator counted a phone that was changing relays as behind](n62-a-moving-phone-was-counted-as-behind.md)
-- [A backup that was copied over the log kept its votes](n63-a-backup-copied-over-the-log-kept-its-votes.md)
 - [N63: A backup that was copied over the log kept its votes](n63-a-backup-copied-over-the-log-kept-its-votes.md)
-- [A witness that was restored with its log was believed](n64-a-restored-witness-was-believed.md)
 - [N64: A witness that was restored with its log was believed](n64-a-restored-witness-was-believed.md)
-- [A relay whose sync had failed kept its votes](n65-a-panic-left-the-witness.md)
 - [N65: A relay whose sync had failed kept its votes](n65-a-panic-left-the-witness.md)
-- [A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
 - [N66: A leader's first entry waited for the lease, and a rollback went unnoticed](n66-a-first-entry-waited-for-the-lease.md)
-- [A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
 - [N67: A node that was catching up took an old list's clocks for a majority](n67-an-old-list-of-clocks.md)
-- [An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
 - [N68: An emptied node whose configured peers have all gone never rejoins](n68-an-emptied-node-with-no-peer-left.md)
 - [N69: A relay could pass off a message in a poisoned gap as an answer](n69-a-message-in-a-gap-passed-off-as-an-answer.md)
 - [N70: A replacement phone kept a group's old name](n70-a-replacement-phone-kept-an-old-name.md)

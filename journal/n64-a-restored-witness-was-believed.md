@@ -2,21 +2,18 @@
 
 Bug: N64
 
-Open: If a relay's `run_dir` is kept while it is stopped, and an old copy of the file in it is written back in place, without its times, together with the data directory of the same moment and with no reboot between, the relay votes as if it had forgotten nothing and a group can fork; never copy that directory.
-
 **How it showed.** On real files, a backup held both the data directory and the [witness](r21-a-restart-stops-a-bare-majority.md), as one of the whole file tree does. Both were put back
 with no reboot since. The node kept its votes, without the entries that it had acknowledged after the backup.
 
 **Cause.** The witness was tied to the boot and to nothing else. Only a sentence in the guide kept it out of backups.
 
 **Fix.** Its checksum also covers its inode's number and time of birth, so a copy in a new file says nothing. That is every copy under the systemd unit, where stopping the relay deletes the file.
-A file that is overwritten in place is refused if its times of modification and of change differ, as they do after any tool that restores times.
+After each write, the witness's time of change goes in a second file, and the witness counts only while the two agree. The kernel sets that time, so writing an old copy into the same file spoils it, with or without the second file.
 
-**What stays open.** A plain write into the same file is just what the relay does itself.
+**Cost.** Each sync is followed by two more system calls. A process that is killed in the microseconds between the two writes loses its votes, as does one whose witness has had its owner, mode or label changed.
 
-**Cost.** Changing the file's owner, mode or label between two processes costs the node its votes.
-
-**Tests.** `a_witness_that_is_put_back_with_its_log_keeps_no_vote` fails without the fix. `a_witness_that_is_rewritten_in_place_keeps_no_vote` is an expected failure.
+**Tests.** `a_witness_that_is_put_back_with_its_log_keeps_no_vote` and `a_witness_that_is_rewritten_in_place_keeps_no_vote`. The test of a torn witness rewrote it in place, and expected the whole one to count. It now also writes the second file, so
+that it is still the checksum that refuses each torn byte.
 
 **Tests that changed.** Two of the log's tests ran `cp` and `mkfifo`, and now do the same in their own process. Until a child has started its program it holds its parent's locks and ports, and that
 made another test fail to restart a node.

@@ -22,7 +22,7 @@ up, and a [cold start](cold-starts-are-unanimous.md) waits for every node.
 | A kill, at rest, or between a write and its sync or its answer | It keeps the ids. |
 | A reboot | It draws new ids. The file is gone, and a copy would fail its checksum, which covers the id of the boot. |
 | The disk or the directory is put back from a copy under a running machine | It draws new ids, unless the copy lacks nothing that was acted on. So it does if [newer files are left in place](n63-a-backup-copied-over-the-log-kept-its-votes.md). |
-| The witness is put back from a backup too | It draws new ids, with [one exception](n64-a-restored-witness-was-believed.md). |
+| The witness is put back from a backup too | It [draws new ids](n64-a-restored-witness-was-believed.md). |
 | A write or a sync fails, the relay [panics](n65-a-panic-left-the-witness.md), or the log cannot be opened | It draws new ids. The witness is destroyed, since what can be read may not be on the disk. |
 | A second process starts on the directory, or on a copy | The witness is locked, so that process has no ids, and the first loses nothing. |
 | A snapshot of the machine is resumed **with its memory** | It keeps the ids, and that is not safe. See below. |

@@ -3,7 +3,7 @@
 //! It counts only on a `tmpfs`, in the boot that wrote it, for one process at a time, and not if it
 //! has been copied. Without it a node starts under new ids, which is always safe.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -18,6 +18,8 @@ const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 pub(super) struct WitnessFile {
     file: File,
+    /// Holds the time at which `file` last changed. The kernel sets that, so no copy brings it back.
+    seal: File,
     /// A checksum that has been fed the id of this boot, and what tells this file from a copy.
     boot: crc32fast::Hasher,
     shards: usize,
@@ -40,12 +42,13 @@ impl WitnessFile {
         let born = stat.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
         boot.update(&stat.ino().to_le_bytes());
         boot.update(&born.unwrap_or_default().as_nanos().to_le_bytes());
-        // A write sets both times. A tool that restores a file in place can set back only one.
-        let is_own = (stat.mtime(), stat.mtime_nsec()) == (stat.ctime(), stat.ctime_nsec());
-        let mut bytes = Vec::new();
+        let mut seal = options.open(path.with_extension("seal"))?;
+        let (mut bytes, mut sealed) = (Vec::new(), Vec::new());
         file.read_to_end(&mut bytes)?;
+        seal.read_to_end(&mut sealed)?;
+        let is_own = sealed == changed(&stat);
 
-        let this = Self { file, boot, shards: config.homes.len(), path };
+        let this = Self { file, seal, boot, shards: config.homes.len(), path };
         let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         let stamp = words.next().unwrap_or(0);
         let found = Witness { stamp, ids: words.take(this.shards).map(ReplicaId).collect() };
@@ -56,7 +59,8 @@ impl WitnessFile {
     }
 
     pub(super) fn set(&self, witness: &Witness) -> io::Result<()> {
-        self.file.write_all_at(&self.encode(witness), 0)
+        self.file.write_all_at(&self.encode(witness), 0)?;
+        self.seal.write_all_at(&changed(&self.file.metadata()?), 0)
     }
 
     /// After a failure, what can be read from the log may not be what is on the disk. A write that is
@@ -76,4 +80,8 @@ impl WitnessFile {
         bytes.extend(checksum.finalize().to_le_bytes());
         bytes
     }
+}
+
+fn changed(stat: &Metadata) -> Vec<u8> {
+    [stat.ctime().to_le_bytes(), stat.ctime_nsec().to_le_bytes()].concat()
 }

@@ -1,6 +1,7 @@
 //! Which real processes keep their votes, and which do not.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hawser_cluster::*;
@@ -77,13 +78,20 @@ fn a_witness_that_is_torn_or_held_by_another_process_keeps_no_vote() {
     let mut rack = serving(1);
     rack.stop(0);
     let (path, whole) = (witness(&rack), fs::read(witness(&rack)).unwrap());
+    // As the node itself would write it, so that only the checksum can tell.
+    let write = |bytes: Vec<u8>| {
+        fs::write(&path, bytes).unwrap();
+        let stat = path.metadata().unwrap();
+        let changed = [stat.ctime(), stat.ctime_nsec()].map(i64::to_le_bytes).concat();
+        fs::write(path.with_extension("seal"), changed).unwrap();
+    };
     for at in 0..whole.len() {
         let mut torn = whole.clone();
         torn[at] ^= 1;
-        fs::write(&path, torn).unwrap();
+        write(torn);
         assert!(!keeps_votes(&mut rack), "at byte {at}");
     }
-    fs::write(&path, whole).unwrap();
+    write(whole);
     assert!(keeps_votes(&mut rack));
     let other = fs::File::open(path).unwrap();
     other.lock().unwrap();
@@ -125,6 +133,7 @@ fn assert_no_vote_after_a_restore(put_back: impl FnOnce(&Path, &Path)) {
     rack.stop(0);
     copy(&rack.dir(0), &log);
     copy(&witness(&rack), &run);
+    copy(&witness(&rack).with_extension("seal"), &run.with_extension("seal"));
     rack.start(0);
     rack.write("second");
     rack.stop(0);
@@ -142,9 +151,14 @@ fn a_witness_that_is_put_back_with_its_log_keeps_no_vote() {
     });
 }
 
-/// Bug N64.
 #[test]
-#[should_panic(expected = "it votes with an old log")]
 fn a_witness_that_is_rewritten_in_place_keeps_no_vote() {
-    assert_no_vote_after_a_restore(|from, to| fs::write(to, fs::read(from).unwrap()).unwrap());
+    for files in [&[""][..], &["seal"], &["", "seal"], &["seal", ""]] {
+        assert_no_vote_after_a_restore(|from, to| {
+            for file in files {
+                let old = fs::read(from.with_extension(file)).unwrap();
+                fs::write(to.with_extension(file), old).unwrap();
+            }
+        });
+    }
 }
