@@ -14,3 +14,5 @@ These were found by reading the tests, and none had been seen to fail. Each stil
 
 Checked independently: the first five are as strict as before, but for one thing. The page recorded toasts and progress bars that were hidden too, so the tests would have passed
 if no toast were ever shown. It now records only those that are visible.
+
+The last two were checked independently, by reading. The test of full relays asserts all that it did. The test of a swap asks the same of the page and never repeats that assertion, but it would now miss a fault that split the commit only some of the time. The test without popovers is stricter, as its toast must be visible.

@@ -36,3 +36,5 @@ We take that to be why the run fell behind, but have not seen it finish on an id
 | `path-secrets` | 11.4 s | 78 s of the 200 allowed |
 | `confirmation-tag` | 12.3 s | 22 s |
 | `group-info` | 22.4 s | 21 s |
+
+The changes to both checkers and their tests were checked independently, by reading. They are stricter about loss, as no gap excuses a message. They are looser in one place: a victim's own order says nothing of P7 for a sender whose late messages it has read, until it enters another epoch. The clock and the other readers still check those messages.

@@ -25,3 +25,5 @@ The second replaces "a start does not hold the whole history twice", which allow
 
 Checked independently: the new test is stricter than the one that it replaces. That allowed one transaction about 20 MB, and this allows a whole start 200 kB.
 `web/tests/history.spec.ts` and `late_messages_and_what_is_applied_again_read_as_in_a_whole_conversation` were written to break the fix with failed saves and delayed messages, and did not.
+
+The changed oracle for searches was checked independently, by reading. Where times rise with positions it expects the same hits as before, and otherwise it orders them as the search did before there were segments.

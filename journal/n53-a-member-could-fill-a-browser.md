@@ -17,3 +17,5 @@ its user may have to delete more than once.
 
 Checked independently: that test passed without the reserve, as the save that failed left room enough. It now takes that room away, and fails without the reserve.
 "a double tap does not delete a group's messages" tries the new button.
+
+The change to that test was checked independently, by reading: it only takes room away, and no assertion has changed.

@@ -16,3 +16,5 @@ report lapsed, an hour later. Seed 167137843960362 of `HAWSER_HARSH=poison --hos
 **What it cost.** Nothing. It is one more rule of the protocol.
 
 **The test.** `a_request_to_rejoin_that_a_reseat_has_overtaken_takes_no_turn` fails without the fix, and `a_reseat_does_not_answer_a_device_that_was_added_after_it` without its correction.
+
+The correction was checked independently, by reading: it only queues more requests than before, and only those of seats that began after the reseat. No fault was found.

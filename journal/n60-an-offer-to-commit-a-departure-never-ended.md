@@ -20,3 +20,5 @@ after three tries, or as soon as the relay names a time to wait. The leader's ow
 **Tests.** `on_full_disks_a_member_that_connects_briefly_commits_a_leave_that_nobody_was_there_for` in the simulator, and in the client `a_suspended_member_commits_a_leave_of_which_it_read_before_a_restart`,
 `a_misled_member_settles_although_it_is_suspended`, `a_misled_member_settles_although_the_disks_are_full` and `a_member_settles_although_its_offer_is_never_answered`.
 All five failed before the fix. `a_misled_member_that_may_commit_learns_that_nobody_is_departing` is the control.
+
+Checked independently, by reading: full disks still refuse an offer that carries additions, and any commit while no removal waits. The limit on offers does not apply while a message is held. No fault was found.

@@ -18,3 +18,5 @@ that it is still the checksum that refuses each torn byte.
 **Tests that changed.** Two of the log's tests ran `cp` and `mkfifo`, and now do the same in their own process. Until a child has started its program it holds its parent's locks and ports, and that
 made another test fail to restart a node.
 Checked independently: the pipe and the copies are the same, and no assertion has changed.
+
+The second file was checked independently. An orderly stop waits for the log's thread, so it cannot fall between the two writes, and the test of a torn witness is as strict. One way remains, and was reproduced: on a tmpfs, a program that maps the witness, reads it and then writes the old bytes through the mapping leaves its time of change alone, and the node then votes with an old log.

@@ -18,3 +18,5 @@ Holding every Want and Answer like any other message was rejected. After a bad c
 **The cost.** The protocol has changed: Wants and Answers are 64 bytes longer. A victim checks one signature for each that lies in its gap.
 
 **The test.** `a_relay_that_passes_off_a_message_in_a_gap_as_an_answer_is_exposed`, which now also tries a Want, and the poisoner's own signature.
+
+Checked independently, by reading: the signature binds the group, epoch, number and purpose, and a number that a Want or an Answer has been encrypted with is not given to a message of the same copy of the device. No fault was found.

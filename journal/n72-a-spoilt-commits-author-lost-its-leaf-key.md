@@ -13,3 +13,5 @@ in its old leaf, its Updates and its key packages, but not in its pending commit
 **Cost.** The device keeps that leaf key until the gap is filled, as every other victim keeps its own.
 
 **Test.** `the_author_of_a_commit_that_was_spoilt_as_it_left_misses_nothing`.
+
+Checked independently, by reading: the key is taken only if its public half is the leaf's in that epoch. No fault was found.

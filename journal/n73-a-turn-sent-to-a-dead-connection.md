@@ -14,3 +14,5 @@ lapsed, and its owner was benched, more than once. A benched person gets only tu
 A leader still cannot tell a phone that was away for a whole lease from one that stalls. After three such turns in a row its owner yields to everybody else for 16 s, as before.
 
 **Test.** `a_turn_is_sent_once_more_to_a_holder_that_has_dialled_again`. The seed passes with the fix, and failed on the commit before it.
+
+Checked independently, by reading: a Turn is repeated once, only to its holder and only during its lease. No fault was found.

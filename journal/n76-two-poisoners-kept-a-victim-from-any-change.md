@@ -13,3 +13,5 @@ So each colluder can spoil a victim's change only until it has been reported. Re
 **Cost.** A person who has been reported, truly or not, may wait up to 1.5 s more for each commit, and those behind in the queue wait too. That person keeps their place, and only the victim passes them.
 
 **Test.** `two_members_that_poison_in_turn_leave_their_victim_a_change_of_its_own`. The seed passes too, though its trace has changed.
+
+Checked independently, by reading: the wait is bounded, ends with the epoch, and never applies while a removal or a departure waits. No fault was found.
