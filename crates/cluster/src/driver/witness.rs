@@ -18,7 +18,8 @@ const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 pub(super) struct WitnessFile {
     file: File,
-    /// Holds the time at which `file` last changed. The kernel sets that, so no copy brings it back.
+    /// Holds the time at which `file` last changed, which no copy can bring back. It also holds the
+    /// same bytes, as a write through a mapping may leave that time as it was.
     seal: File,
     /// A checksum that has been fed the id of this boot, and what tells this file from a copy.
     boot: crc32fast::Hasher,
@@ -46,7 +47,7 @@ impl WitnessFile {
         let (mut bytes, mut sealed) = (Vec::new(), Vec::new());
         file.read_to_end(&mut bytes)?;
         seal.read_to_end(&mut sealed)?;
-        let is_own = sealed == changed(&stat);
+        let is_own = sealed == seal_of(&stat, &bytes);
 
         let this = Self { file, seal, boot, shards: config.homes.len(), path };
         let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
@@ -59,8 +60,9 @@ impl WitnessFile {
     }
 
     pub(super) fn set(&self, witness: &Witness) -> io::Result<()> {
-        self.file.write_all_at(&self.encode(witness), 0)?;
-        self.seal.write_all_at(&changed(&self.file.metadata()?), 0)
+        let bytes = self.encode(witness);
+        self.file.write_all_at(&bytes, 0)?;
+        self.seal.write_all_at(&seal_of(&self.file.metadata()?, &bytes), 0)
     }
 
     /// After a failure, what can be read from the log may not be what is on the disk. A write that is
@@ -82,6 +84,6 @@ impl WitnessFile {
     }
 }
 
-fn changed(stat: &Metadata) -> Vec<u8> {
-    [stat.ctime().to_le_bytes(), stat.ctime_nsec().to_le_bytes()].concat()
+fn seal_of(stat: &Metadata, bytes: &[u8]) -> Vec<u8> {
+    [&stat.ctime().to_le_bytes(), &stat.ctime_nsec().to_le_bytes(), bytes].concat()
 }

@@ -35,6 +35,12 @@ fn witness(rack: &Rack) -> PathBuf {
     rack.run_dir.as_ref().unwrap().path().join(format!("witness-{:016x}", 0))
 }
 
+/// A file's time of change, as a seal begins.
+fn changed(path: &Path) -> Vec<u8> {
+    let stat = path.metadata().unwrap();
+    [stat.ctime(), stat.ctime_nsec()].map(i64::to_le_bytes).concat()
+}
+
 /// Starts node 0, and has it replay its log. It is stopped before it could start cold.
 fn keeps_votes(rack: &mut Rack) -> bool {
     rack.start(0);
@@ -80,10 +86,8 @@ fn a_witness_that_is_torn_or_held_by_another_process_keeps_no_vote() {
     let (path, whole) = (witness(&rack), fs::read(witness(&rack)).unwrap());
     // As the node itself would write it, so that only the checksum can tell.
     let write = |bytes: Vec<u8>| {
-        fs::write(&path, bytes).unwrap();
-        let stat = path.metadata().unwrap();
-        let changed = [stat.ctime(), stat.ctime_nsec()].map(i64::to_le_bytes).concat();
-        fs::write(path.with_extension("seal"), changed).unwrap();
+        fs::write(&path, &bytes).unwrap();
+        fs::write(path.with_extension("seal"), [changed(&path), bytes].concat()).unwrap();
     };
     for at in 0..whole.len() {
         let mut torn = whole.clone();
@@ -161,4 +165,14 @@ fn a_witness_that_is_rewritten_in_place_keeps_no_vote() {
             }
         });
     }
+}
+
+/// After a write through a mapping, the time in the seal may still be the witness's.
+#[test]
+fn a_witness_that_is_rewritten_with_no_change_of_time_keeps_no_vote() {
+    assert_no_vote_after_a_restore(|from, to| {
+        fs::write(to, fs::read(from).unwrap()).unwrap();
+        let seal = fs::read(to.with_extension("seal")).unwrap();
+        fs::write(to.with_extension("seal"), [&changed(to), &seal[16..]].concat()).unwrap();
+    });
 }
