@@ -322,3 +322,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N78: Colluders delay another member's change by a second each](n78-colluders-delay-a-change-by-a-second-each.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
+- [N79: A phone that kept reconnecting waited over 5 s for an answer](n79-a-slow-phone-lost-its-turns.md)
