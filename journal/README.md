@@ -323,3 +323,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [N79: A phone that kept reconnecting waited over 5 s for an answer](n79-a-slow-phone-lost-its-turns.md)
+- [N80: A message waited over 10 s while an attacker kept committing](n80-commits-kept-a-message-out.md)
