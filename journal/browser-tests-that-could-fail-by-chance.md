@@ -10,9 +10,11 @@ These were found by reading the tests, and none had been seen to fail. Each stil
 | "a search leads far back into a long timeline, which scrolls" | The last line had to be seen within 50 ms of one of the scrolls. | It scrolls to the end, and then looks. |
 | "the app still opens after an update" | Each opening had three seconds in which to update. | Each waits for its update. |
 | "full relays refuse a file, then hold a message back" | The relays' reserve was set by the free space of a disk that others were using. | Their data is on a tmpfs of its own. Only where user namespaces are forbidden is it still on the real disk. |
-| "someone whose phone is swapped in one commit" | Only an epoch's first turn may add as well as remove. Closing the connection during that turn made two commits, and failed the test. | It asks another member's log whether there was one commit, and if not, sets the scene again. What the page says has no part in that choice. |
 
 Checked independently: the first five are as strict as before, but for one thing. The page recorded toasts and progress bars that were hidden too, so the tests would have passed
 if no toast were ever shown. It now records only those that are visible.
 
 The last two were checked independently, by reading. The test of full relays asserts all that it did. The test of a swap asks the same of the page and never repeats that assertion, but it would now miss a fault that split the commit only some of the time. The test without popovers is stricter, as its toast must be visible.
+
+"someone whose phone is swapped in one commit" can still fail by chance. Only an epoch's first turn may add as well as remove, so a connection that closes during that turn makes two commits.
+For a while the test set its scene again when that happened. That was less strict, and has been undone.
