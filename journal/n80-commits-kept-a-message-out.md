@@ -1,25 +1,17 @@
-# A message waited over 10 s while an attacker kept committing
+# A device took an old Removal for its own departure, and never sent again
 
 Bug: N80
 
-Open: While a hostile member changes keys without pause, another member's message can occasionally wait for over 10 s.
+**How it showed.** In `--hostile` seed 78475521934742, a phone's message waited for over 10 s while an attacker kept committing. The commits had nothing to do with it. The phone never posted the message,
+and would have refused every later one, although it was a member.
 
-## How it showed
+**Cause.** The phone was removed and added again, with a Welcome that it could not open. A Removal from before that, which also named another device, was then logged as a departure. The relay counted only the
+other device. A device tells that a Removal is older than its seat by the epoch of that seat, which it noted only when the Welcome opened. So it believed that it was going, and nothing ever corrected that.
+It also forgot that epoch when a commit or its Welcome had expired unread.
 
-In one of 20,000 `--hostile` seeds, a phone that had rejoined waited over 10 s for a message to be acknowledged. An attacker's two devices made about two commits a second throughout.
+**Fix.** A device notes the epoch of its seat whether or not it can open the Welcome, and keeps it through a gap.
 
-## The cause
+**Cost.** None.
 
-It has not been traced.
-
-## The fix
-
-None has been tried.
-
-## What it costs
-
-Nothing.
-
-## The test
-
-`a_message_gets_in_within_ten_seconds_while_an_attacker_keeps_committing` replays that seed, and is expected to fail.
+**Tests.** `a_message_gets_in_within_ten_seconds_while_an_attacker_keeps_committing` used to replay the seed, and now builds that scene.
+`a_device_that_has_lost_its_place_in_the_log_still_knows_when_its_seat_began` has the two gaps. Both fail without the fix. The seed passes, with the same checks.

@@ -105,6 +105,7 @@ impl Group {
         if let Some(seat) = self.seats.first_entry().filter(|seat| *seat.get() == epoch) {
             let (from, _) = seat.remove_entry();
             self.outbox.renumber(0, cx);
+            self.senders.seat(cx.device.id, epoch, 0, cx);
             self.stand_lost(epoch, from.saturating_add(1), cx);
             cx.event(GroupEvent::Gap { from, cause: GapCause::Expired, authors: Vec::new() });
         }
@@ -116,7 +117,10 @@ impl Group {
         self.wishes.suspend(me.as_ref().map(|it| it.encryption_key()), cx);
         self.remember(cx);
         self.delving = false;
+        // Otherwise it could take a Removal from before its seat for its own departure.
+        let seated = self.senders.seated(cx.device.id);
         self.stand(Standing::Lost { epoch }, cx);
+        self.senders.seat(cx.device.id, seated, 0, cx);
         self.offers.clear(cx);
         self.departing.clear();
         self.restart_at(cursor);

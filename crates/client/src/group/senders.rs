@@ -91,7 +91,12 @@ impl Senders {
 
     /// Whether a Removal that was signed in this epoch is known to be for an earlier seat.
     pub(super) fn has_outlived(&self, device: DeviceId, epoch: u64) -> bool {
-        self.0.get(&device).is_some_and(|known| known.seated > epoch)
+        self.seated(device) > epoch
+    }
+
+    /// The epoch that began a device's seat, or 0 if that was not seen.
+    pub(super) fn seated(&self, device: DeviceId) -> u64 {
+        self.0.get(&device).map_or(0, |known| known.seated)
     }
 
     /// Whether this device's account is known to have left the group since this epoch.

@@ -186,6 +186,11 @@ fn a_removal_that_was_queued_by_a_clock_that_was_behind_yields_to_no_earlier_add
 
 /// Phone 4 has joined late, and takes an old Removal of phone 3 for a departure.
 pub(super) fn with_misled_joiner() -> (World, GroupId) {
+    with_old_removal(|world, group| assert!(is_done(&world.grant(0, group, add("p3")))))
+}
+
+/// The same, whichever way phone 3 comes by its new seat.
+fn with_old_removal(add_again: fn(&mut World, GroupId)) -> (World, GroupId) {
     let (mut world, group) = scene();
     // Phone 1's request to remove phones 2 and 3 is held up until phone 3 has a new seat.
     let (asker, is_held) = (world.id(1), Rc::new(Cell::new(true)));
@@ -202,9 +207,9 @@ pub(super) fn with_misled_joiner() -> (World, GroupId) {
     world.wish(1, group, Wish::Remove(vec![world.id(2), world.id(3)]));
     world.run(100);
     world.go_offline(1);
-    for wish in [remove("p3"), add("p3"), add("p4")] {
-        assert!(is_done(&world.grant(0, group, wish)));
-    }
+    assert!(is_done(&world.grant(0, group, remove("p3"))));
+    add_again(&mut world, group);
+    assert!(is_done(&world.grant(0, group, add("p4"))));
     is_held.set(false);
     world.go_online(1);
     world.run(5000);
@@ -222,6 +227,62 @@ fn a_late_joiner_that_takes_an_old_removal_for_a_departure_still_sends() {
     world.settle();
     assert_eq!(world.phones[3].heard(group), ["for all who are left"]);
     assert!(!world.view(4, group).is_departing(world.id(3)));
+}
+
+/// Phone 3 has had to rejoin to take up its new seat, and must not take the old Removal for its own.
+fn assert_still_sends(mut world: World, group: GroupId) {
+    assert!(!world.view(3, group).is_departing(world.id(3)), "it believes that it is going");
+    world.send(3, group, "still here");
+    for _ in 0..20 {
+        world.wish(4, group, Wish::Rotate);
+        world.run(500);
+    }
+    assert_eq!(world.phones[0].heard(group), ["still here"]);
+}
+
+#[test]
+fn a_message_gets_in_within_ten_seconds_while_an_attacker_keeps_committing() {
+    let (world, group) = with_old_removal(|world, group| {
+        world.tamper = Box::new(|_, mut notice| {
+            if let Some(notice::Kind::Entry(entry)) = &mut notice.kind {
+                entry.welcome = entry.welcome.slice(..entry.welcome.len() / 2);
+            }
+            vec![notice]
+        });
+        assert!(is_done(&world.grant(0, group, add("p3"))));
+        world.tamper = Box::new(|_, notice| vec![notice]);
+    });
+    assert_still_sends(world, group);
+}
+
+#[test]
+fn a_device_that_has_lost_its_place_in_the_log_still_knows_when_its_seat_began() {
+    let welcome_expires = with_old_removal(|world, group| {
+        world.go_offline(3);
+        assert!(is_done(&world.grant(0, group, add("p3"))));
+        sleep_through_a_commit(world, group);
+    });
+    let commit_expires = with_old_removal(|world, group| {
+        assert!(is_done(&world.grant(0, group, add("p3"))));
+        world.go_offline(3);
+        sleep_through_a_commit(world, group);
+    });
+    for (world, group) in [welcome_expires, commit_expires] {
+        assert_still_sends(world, group);
+    }
+}
+
+/// Phone 3 comes back when a commit that it has not read has expired. Phone 1 keeps up.
+fn sleep_through_a_commit(world: &mut World, group: GroupId) {
+    for _ in 0..4 {
+        world.grant(0, group, Wish::Rotate);
+        world.go_online(1);
+        world.run(1000);
+        world.go_offline(1);
+        world.skip_days(18);
+    }
+    world.go_online(3);
+    world.settle();
 }
 
 #[test]
