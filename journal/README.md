@@ -320,7 +320,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N76: Two members that poisoned in turn kept a victim from making any change](n76-two-poisoners-kept-a-victim-from-any-change.md)
 - [N77: The simulator took a restored phone's report of its gap for a loss](n77-the-simulator-blamed-a-restored-phones-gap.md)
 - [N78: Colluders delay another member's change by a second each](n78-colluders-delay-a-change-by-a-second-each.md)
-- [N79: A phone that kept reconnecting waited over 5 s for an answer](n79-a-slow-phone-lost-its-turns.md)
-- [N80: A message waited over 10 s while an attacker kept committing](n80-commits-kept-a-message-out.md)
+- [N79: A slow phone's commit was refused because its owner's other phone had been invited](n79-a-slow-phone-lost-its-turns.md)
+- [N80: A device took an old Removal for its own departure, and never sent again](n80-commits-kept-a-message-out.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)

@@ -1,25 +1,16 @@
-# A phone that kept reconnecting waited over 5 s for an answer
+# A slow phone's commit was refused because its owner's other phone had been invited
 
 Bug: N79
 
-Open: A phone that keeps changing connections can lose its turns to other members, so that a change takes over 5 s to be made or refused; nothing is lost.
+**How it showed.** In `--hostile` seed 78475521922766, a phone in an honest group asked to add a device that had been revoked. It had not been told of the refusal 5 s later.
 
-## How it showed
+**Cause.** It had to make a commit to take back its Addition. That arrived a tenth of a second after its lease had run out. A late commit can still win, but the leader kept only one turn for each person,
+and had just invited the same person's other phone. So the commit was refused, in an epoch that nobody else was using. The simulator's users then made both phones reconnect, and each lost another turn.
 
-In one of 20,000 `--hostile` seeds, a phone in an honest group asked to add a device that had been revoked. It had not been told of the refusal 5 s later.
+**Fix.** A turn that carries no removal leaves in force the last turn of the same person's other device. A commit that is refused ends both, so a person still has one commit validated at a time,
+and a turn with removals ends both too.
 
-## The cause
+**Cost.** The leader keeps up to two turns for each person in an epoch.
 
-It had to make a commit to take back its Addition. It changed connections twice meanwhile, and two other members' commits went first. Its own was accepted after 4.9 s, and was still on its way back. Why it reconnected was not traced.
-
-## The fix
-
-None has been tried.
-
-## What it costs
-
-Nothing.
-
-## The test
-
-`a_slow_phone_that_loses_its_turns_is_answered_in_five_seconds` replays that seed, and is expected to fail.
+**Tests.** `a_slow_phone_that_loses_its_turns_is_answered_in_five_seconds` used to replay the seed, and now builds that scene. It fails without the fix.
+`a_persons_refused_commit_ends_the_turns_of_both_their_phones` shows the limit. The seed passes, with the same checks.

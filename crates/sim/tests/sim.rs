@@ -153,22 +153,3 @@ fn every_promise_holds_when_killed_processes_keep_their_votes() {
     let output = soak.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
-
-/// A change to a core changes what a seed does, and another must then be found.
-fn assert_hostile_seed_passes(seed: u64) {
-    let Totals { failures, .. } =
-        run_all(seed..seed + 1, Variant { hostile: true, ..Variant::default() });
-    assert!(failures.is_empty(), "{failures:?}");
-}
-
-#[test]
-#[should_panic(expected = "has waited over 5s")]
-fn a_slow_phone_that_loses_its_turns_is_answered_in_five_seconds() {
-    assert_hostile_seed_passes(78_475_521_922_766);
-}
-
-#[test]
-#[should_panic(expected = "has waited over 10s")]
-fn a_message_gets_in_within_ten_seconds_while_an_attacker_keeps_committing() {
-    assert_hostile_seed_passes(78_475_521_934_742);
-}

@@ -93,7 +93,8 @@ pub(crate) struct Turns {
     volunteers: Vec<Candidate>,
     bench: Bench,
     attempts: Attempts,
-    /// Each person's latest turn in this epoch. One that has lapsed can still win.
+    /// Each person's latest turn in this epoch, and perhaps one on another device before it. One that
+    /// has lapsed can still win.
     grants: Vec<(Candidate, Grant)>,
     /// Whether this epoch has had a collection, and whether the last one had.
     collected: bool,
@@ -336,8 +337,14 @@ impl Turns {
         if let Some(earlier) = self.grant(holder.device()) {
             grant.allow_for(earlier);
         }
+        // A slow phone's commit may still be on its way when its owner's next phone is invited.
+        let is_sibling =
+            |(it, _): &(Candidate, _)| it.owner == holder.owner && it.device() != holder.device();
+        let sibling = self.grants.iter().rposition(is_sibling).filter(|_| grant.remove.is_empty());
+        let sibling = sibling.map(|place| self.grants.remove(place));
         self.queue.start_turn(holder.device());
         self.forget(holder);
+        self.grants.extend(sibling);
         self.queue.send_back(holder.owner, now);
         self.grants.push((holder, grant));
         lease
@@ -512,7 +519,7 @@ impl Turns {
         self.volunteers.iter().rev().copied().filter(move |member| self.is_fresh(*member, now))
     }
 
-    /// Forgets a device's requests, and its owner's turn.
+    /// Forgets a device's requests, and its owner's turns.
     fn forget(&mut self, member: Candidate) {
         self.queue.retain(|other| other.device() != member.device());
         self.volunteers.retain(|volunteer| volunteer.device() != member.device());

@@ -44,6 +44,34 @@ fn a_holder_that_stalls_costs_one_lease_and_may_still_win() {
     dock.take(slow);
 }
 
+/// Its owner's other phone is invited while its commit is on the way, and is itself away.
+#[test]
+fn a_slow_phone_that_loses_its_turns_is_answered_in_five_seconds() {
+    let mut dock = Dock::open(3);
+    let sibling = dock.add_siblings(1..2, 1).start;
+    dock.ask(1, Need::Turn);
+    dock.ask(sibling, Need::Turn);
+    let slow = dock.only_turn();
+    lapse(&mut dock, &slow.1);
+    assert_eq!(dock.only_turn().0, sibling);
+    dock.take(slow);
+    assert_eq!(dock.only_turn().0, sibling);
+}
+
+#[test]
+fn a_persons_refused_commit_ends_the_turns_of_both_their_phones() {
+    let mut dock = Dock::open(3);
+    let sibling = dock.add_siblings(1..2, 1).start;
+    [1, sibling].into_iter().for_each(|phone| dock.ask(phone, Need::Turn));
+    let slow = dock.only_turn();
+    lapse(&mut dock, &slow.1);
+    assert_eq!(dock.only_turn().0, sibling);
+    dock.ask(2, Need::Turn);
+    let junk = Commit { commit: vec![0; 8].into(), ..dock.build(1, vec![]) };
+    assert!(dock.refusal(1, junk.clone()).is_some_and(|reason| reason != Reason::Queued));
+    assert_eq!(dock.refusal(sibling, junk), Some(Reason::Queued));
+}
+
 #[test]
 fn a_turn_is_sent_once_more_to_a_holder_that_has_dialled_again() {
     let mut dock = Dock::open(3);
