@@ -324,3 +324,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N80: A device took an old Removal for its own departure, and never sent again](n80-commits-kept-a-message-out.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
+- [N91: A restored device said that it had given up a file which its original had sent](n91-a-restored-device-gave-up-a-sent-file.md)

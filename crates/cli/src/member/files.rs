@@ -98,8 +98,27 @@ pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
         Vec::from_iter(here.filter_map(|transfer| ticket(transfer.task)))
     });
     let (tickets, mut cancelled) = (queued.await?, 0);
+    let mut doubtful = Vec::new();
     for ticket in &tickets {
-        cancelled += usize::from(session.client.cancel_file(*ticket).await?);
+        match (session.client.cancel_file(*ticket).await?, ticket.errand) {
+            (true, _) => cancelled += 1,
+            (false, Errand::Message(id))
+                if !session.view(group, move |it| it.means_to_send(id)).await? =>
+            {
+                doubtful.push(*ticket)
+            }
+            (false, _) => {}
+        }
+    }
+    // The device may be a backup, and then only the log shows whether its original sent them.
+    for ticket in doubtful {
+        let is_given_up = async {
+            match session.client.outcome(ticket).await {
+                Err(Error::Refused(_)) => Ok(true),
+                outcome => outcome.map(|_| false),
+            }
+        };
+        cancelled += usize::from(session.finish(is_given_up).await?);
     }
     let text = format!("Gave up {}.", count(cancelled, "file"));
     session.say(json!({ "cancelled": cancelled }), text)?;

@@ -59,7 +59,7 @@ impl Device {
 
     /// Gives up a queued file, so that the messages behind it can go. It ends in
     /// [`Failed`](crate::GroupEvent::Failed), unless its message has been posted already. Returns
-    /// whether it was given up.
+    /// whether it surely was given up. A device that may be a backup cannot tell until it has caught up.
     pub fn cancel_file(&mut self, group: GroupId, id: MessageId, now_ms: u64) -> bool {
         self.set_time(now_ms);
         let unposted = self.groups.get(&group).is_some_and(|group| group.is_unposted(id));
@@ -68,7 +68,7 @@ impl Device {
             self.withdraw(group, id, Reason::Invalid.because("it was cancelled"));
         }
         self.hurry();
-        is_in_time
+        is_in_time && self.groups.get(&group).is_some_and(|group| !group.may_be_sent_by_copy(id))
     }
 
     /// Fetches the file of a message in this group. It ends in [`Fetched`](crate::Event::Fetched),

@@ -105,7 +105,12 @@ impl Outbox {
 
     /// Whether another copy of the device may have sent the first letter.
     pub(super) fn is_copied(&self) -> bool {
-        self.first().is_some_and(|id| id <= self.counters.copied_through)
+        self.first().is_some_and(|id| self.is_shared(id))
+    }
+
+    /// Whether another copy of the device may have had this letter.
+    pub(super) fn is_shared(&self, id: MessageId) -> bool {
+        id <= self.counters.copied_through
     }
 
     pub(super) fn letter(&self, id: MessageId) -> Option<&Letter> {

@@ -29,7 +29,7 @@ impl Client {
     }
 
     /// Gives up a queued file, so that the messages behind it can go.
-    /// Returns whether it was given up.
+    /// Returns whether it surely was given up.
     pub async fn cancel_file(&self, Ticket { group, errand }: Ticket) -> Result<bool, Error> {
         let Errand::Message(id) = errand else { return Ok(false) };
         let cancelling = self

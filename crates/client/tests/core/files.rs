@@ -142,3 +142,21 @@ fn a_file_is_not_said_to_be_given_up_once_its_message_is_posted() {
         assert_eq!(heard(&world, group).contains(&true), is_stored);
     }
 }
+
+#[test]
+fn a_restored_device_does_not_say_that_it_has_given_up_a_file_which_its_original_sent() {
+    for is_sent in [true, false] {
+        let (mut world, group, depot, _) = sending(b"payroll");
+        world.run(1000);
+        let (id, _) = world.view(0, group).unsent().next().unwrap();
+        let backup = world.phones[0].disk.clone();
+        depot.borrow_mut().until_ms = if is_sent { world.now_ms + HOUR_MS } else { 0 };
+        world.run(30_000);
+        world.restore(0, backup);
+        // Once it has caught up, it can tell.
+        world.run(if is_sent { 0 } else { 5000 });
+        assert_eq!(world.phones[0].device.cancel_file(group, id, world.now_ms), !is_sent);
+        world.settle();
+        assert_eq!(heard(&world, group).contains(&true), is_sent);
+    }
+}
