@@ -325,3 +325,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [N91: A restored device said that it had given up a file which its original had sent](n91-a-restored-device-gave-up-a-sent-file.md)
+- [N86: A phone repeated the wrong revocations](n86-a-phone-repeated-the-wrong-revocations.md)
+- [N87: A queued revocation that a relay refused was dropped, and nobody was told](n87-a-refused-revocation-was-dropped.md)
+- [N88: `hawser devices` could neither list nor revoke an impostor](n88-an-impostor-could-not-be-revoked.md)
+- [N92: The demotion of an admin who had yet to be added was called already so](n92-an-absent-admin-was-called-demoted.md)

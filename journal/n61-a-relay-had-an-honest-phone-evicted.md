@@ -2,7 +2,7 @@
 
 Bug: N61
 
-Open: After a phone is revoked, a captured relay can make others distrust a phone that it had honestly linked; they raise an alarm, do not add it, and hold their messages until it is removed, so its owner must enrol it afresh.
+Open: After a phone is revoked, a captured relay can make others distrust a phone that it had honestly linked, or with the revoked phone's keys any phone of that person; they do not add it, and hold their messages until it is removed, so its owner must enrol it afresh.
 
 **How it showed.** Ana's first phone linked a second, and the operator later revoked the first. The relay showed that revocation in a list from which it had cut the second phone, and then showed the true list.
 An admin's device removed the second phone from its group, and Ana's tablet revoked it. No thief took part, and no user was asked.
@@ -22,3 +22,8 @@ For the same reason, a relay can still have a phone evicted if the device that r
 put the enrolment after the revocation.
 
 **Tests.** `a_relay_alone_cannot_have_an_honest_phone_removed` and `a_relay_alone_cannot_have_an_honest_phone_revoked`. `a_relay_alone_cannot_have_an_honest_phone_refused_for_good` is expected to fail.
+
+**Attacked independently.** The fix held against cut lists. But a device still revoked an honest phone [on a relay's word that it had expired](n86-a-phone-repeated-the-wrong-revocations.md), and the command line [could not revoke](n88-an-impostor-could-not-be-revoked.md) an impostor by hand. Both are fixed.
+
+One more way is open. A revocation that the revoked phone signs is not believed in a list, but it is in a group's log, and for good. To disbelieve it there would gain nothing, as the thief can have a new phone sign it, which a member cannot tell from the owner's without a list.
+It would also let a thief who strikes first have the owner's true revocation disbelieved, and so read on. To refuse both phones is the safe side. `a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good` is expected to fail.

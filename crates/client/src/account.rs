@@ -83,7 +83,11 @@ impl OwnAccount {
 
     /// Whether the user is waiting for something here.
     pub(crate) fn has_errands(&self) -> bool {
-        !self.saved.revocations.is_empty() || self.saved.display_name.is_some()
+        self.errands() > 0
+    }
+
+    pub(crate) fn errands(&self) -> usize {
+        self.saved.revocations.len() + usize::from(self.saved.display_name.is_some())
     }
 
     pub(crate) fn is_settled(&self) -> bool {
@@ -241,9 +245,8 @@ impl OwnAccount {
             self.saved.is_rewritten = true;
         }
         if let Some(list) = list {
-            let was_ended =
-                |id: &DeviceId| self.list.device(*id).is_some_and(|it| it.ended.is_some());
-            self.saved.revocations.extend(list.valid_devices().map(|it| it.id).filter(was_ended));
+            // Other accounts' lists may have crowded out what the old one showed.
+            cx.revoked.lists.take(&self.list, &mut cx.outlet);
             self.list = list;
             self.learn(0, cx);
         }
@@ -251,11 +254,14 @@ impl OwnAccount {
         self.review(cx);
     }
 
-    /// Learns from the list from this position on, and revokes what a dead credential has provably enrolled.
+    /// Learns from the list from this position on. It revokes what a dead credential has provably
+    /// enrolled, and what an earlier list showed as revoked. An expiry is only the relay's word, and
+    /// a revocation by a dead credential only the thief's, so neither is made again.
     fn learn(&mut self, from: u64, cx: &mut Context) {
         let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.outlet).proved;
-        let valid = self.list.valid_devices().map(|it| it.id);
-        for device in valid.filter(|it| impostors.contains(it) && *it != cx.id) {
+        let was_revoked = |id| cx.revoked.lists.has_revoked(self.list.id(), id);
+        let valid = self.list.valid_devices().map(|it| it.id).filter(|it| *it != cx.id);
+        for device in valid.filter(|it| impostors.contains(it) || was_revoked(*it)) {
             if self.saved.revocations.insert(device) {
                 cx.outlet.touch(Key::Account);
             }
@@ -301,7 +307,10 @@ impl OwnAccount {
 
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
         let denial = refusal.reason().because(&refusal.detail);
-        if !denial.reason.is_final() {
+        // No honest relay refuses a valid device that, and whoever asked may no longer be listening.
+        let is_due = matches!(self.sent, Some((Action::Revoke(device), number))
+            if number == refusal.number && self.list.valid_devices().any(|it| it.id == device));
+        if is_due || !denial.reason.is_final() {
             return cx.put_off(refusal, &mut self.repeat);
         }
         if self.is_asking(refusal.number) {

@@ -87,8 +87,8 @@ impl SeenLists {
     }
 
     /// Whether a list has shown this device as revoked.
-    pub(crate) fn has_revoked(&self, peer: &Peer) -> bool {
-        self.accounts.get(&peer.account).is_some_and(|it| it.has_revoked(peer.device))
+    pub(crate) fn has_revoked(&self, account: AccountId, device: DeviceId) -> bool {
+        self.accounts.get(&account).is_some_and(|it| it.has_revoked(device))
     }
 
     pub(crate) fn suspicion(&self, device: DeviceId) -> Option<Suspicion> {

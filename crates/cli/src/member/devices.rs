@@ -59,7 +59,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     match args.command.unwrap_or(Command::List) {
         Command::List => {
             let mut rows = Vec::new();
-            for peer in own(&me, session).await? {
+            for peer in listed(&me, session).await? {
                 let mut object = shape::peer(&peer);
                 object["this"] = json!(peer == me);
                 session.say(object, "")?;
@@ -73,9 +73,11 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         Command::Link { expires_in, no_wait, app } => {
             link(&me, expires_in, !no_wait, app, session).await
         }
-        Command::Share { device } => share(other(&me, &device, session).await?, session).await,
+        Command::Share { device } => {
+            share(other(&me, &device, own(&me, session).await?)?, session).await
+        }
         Command::Revoke { device } => {
-            let device = other(&me, &device, session).await?;
+            let device = other(&me, &device, listed(&me, session).await?)?;
             session.finish(session.client.revoke(device)).await?;
             see_out(device, session).await?;
             let text = format!(
@@ -107,8 +109,14 @@ async fn own(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
     Ok(session.ask(session.client.lookup(&me.person, false)).await?.devices)
 }
 
-async fn other(me: &Peer, start: &str, session: &Session) -> Result<DeviceId> {
+/// The same with those that a lookup leaves out as impostors, which only a revocation ends.
+async fn listed(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
     let mut devices = own(me, session).await?;
+    devices.extend(session.client.inspect(Device::impostors).await?);
+    Ok(devices)
+}
+
+fn other(me: &Peer, start: &str, mut devices: Vec<Peer>) -> Result<DeviceId> {
     devices.retain(|peer| start.len() >= 6 && peer.device.to_string().starts_with(start));
     match &devices[..] {
         [peer] if peer == me => Err(usage("that is this device; do this from another of yours")),
@@ -293,7 +301,9 @@ pub(super) async fn status(session: &Session) -> Result<()> {
     }
     let look = move |it: &Device| {
         let relay = it.serving_relay().map(|relay| relay.name.clone());
-        (identify(it), it.federation().name.clone(), relay, queued(it).len())
+        let unmade = it.groups().filter(|group| group.status() == Status::Creating).count();
+        let queued = queued(it).len() + unmade + it.account_errands();
+        (identify(it), it.federation().name.clone(), relay, queued)
     };
     let (me, federation, relay, queued) = client.inspect(look).await?;
     let mut object = shape::peer(&me);

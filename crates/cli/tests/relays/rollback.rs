@@ -159,3 +159,26 @@ fn members_that_lie_about_their_cursors_page_nobody() {
     assert_eq!(NODES.map(|node| fleet.metric(node, "lost_cursors_total")), [2; 3]);
     assert_operator_is_not_told(&fleet);
 }
+
+#[test]
+fn the_owner_can_revoke_a_phone_that_the_thief_linked_after_a_restore() {
+    let mut fleet = Fleet::start(1, "");
+    let (ana, [stolen, impostor]) =
+        (Member::enrol(&fleet, "ana", 0), ["stolen", "impostor"].map(|it| Member::at(&fleet, it)));
+    let link = |sponsor: &Member, new: &Member| {
+        let invitation = sponsor.ok(&["devices", "link", "--no-wait"]);
+        text(&new.ok(&["enrol", text(&invitation[0]["code"])])[0]["device"]).to_owned()
+    };
+    let stolen_id = link(&ana, &stolen);
+    copy_folders(&mut fleet, &[0], "data", "backup");
+    fleet.admin(&["revoke", &stolen_id]);
+    ana.ok(&["status"]);
+    copy_folders(&mut fleet, &[0], "backup", "data");
+    let impostor_id = link(&stolen, &impostor);
+    fleet.admin(&["revoke", &stolen_id]);
+
+    ana.fails(&["status"], 0, "If it is not yours: hawser devices revoke");
+    ana.fails(&["devices", "share", &impostor_id], 2, "not one of your devices");
+    ana.ok(&["devices", "revoke", &impostor_id]);
+    impostor.fails(&["status"], 3, "revoked");
+}

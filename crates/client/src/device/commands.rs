@@ -14,7 +14,7 @@ use crate::account::Announcement;
 use crate::consent::Consent;
 use crate::context::Scope;
 use crate::error::CommandError;
-use crate::event::{LookupId, MessageId};
+use crate::event::{LookupId, MessageId, Peer};
 use crate::group::{Content, Group, GroupView, NAME_BYTES, sign_label};
 use crate::roster::Roster;
 use crate::wish::{Wish, WishId};
@@ -150,7 +150,8 @@ impl Device {
 
     /// Ends one of this person's devices for good, and has it removed from all its groups. It
     /// ends in [`Revoked`](crate::Event::Revoked). Meanwhile messages to those groups are held, and
-    /// they fail if it is refused.
+    /// they fail if it is refused. It never is while the [device list](Self::device_list) shows that
+    /// device as valid: it is asked for again, whatever a relay says.
     pub fn revoke(&mut self, device: DeviceId, now_ms: u64) {
         self.set_time(now_ms);
         self.account.revoke(device, &mut self.cx);
@@ -177,6 +178,20 @@ impl Device {
     /// Its account's device list, as far as it has been told. That is empty until it first connects.
     pub fn device_list(&self) -> &Account {
         self.account.list()
+    }
+
+    /// The valid devices in that list which a revoked one seems to have enrolled. Lookups leave them out.
+    pub fn impostors(&self) -> Vec<Peer> {
+        let lists = &self.cx.revoked.lists;
+        let valid = self.account.list().valid_devices().map(|it| it.certificate.clone().into());
+        valid
+            .filter(|it: &Peer| lists.is_unlisted(it) && lists.suspicion(it.device).is_some())
+            .collect()
+    }
+
+    /// How many revocations and display names are waiting for the relays.
+    pub fn account_errands(&self) -> usize {
+        self.account.errands()
     }
 
     /// What the user must be told about their account, and has not dismissed.

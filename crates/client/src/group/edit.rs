@@ -42,6 +42,7 @@ impl Edit {
                 rules.all(|(wished, rule)| wished.is_none_or(|it| it == rule))
                     && promote.is_subset(&admins)
                     && demote.is_disjoint(&admins)
+                    && unseen_admin(demote, roster).is_none()
             }
         }
     }
@@ -66,6 +67,9 @@ impl Edit {
         let staying = roster.peers().filter(|it| is_named(it) && !departing.contains(&it.device));
         let admins = Vec::from_iter(staying.filter(|it| !demote.contains(&it.person)));
         if let Some(person) = promote.iter().find(|it| admins.iter().all(|a| a.person != **it)) {
+            return Err(Reason::UnknownDevice.because(format!("{person} is not in the group")));
+        }
+        if let Some(person) = unseen_admin(demote, roster) {
             return Err(Reason::UnknownDevice.because(format!("{person} is not in the group")));
         }
         if admins.is_empty() {
@@ -105,6 +109,17 @@ impl Edit {
 fn rules(roster: &Roster) -> [i32; 3] {
     let Policy { add, remove, post, .. } = *roster.policy();
     [add, remove, post]
+}
+
+/// One of these people who may be an admin that the founder listed, and that has yet to be added.
+/// A policy names accounts, and only a member's leaf says whose an account is.
+fn unseen_admin<'a>(people: &'a BTreeSet<String>, roster: &Roster) -> Option<&'a String> {
+    let policy = roster.policy();
+    let is_awaiting = || {
+        let present = policy.admins_present(roster.public(), &[]);
+        policy.admins.iter().any(|admin| !present.contains(admin))
+    };
+    people.iter().find(|person| is_awaiting() && roster.peers().all(|it| it.person != **person))
 }
 
 /// The handles of the admins who are members.

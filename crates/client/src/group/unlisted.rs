@@ -98,7 +98,7 @@ impl UnlistedMembers {
         });
         if is_writing || roster.public().member_count() <= SMALL_GROUP {
             for peer in std::mem::take(&mut self.departed).into_values() {
-                if peer.account != own && !lists.has_revoked(&peer) {
+                if peer.account != own && !lists.has_revoked(peer.account, peer.device) {
                     lists.wanted.entry(peer.person).or_default();
                 }
             }

@@ -2,11 +2,13 @@
 
 use hawser_client::{Announcement, GroupEvent, Hold, Lie, Outcome, Wish};
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::wire::{ListEntry, Policy, list_entry, notice};
-use hawser_protocol::{Account, DeviceId, GroupId};
+use hawser_protocol::wire::{
+    Amendment, DeviceList, ListEntry, Policy, Subject, list_entry, notice,
+};
+use hawser_protocol::{Account, DeviceId, Ending, GroupId};
 use hawser_sequencer::Origin;
 
-use crate::world::{World, account};
+use crate::world::{DAY_MS, World, account};
 
 /// Phone 0 has read of the revocation in another group, and phones 1 and 2 have not heard of it.
 const AWARE: usize = 0;
@@ -242,10 +244,13 @@ fn a_true_list_that_news_of_a_revocation_has_overtaken_raises_no_alarm() {
 }
 
 fn revoke_as_operator(world: &mut World, device: DeviceId) {
-    let order = world.authority.amend(account("ana"), Action::Revoke(device));
+    order(world, world.authority.amend(account("ana"), Action::Revoke(device)));
+}
+
+fn order(world: &mut World, amendment: Amendment) {
     let operator = Origin { node: 0, session: 999, device: <_>::default(), near: true };
     let host = &mut world.relay.host;
-    host.sequencer.handle_request(host.now, operator, order.into());
+    host.sequencer.handle_request(host.now, operator, amendment.into());
     world.run(5000);
 }
 
@@ -347,4 +352,146 @@ fn a_replacement_phone_is_told_a_name_that_crossed_its_welcome() {
         world.run(60_000);
         assert_eq!(world.view(new, group).name(), "dock 9", "at a lead of {lead_ms} ms");
     }
+}
+
+/// How a phone has ended, by the list that phone 0 has.
+fn ending(world: &World, phone: usize) -> Option<Ending> {
+    let list = world.phones[0].device.device_list();
+    list.device(world.id(phone)).unwrap().ended.map(|(ending, _)| ending)
+}
+
+fn reconnect(world: &mut World, phone: usize) {
+    world.go_offline(phone);
+    world.go_online(phone);
+    world.run(10_000);
+}
+
+/// Phone 0 is Ana's, and has linked the next two.
+fn with_three_phones() -> World {
+    let mut world = World::new(1);
+    world.enrol("ana");
+    world.settle();
+    _ = [(); 2].map(|()| world.enrol_sibling(0));
+    world
+}
+
+#[test]
+fn a_relay_alone_cannot_have_an_honest_phone_revoked_by_saying_that_it_has_expired() {
+    let mut world = with_three_phones();
+    let mut list = world.phones[0].device.device_list().clone();
+    let event = Some(list_entry::Event::Expired(world.id(1)));
+    list.append(ListEntry { event, ..ListEntry::default() }, world.now_ms + 999 * DAY_MS).unwrap();
+    world.tell(0, DeviceList { account: list.id(), from: 0, entries: list.entries().to_vec() });
+    world.run(1000);
+    assert_eq!(ending(&world, 1), Some(Ending::Expired));
+    reconnect(&mut world, 0);
+    assert_eq!(ending(&world, 1), None, "it was revoked on the relay's word");
+}
+
+#[test]
+fn the_owner_does_not_repeat_a_revocation_that_the_thief_has_made() {
+    let (mut world, [tablet, stolen]) = (with_three_phones(), [1, 2]);
+    [tablet, stolen].into_iter().for_each(|phone| world.go_offline(phone));
+    let capture = back_up(&mut world);
+    revoke(&mut world, 0, stolen);
+    world.go_offline(0);
+    let recover = back_up(&mut world);
+    capture(&mut world);
+    reconnect(&mut world, stolen);
+    revoke(&mut world, stolen, tablet);
+    reconnect(&mut world, 0);
+    assert_eq!([tablet, stolen].map(|it| ending(&world, it)), [Some(Ending::Revoked); 2]);
+
+    recover(&mut world);
+    reconnect(&mut world, 0);
+    assert_eq!(ending(&world, tablet), None, "it was revoked on the thief's word");
+}
+
+#[test]
+fn a_revoked_phone_that_enrols_again_after_a_restore_of_the_relays_is_revoked_again() {
+    let mut world = with_three_phones();
+    let restore = back_up(&mut world);
+    let stolen = world.enrol_sibling(0);
+    world.go_offline(stolen);
+    revoke(&mut world, 0, stolen);
+    restore(&mut world);
+    [0, 1, 2].into_iter().for_each(|phone| reconnect(&mut world, phone));
+    reconnect(&mut world, stolen);
+    assert_eq!(ending(&world, stolen), Some(Ending::Revoked));
+}
+
+/// Bug N61. Had the thief struck first, the owner's revocation would look just like this one.
+#[test]
+#[should_panic(expected = "the owner's phone is still refused")]
+fn a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good() {
+    let (mut world, group) = after_revocation(Rewind::BeforeRevocation);
+    let restore = back_up(&mut world);
+    let other = world.phones[1].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.wish(1, other, Wish::Add(vec![world.id(AWARE), world.id(ANA)]));
+    reconnect(&mut world, STOLEN);
+    revoke(&mut world, STOLEN, ANA);
+
+    restore(&mut world);
+    world.wish(AWARE, group, Wish::Add(vec![world.id(ANA)]));
+    world.run(10_000);
+    assert!(
+        world.view(1, group).member(world.id(ANA)).is_some(),
+        "the owner's phone is still refused"
+    );
+}
+
+/// Bug A25. Phone 0 reads the revocation in a group's log, and is not shown the true list. The list
+/// that it is shown reaches the head which Ana signed, and ends with her very revocation.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_thief_has_enrolled() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.enrol("ana");
+    world.settle();
+    world.enrol_sibling(ANA);
+    let other = world.phones[AWARE].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.grant(AWARE, other, add_ana());
+    world.go_offline(STOLEN);
+    let restore = back_up(&mut world);
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Lookup).then(Vec::new));
+    revoke(&mut world, ANA, STOLEN);
+    assert_eq!(world.view(AWARE, other).member(world.id(STOLEN)), None);
+    [AWARE, ANA].into_iter().for_each(|phone| world.go_offline(phone));
+
+    restore(&mut world);
+    world.intercept = Box::new(|_| None);
+    let invitation = world.phones[STOLEN].device.sponsor(60_000, world.now_ms);
+    let impostor = world.unbox(invitation);
+    reconnect(&mut world, impostor);
+    let evidence = world.phones[ANA].device.device_list().revocation(world.id(STOLEN)).unwrap();
+    order(&mut world, evidence.amendment.unwrap());
+    reconnect(&mut world, AWARE);
+    world.wish(AWARE, group, add_ana());
+    world.send(AWARE, group, "for Ana only");
+    world.run(10_000);
+    assert_eq!(world.phones[1].heard(group), ["for Ana only"]);
+    assert_eq!(world.phones[impostor].heard(group), [""; 0], "the thief reads");
+}
+
+/// The same list comes about with an honest relay, so the test above cannot be mended by refusing it.
+#[test]
+fn a_phone_that_was_linked_just_as_its_sponsor_was_revoked_is_written_to() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.enrol("ana");
+    world.settle();
+    let old = world.enrol_sibling(ANA);
+    world.grant(AWARE, group, add_ana());
+    world.go_offline(old);
+    let invitation = world.phones[old].device.sponsor(60_000, world.now_ms);
+    let (new, device) = (world.unbox(invitation), world.id(old));
+    let ana = &world.phones[ANA].device;
+    let amendment = ana.identity().amend(Action::Revoke(device), ana.device_list().head());
+    reconnect(&mut world, new);
+    order(&mut world, amendment);
+    world.grant(1, group, add_ana());
+    world.send(AWARE, group, "hello");
+    world.run(60_000);
+    assert_eq!(world.phones[new].heard(group), ["hello"]);
 }

@@ -9,7 +9,7 @@ use hawser_client::{
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Reason, Request, Subject, Who, request::Kind};
 
-use crate::world::{World, account};
+use crate::world::{Health, World, account};
 
 /// Only admins remove, and they are phones 0, 1 and 2. Phone 3 is a member, and phone 4 is not.
 fn scene() -> (World, GroupId) {
@@ -438,4 +438,62 @@ fn an_addition_that_is_on_its_way_when_its_asker_declines_ends_as_unknown() {
     world.phones[1].device.decline(group, world.now_ms).unwrap();
     world.settle();
     assert_eq!(world.phones[1].outcome(group, wish), Some(&Outcome::Unknown));
+}
+
+#[test]
+fn a_queued_revocation_is_not_given_up_with_nobody_there_to_be_told() {
+    let (mut world, group) = scene();
+    let stolen = world.enrol_sibling(1);
+    world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+    world.go_offline(1);
+    let device = world.id(stolen);
+    world.phones[1].device.revoke(device, world.now_ms);
+    world.pump(1);
+    world.crash(1);
+    world.intercept = Box::new(|request| {
+        let refusal = || vec![request.about().refusal(Reason::Invalid.because("no")).into()];
+        (request.about().subject == Subject::Amend).then(refusal)
+    });
+    world.go_online(1);
+    let before = world.requests.len();
+    world.run(60_000);
+    world.send(1, group, "not for the thief");
+    world.run(60_000);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0]);
+    assert!(world.requests.len() - before < 300, "{}", world.requests.len() - before);
+
+    world.intercept = Box::new(|_| None);
+    world.run(60_000);
+    assert_eq!(world.phones[0].heard(group), ["not for the thief"]);
+    assert_eq!(world.phones[stolen].heard(group), [""; 0]);
+}
+
+#[test]
+fn an_admin_who_has_yet_to_be_added_is_not_said_to_be_demoted() {
+    let mut world = World::new(1);
+    let admins = ["p0", "later"].map(account).into();
+    let group = world.form_group(2, Policy { admins, ..Policy::default() });
+    let edit = PolicyEdit { demote: vec!["later".into()], ..PolicyEdit::default() };
+    let outcome = world.grant(0, group, Wish::EditPolicy(edit));
+    assert!(world.view(1, group).policy().unwrap().is_admin(account("later")));
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+}
+
+/// Bug N85. Each message must miss the next newcomer, so each addition needs a commit of its own.
+#[test]
+#[should_panic(expected = "the last is still waiting")]
+fn three_additions_with_messages_between_them_are_made_within_five_seconds_on_a_slow_link() {
+    let (mut world, group) = scene();
+    _ = ["p5", "p6", "p7"].map(|person| world.enrol(person));
+    world.settle();
+    (0..9).for_each(|node| world.set_health(node, Health::Busy(400)));
+    let alone = world.wish(1, group, add("p4"));
+    world.run(5000);
+    assert!(world.phones[1].outcome(group, alone).is_some_and(is_done));
+    let wishes = ["p5", "p6", "p7"].map(|person| {
+        world.send(1, group, "before");
+        world.wish(1, group, add(person))
+    });
+    world.run(5000);
+    assert!(world.phones[1].outcome(group, wishes[2]).is_some(), "the last is still waiting");
 }
