@@ -329,3 +329,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N87: A queued revocation that a relay refused was dropped, and nobody was told](n87-a-refused-revocation-was-dropped.md)
 - [N88: `hawser devices` could neither list nor revoke an impostor](n88-an-impostor-could-not-be-revoked.md)
 - [N92: The demotion of an admin who had yet to be added was called already so](n92-an-absent-admin-was-called-demoted.md)
+- [N89: The command line said nothing of a queued group, revocation or display name](n89-status-left-out-what-was-queued.md)
+- [N90: `hawser chat` sent a line that was typed before it had shown a refused removal](n90-chat-wrote-past-a-refused-removal.md)

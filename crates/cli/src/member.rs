@@ -113,7 +113,9 @@ pub(crate) fn run(command: Command, mut options: Options) -> Result<()> {
             Command::Enrol(args) => enrol::run(args, options).await,
             Command::Enrolled(command) => {
                 options.only_prints = matches!(command, Enrolled::Read(_) | Enrolled::Notify);
-                let (session, changes) = (Session::open(options).await?, !command.only_looks());
+                // In a chat, the user goes on typing while a removal is under way.
+                let session = Session::open(options, !matches!(command, Enrolled::Chat(_))).await?;
+                let changes = !command.only_looks();
                 let outcome = dispatch(command, &session).await;
                 let given = outcome.as_ref().err().and_then(|error| error.downcast_ref());
                 drop(session.report_failures(given).await);

@@ -30,10 +30,11 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) async fn open(options: Options) -> Result<Self> {
+    pub(super) async fn open(options: Options, awaits_wishes: bool) -> Result<Self> {
         let home = options.home()?;
-        let client = match Client::open(&home, Secret::KeyFile(options.key_file()?)).await {
-            Err(Error::NeedsPassphrase) => Client::open(&home, passphrase(false)?).await,
+        let open = |secret| Client::open_for(&home, secret, awaits_wishes);
+        let client = match open(Secret::KeyFile(options.key_file()?)).await {
+            Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
         let session = Self { client: client?, options };
@@ -131,6 +132,9 @@ impl Session {
     /// Tells the user of each request that has failed since this was last done, as the command that
     /// queued it may be long gone. Failures for the reason that this command `gives` are left to it.
     pub(super) async fn report_failures(&self, gives: Option<&Error>) -> Result<()> {
+        if self.client.take_refused_name().await? {
+            eprintln!("hawser: the display name that was queued has been refused");
+        }
         let told = self.client.bookmark(FAILURES).await?;
         let mut after = told;
         loop {

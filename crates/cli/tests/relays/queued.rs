@@ -1,6 +1,10 @@
 //! What the command line says of requests that meet a group which has changed.
 
-use crate::fleet::{Fleet, eventually};
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+
+use crate::fleet::{Fleet, HAWSER, PATIENCE, eventually};
 use crate::member::{Member, text};
 
 /// Ana and Ben are the admins of a group with Cho, and Ben's device knows that.
@@ -73,4 +77,61 @@ fn nobody_is_told_that_they_have_removed_themselves() {
     let (_fleet, [ana, _, _]) = scene();
     ana.fails(&["remove", "quay", "ana"], 2, "hawser leave");
     ana.fails(&["remove", "quay", "cho", "ana"], 2, "nothing was done");
+}
+
+#[test]
+fn status_counts_a_queued_group_and_a_queued_display_name() {
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    fleet.end(0, "TERM");
+    ana.fails(&["create", "quay", "--timeout=1s"], 4, "not confirmed");
+    ana.fails(&["name", "Ana", "--timeout=1s"], 4, "not confirmed");
+    let output = ana.plain(&["status", "--timeout=1s"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("Queued: 2"), "{output:?}");
+}
+
+#[test]
+fn a_queued_display_name_that_is_refused_is_reported() {
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    fleet.end(0, "TERM");
+    ana.fails(&["name", &"Ana".repeat(100), "--timeout=1s"], 4, "not confirmed");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    ana.fails(&["status"], 0, "display name that was queued has been refused");
+    assert!(ana.command(&["status"]).output().unwrap().stderr.is_empty());
+}
+
+#[test]
+fn a_line_that_is_typed_before_chat_has_shown_a_refused_removal_is_not_sent() {
+    let (_fleet, [ana, _, cho]) = scene();
+    cho.ok(&["accept", "quay"]);
+    let (plain, mut command) = (cho.plain(&[]), Command::new("script"));
+    command.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let line = format!("stty cols 200 rows 24 && exec '{HAWSER}' chat quay");
+    command.args(["-qec", &line, "/dev/null"]).env("SHELL", "/bin/sh");
+    let mut chat = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut keys, mut screen) = (chat.stdin.take().unwrap(), chat.stdout.take().unwrap());
+    let (sender, shown) = mpsc::channel();
+    std::thread::spawn(move || {
+        let mut bytes = [0; 4096];
+        while let Ok(length @ 1..) = screen.read(&mut bytes) {
+            drop(sender.send(String::from_utf8_lossy(&bytes[..length]).into_owned()));
+        }
+    });
+    let mut type_until = |typed: &str, words: &str| {
+        keys.write_all(typed.as_bytes()).unwrap();
+        let mut text = String::new();
+        while !text.contains(words) {
+            text += &shown.recv_timeout(PATIENCE).unwrap_or_else(|_| panic!("{words}: {text}"));
+        }
+    };
+    type_until("", "> ");
+    type_until("hello\r", "cho");
+    ana.expect("quay", &["cho: hello"]);
+    type_until("/remove ana\rnot for Ana\r", "only admins may remove");
+    type_until("for all\r/quit\r", "");
+    assert!(chat.wait().unwrap().success());
+    cho.ok(&["status"]);
+    ana.expect("quay", &["cho: hello", "cho: for all"]);
 }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use super::driver::Opening;
 use super::handle::Handle;
 use super::store::{End, Store};
-use super::tenure::{Question, Tenure};
+use super::tenure::{Question, REFUSED_NAME, Tenure};
 use super::{Alerts, Error, Habit, Reader, Secret, State, habits};
 use crate::conversation::Conversation;
 use crate::habits::{Habits, Unread};
@@ -48,8 +48,8 @@ impl Client {
         region: u32,
     ) -> Result<Self, Error> {
         let (dir, enrol) = (dir.as_ref(), Some((invitation.clone(), region)));
-        let client =
-            Self { handle: Handle::start(Opening { dir: dir.into(), secret, enrol }).await? };
+        let opening = Opening { dir: dir.into(), secret, enrol, awaits_wishes: true };
+        let client = Self { handle: Handle::start(opening).await? };
         let invitation = invitation.clone();
         let look =
             move |it: &Device| (it.identity().is_from(&invitation), it.groups().next().is_none());
@@ -68,7 +68,16 @@ impl Client {
 
     /// Opens the device in `dir`, and starts connecting. It needs no network.
     pub async fn open(dir: impl AsRef<Path>, secret: Secret) -> Result<Self, Error> {
-        let opening = Opening { dir: dir.as_ref().into(), secret, enrol: None };
+        Self::open_for(dir, secret, true).await
+    }
+
+    /// The same, for a caller that does or does not [await its wishes](crate::Config::awaits_wishes).
+    pub async fn open_for(
+        dir: impl AsRef<Path>,
+        secret: Secret,
+        awaits_wishes: bool,
+    ) -> Result<Self, Error> {
+        let opening = Opening { dir: dir.as_ref().into(), secret, enrol: None, awaits_wishes };
         Ok(Self { handle: Handle::start(opening).await? })
     }
 
@@ -235,6 +244,15 @@ impl Client {
             Question::Name(reply)
         });
         asking.await
+    }
+
+    /// Whether a display name has been refused with nobody waiting for it, since this was last asked.
+    pub async fn take_refused_name(&self) -> Result<bool, Error> {
+        let taking = self.handle.read(|store| match store.note(REFUSED_NAME)? {
+            Some(1) => store.set_note(REFUSED_NAME, 0).map(|()| true),
+            _ => Ok(false),
+        });
+        taking.await
     }
 
     /// The user has seen these [announcements](Device::announcements).

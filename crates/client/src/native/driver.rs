@@ -38,6 +38,7 @@ pub(super) struct Opening {
     pub(super) dir: PathBuf,
     pub(super) secret: Secret,
     pub(super) enrol: Option<(Invitation, u32)>,
+    pub(super) awaits_wishes: bool,
 }
 
 struct Driver {
@@ -48,6 +49,7 @@ struct Driver {
     /// Commands that wait for the device, and since when.
     waiting: Vec<Command>,
     waiting_since: Instant,
+    awaits_wishes: bool,
     runtime: Handle,
     bell: mpsc::Sender<Input>,
 }
@@ -73,7 +75,7 @@ pub(super) fn spawn(
 
 impl Driver {
     fn open(opening: Opening, runtime: Handle, bell: mpsc::Sender<Input>) -> Result<Self, Error> {
-        let Opening { dir, secret, enrol } = opening;
+        let Opening { dir, secret, enrol, awaits_wishes } = opening;
         let open = if enrol.is_some() { Store::create } else { Store::open };
         let (mut store, mut lock) = (open(&dir, &secret)?, Lock::new(&dir)?);
         if store.is_empty()? {
@@ -85,7 +87,7 @@ impl Driver {
             lock.release()?;
         }
         let (waiting, waiting_since) = (Vec::new(), Instant::now());
-        Ok(Self { tenure: None, store, lock, waiting, waiting_since, runtime, bell })
+        Ok(Self { tenure: None, store, lock, waiting, waiting_since, awaits_wishes, runtime, bell })
     }
 
     fn run(
@@ -123,7 +125,8 @@ impl Driver {
         if self.tenure.is_none() && self.lock.take(!self.waiting.is_empty())? {
             let bell = self.bell.clone();
             let bell = Arc::new(move || drop(bell.send(Input::Bell)));
-            self.tenure = Some(Tenure::begin(&self.store, self.runtime.clone(), bell)?);
+            let runtime = self.runtime.clone();
+            self.tenure = Some(Tenure::begin(&self.store, self.awaits_wishes, runtime, bell)?);
             state.running = true;
         }
         let Some(tenure) = &mut self.tenure else {

@@ -20,6 +20,8 @@ use crate::{
 };
 
 const REGION: &str = "region";
+/// The note that is 1 from when a display name is refused, with nobody waiting, until that is told.
+pub(super) const REFUSED_NAME: &str = "refused name";
 /// The one pair that is not the device's. Notes will not do, as they are not sealed.
 const ERRANDS: &[u8] = b"errands";
 /// How long unanswered questions may keep the device from another process.
@@ -69,10 +71,15 @@ impl Tenure {
         Ok(())
     }
 
-    pub(super) fn begin(store: &Store, runtime: Handle, bell: Bell) -> Result<Self, Error> {
+    pub(super) fn begin(
+        store: &Store,
+        awaits_wishes: bool,
+        runtime: Handle,
+        bell: Bell,
+    ) -> Result<Self, Error> {
         let region = store.note(REGION)?.and_then(|it| it.try_into().ok()).unwrap_or_default();
         let load = if store.is_latest()? { Device::resume } else { Device::load };
-        let config = Config { any_relay: true, ..Config::watchful(region) };
+        let config = Config { any_relay: true, awaits_wishes, ..Config::watchful(region) };
         let mut pairs = store.pairs()?;
         let saved = pairs.extract_if(.., |(key, _)| key == ERRANDS).next();
         let errands: Errands = saved.map(|(_, it)| decode(&it)).transpose()?.unwrap_or_default();
@@ -145,6 +152,11 @@ impl Tenure {
             if self.errands != self.saved_errands {
                 self.saved_errands.clone_from(&self.errands);
                 batch.changes.push((ERRANDS.into(), Some(encode(&self.errands))));
+            }
+            let is_refusal = |it: &Event| matches!(it, Event::Named { result: Err(_), .. });
+            let is_asker = |it: &Question| matches!(it, Question::Name(_)) && !it.is_abandoned();
+            if batch.events.iter().any(is_refusal) && !self.questions.iter().any(is_asker) {
+                self.notes.insert(REFUSED_NAME.into(), 1);
             }
             store.save(batch.changes, &entries, &std::mem::take(&mut self.notes))?;
             self.device.handle_saved();
