@@ -331,3 +331,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N92: The demotion of an admin who had yet to be added was called already so](n92-an-absent-admin-was-called-demoted.md)
 - [N89: The command line said nothing of a queued group, revocation or display name](n89-status-left-out-what-was-queued.md)
 - [N90: `hawser chat` sent a line that was typed before it had shown a refused removal](n90-chat-wrote-past-a-refused-removal.md)
+- [N84: An idle device can take minutes to find the one relay that is back](n84-an-idle-device-is-slow-to-find-the-last-relay.md)
+- [N85: Additions with messages between them are made one after another](n85-additions-wait-behind-their-own-queue.md)

@@ -15,7 +15,7 @@ and the [lease](a24-a-deposed-leader-writes-old-epoch-messages.md), at three lat
 Two failures were [a leader that never opened](n50-a-leader-that-never-opened-kept-its-shard.md), and one was [the simulated operator's haste](n54-the-simulated-operator-did-not-wait-after-a-death.md). The other four were traced later:
 
 - In 150436038607964 and 150436038609497, an idle phone had not found the one relay left within the drain's 90 s. It knew six or seven addresses, and after a long outage it was dialling one every 20 s or so. It had nothing to send.
-  That is the intended back-off, and both seeds pass with a longer drain. A round of dials takes up to 29 s for each address, which `an_idle_device_finds_the_one_relay_that_is_back_within_a_round_of_dials_after_any_outage` checks. The longest wait that it saw, with nine addresses, was 207 s.
+  That is [N84](n84-an-idle-device-is-slow-to-find-the-last-relay.md), and both seeds pass with a longer drain. A round of dials takes up to 29 s for each address, which `an_idle_device_finds_the_one_relay_that_is_back_within_a_round_of_dials_after_any_outage` checks. The longest wait that it saw, with nine addresses, was 207 s.
 - In 208988268470158, a node was emptied, and both of its configured peers were replaced before it had a log. It then needs today's `federation.toml`, which the simulated operator never gives it. That is [still open](n68-an-emptied-node-with-no-peer-left.md).
 - In 208988268469788, a joining node installed a snapshot from when the cluster had one node, and so took that node's wrong clock for a majority. That is [fixed](n67-an-old-list-of-clocks.md).
 

@@ -36,7 +36,7 @@ Checked independently, by reading: it no longer demands a moment without rejoins
     cannot be had. That excuse still ends after 60 days, and the message was then read.
 - With `HAWSER_HARSH=gang,stormy,strict,people,churn`, an Add in an honest group waited over 5 s in one seed of about 400, 91200239. No attacker had a part in it. Its user had queued three additions with messages between
   them. Each addition waits for the messages before it, and each message for the additions before it, so they took about 1.5 s each in turn. The check times a request from when it was made, so it
-  counts that queue. Neither the device nor the check was changed. Seeds 91200582 and 91200659 had failed by the same bound, but no longer do, and were not traced.
+  counts that queue. That is [N85](n85-additions-wait-behind-their-own-queue.md). Neither the device nor the check was changed. Seeds 91200582 and 91200659 had failed by the same bound, but no longer do, and were not traced.
 
 ## The soak
 

@@ -540,3 +540,17 @@ fn a_device_that_wakes_after_an_outage_first_dials_the_relay_that_last_took_it()
         assert_eq!(world.phones[0].device.relay(), Some(last), "seed {seed}");
     }
 }
+
+/// Bug N84. The simulator gives a device this long, once its faults have ended.
+#[test]
+#[should_panic(expected = "it is still looking")]
+fn an_idle_device_finds_the_one_relay_that_is_back_within_ninety_seconds_after_any_outage() {
+    for node in 0..9 {
+        let (mut world, _) = pair(1, 0);
+        (0..9).for_each(|node| world.set_health(node, Health::Dead));
+        world.run(600_000);
+        world.set_health(node, Health::Up);
+        world.run(90_000);
+        assert!(world.phones[0].device.relay().is_some(), "it is still looking");
+    }
+}
