@@ -62,6 +62,35 @@ Each finding has a test in [`abuse.rs`](../crates/client/tests/core/escrow/abuse
 SECURITY.md now also says that a waiting message is on the disk as plaintext, and that a poisoner can keep a phone's earlier gaps open to its thief.
 The changes to existing tests were checked independently: two expected failures lost only their marks, and the others only follow new types.
 
+## A sender that has lost its escrow
+
+A sender that has been restored, or removed and added again, may be unable to supply its own messages, and its later ones wait behind them. At first the victim gave the earlier ones up after a day, though another member
+could have supplied them later. Showing the later ones first would break the promise of order.
+
+Now it gives a message up early only when nobody can supply it. A sender that has kept its escrow speaks for all, by the induction above. One that has lost it must be added or rejoin, which the victim sees in the log.
+Then every member that may have been in a missed epoch must answer that it has nothing. The victim asks them by name if they are at most 8.
+Polling a larger group would let one poisoner start a number of messages that is quadratic in its size. Otherwise it waits for as long as escrow lasts.
+
+**The cost** is delay. If a member that was there never connects again, or nobody in a larger group has the keys, that sender's later messages wait for up to 60 days. Nobody else's do.
+
+`a_sender_that_cannot_supply_costs_no_message_that_another_can_days_later` was the expected failure. `a_sender_that_cannot_supply_holds_up_its_later_messages_for_only_about_a_day` demanded the loss
+in the same scene, so it has been replaced by three tests: `a_message_that_nobody_can_supply_holds_up_later_ones_for_only_about_a_day`,
+`nor_for_longer_if_the_other_members_all_say_that_they_were_cut_off_too` and `a_supplier_that_never_returns_holds_up_later_messages_for_sixty_days_and_loses_none_of_them`.
+A first version took no sender's word. A phone that was restored from before a gap then waited 60 days for everybody in a large group
+(`a_backup_from_before_a_gap_that_nobody_is_owed_any_more_hears_a_large_group_again_in_a_day`).
+
+## A gap of more than 64 MiB
+
+Held messages are in memory, as a device reads its store only when it starts. Beyond 64 MiB, the person who had most lost their oldest.
+
+Now a further ciphertext is left with the relays, and the device keeps its place and its hash, which count for 288 bytes. When the epoch's secret has come and the message is its sender's next, the device
+follows the log again from that record. It reads no new record meanwhile, as one might end its seat. The secret stays on its disk until those messages are read.
+
+**The cost.** That part of the log is downloaded twice, and the group is catching up meanwhile. What was left can be had for the retention period, and not for twice as long. The store has a new format.
+
+`a_gap_of_any_size_is_filled` was the expected failure. `a_flood_into_a_gap_costs_only_the_flooders_oldest_messages` demanded the loss in the same scene.
+`a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` replaces it, with the same bounds. Two more tests have crashes, a removal and a lying relay.
+
 ## What was rejected
 
 - **Senders send again.** Every sender must return and answer every victim, and a removed sender's messages stay lost.
@@ -86,11 +115,10 @@ In each of these, the device shows every message that it gives up as undecryptab
 
 - A victim that is removed, or leaves, before it is answered cannot ask any more. That needs a channel outside the group's log. Giving it the keys unasked, ahead of each removal,
   would give them to every stolen phone at the moment of its revocation.
-- A sender that has lost its escrow, as by being removed and added again, cannot supply its own messages, and its later ones wait behind them. Other members then have about a day
-  to answer. After that the victim gives the earlier ones up, or a conversation would stand still for 60 days when nobody can. The simulator found that it gave them up at once, with a supplier online.
-- Held messages are in memory, as a device reads its store only when it starts. So a group's are limited to 64 MiB. Beyond that, the person who has most loses their oldest. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
+- All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
+  whose keys have been used and wiped. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys, if their sender has lost its copy of the keys and writes again while no other member that has them connects for a day, or if they come to more than 64 MiB; each is then shown as undecryptable.
+Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys, or if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them; each is then shown as undecryptable.
 
 ## The cost
 
@@ -118,6 +146,5 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/rescue.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
-`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member`,
-`a_sender_that_cannot_supply_costs_no_message_that_another_can_days_later` and `a_gap_of_any_size_is_filled` are expected failures. The last but one replaces, with two tests that pass,
-an earlier one which expected the loss at once.
+`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member`
+and `any_amount_can_wait_behind_a_delayed_message` are expected failures.

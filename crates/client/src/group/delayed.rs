@@ -2,6 +2,9 @@
 //!
 //! Each sender's later messages wait behind its own unread ones, and behind nobody else's. Every
 //! message that is held ends as received or as undecryptable.
+//!
+//! A ciphertext for which there is no room is *left* with the relays. It is fetched again once its
+//! epoch's secret has come and it is its sender's next.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -20,9 +23,12 @@ use crate::peer::Peer;
 use crate::roster::Roster;
 use crate::store::{LoadError, Part, decode, encode};
 
-/// The most bytes of messages that wait in one group. Beyond that, the person who has most loses
-/// their oldest. The missed epochs may take as much again, and later ones are then given up.
+/// Once the messages that wait in one group have so many bytes, further ciphertexts are left with
+/// the relays. The missed epochs may take as much again, and later ones are then given up.
 const BYTES: usize = 64 << 20;
+/// The most bytes of all that waits, with plaintexts and the places of what was left. Beyond that,
+/// the person who has most loses their oldest.
+const MOST_BYTES: usize = 2 * BYTES;
 /// A request is repeated after this long, in case it or its answer was lost, and then twice as long.
 const REPEAT_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -48,6 +54,8 @@ struct Missed {
     leaf: Option<(Vec<u8>, Key)>,
     /// How many of its messages are not held, though they have moved their senders' ratchets.
     passed: u32,
+    /// Its secret, from when that comes until the messages that were left have been fetched.
+    secret: Option<Key>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +65,7 @@ struct Request {
     /// When it is to be made again, by the device's clock, and how often it has been for no new reason.
     due_ms: u64,
     repeats: u32,
-    /// Senders that have given all that they have.
+    /// Senders and other awaited members that have given all that they have.
     exhausted: BTreeSet<DeviceId>,
 }
 
@@ -66,12 +74,20 @@ pub(super) struct Delayed {
     /// While the device is cut off, the missed epochs whose messages the gate still takes.
     window: Option<Window>,
     request: Option<Request>,
+    /// Senders that have been added or have rejoined since a held message of theirs, and so may have
+    /// lost their escrow.
+    lapsed: BTreeSet<DeviceId>,
     missed: BTreeMap<u64, Missed>,
+    /// The epochs that were missed, and now lack only the messages that were left.
+    unlocked: BTreeMap<u64, Missed>,
     /// By record. What follows is worked out from these.
     held: BTreeMap<u64, Held>,
     /// Each sender's records, and apart from those its last unread [`Want`], which holds up nothing.
     queues: BTreeMap<DeviceId, VecDeque<u64>>,
     wants: BTreeMap<DeviceId, u64>,
+    /// The records that are to be fetched now, and the ratchets of their epochs.
+    due: BTreeSet<u64>,
+    readings: BTreeMap<u64, Reading>,
     bytes: BTreeMap<AccountId, usize>,
     held_bytes: usize,
     missed_bytes: usize,
@@ -129,11 +145,19 @@ impl Delayed {
             same.or_else(|| Some((public.to_vec(), Key(find(public)?))))
         });
         if (before.is_some() || link.is_some() || leaf.is_some()) && self.missed_bytes < BYTES {
-            let missed =
-                Missed { head: Head::of(roster.public()).0, link: link.map(Key), leaf, passed: 0 };
+            let (head, link) = (Head::of(roster.public()).0, link.map(Key));
+            let missed = Missed { head, link, leaf, passed: 0, secret: None };
             self.missed_bytes += missed.size();
             self.missed.insert(epoch, missed);
             cx.touch(Part::Missed(epoch));
+        }
+    }
+
+    /// These devices have been added, or have rejoined.
+    pub(super) fn note_entries(&mut self, devices: &[DeviceId], cx: &mut Scope) {
+        for device in devices.iter().filter(|it| self.queues.contains_key(it)) {
+            self.lapsed.insert(*device);
+            cx.touch(Part::Delayed);
         }
     }
 
@@ -148,11 +172,20 @@ impl Delayed {
         }
     }
 
-    /// Keeps a message of a missed epoch.
-    pub(super) fn hold(&mut self, at: Heading, unread: Unread, cx: &mut Scope) {
+    /// Keeps a message of a missed epoch, in a group of so many members. A person's share of the
+    /// room is theirs, whatever others send.
+    pub(super) fn hold(&mut self, at: Heading, mut unread: Unread, members: usize, cx: &mut Scope) {
         let (is_want, sender) = (unread.is_want(), at.author.device);
         if let Some(earlier) = self.wants.get(&sender).filter(|_| is_want) {
             self.remove(*earlier, cx);
+        }
+        let has_had_share = |bytes: &usize| *bytes > BYTES / 4 / members;
+        if !is_want
+            && self.held_bytes > BYTES
+            && self.bytes.get(&at.author.account).is_some_and(has_had_share)
+        {
+            unread.leave();
+            self.pass_over(at.epoch, cx);
         }
         let state = match self.missed.contains_key(&at.epoch) {
             true => State::Unread(unread),
@@ -219,8 +252,13 @@ impl Delayed {
         self.is_waiting() && self.window.is_none() && is_due
     }
 
-    /// The next request.
-    pub(super) fn want(&mut self, cx: &mut Scope) -> Want {
+    /// The last epoch that it may yet ask for.
+    pub(super) fn last_missed(&self) -> Option<u64> {
+        self.missed.keys().next_back().copied()
+    }
+
+    /// The next request. `suppliers` are all who could answer it, if they are few.
+    pub(super) fn want(&mut self, suppliers: Option<&[DeviceId]>, cx: &mut Scope) -> Want {
         let mut epochs: Vec<Range<u64>> = Vec::new();
         for &epoch in self.missed.keys() {
             match epochs.last_mut().filter(|last| last.end == epoch) {
@@ -240,6 +278,10 @@ impl Delayed {
         if request.due_ms != 0 {
             request.repeats += 1;
             request.want.tried.clear();
+        }
+        if !self.lapsed.is_empty() && (request.repeats > 0 || !request.exhausted.is_empty()) {
+            let others = suppliers.into_iter().flatten().filter(|it| !self.queues.contains_key(it));
+            awaited.extend(others);
         }
         awaited.retain(|sender| !request.exhausted.contains(sender));
         awaited.truncate(AWAITED);
@@ -287,7 +329,9 @@ impl Delayed {
             (asks_again, request.repeats) = (true, 0);
         }
         if is_current && (epochs.is_empty() || !answer.is_partial) {
-            asks_again |= self.queues.contains_key(&supplier) && request.exhausted.insert(supplier);
+            let is_awaited =
+                self.queues.contains_key(&supplier) || request.want.awaited.contains(&supplier);
+            asks_again |= is_awaited && request.exhausted.insert(supplier);
         }
         if asks_again {
             request.due_ms = 0;
@@ -306,6 +350,10 @@ impl Delayed {
             Share::Sealed(_, sealed) => head.unseal(&missed.leaf.as_ref()?.1.0, sealed)?,
         };
         self.forget(epoch, cx);
+        // This goes again before it is saved, unless one of its messages was left.
+        let secret = Some(Key(past.secret.clone()));
+        self.unlocked
+            .insert(epoch, Missed { head: head.0, link: None, leaf: None, passed, secret });
         if let Some(next) = self.missed.get_mut(&(epoch + 1)) {
             next.link = Some(Key(past.link.clone()));
             cx.touch(Part::Missed(epoch + 1));
@@ -314,57 +362,118 @@ impl Delayed {
     }
 
     fn open_messages(&mut self, mut epochs: BTreeMap<u64, Reading>, cx: &mut Scope) -> Vec<Opened> {
-        let (mut opened, mut ended) = (Vec::new(), Vec::new());
-        for held in self.held.values_mut() {
-            let (State::Unread(unread), Some(epoch)) =
-                (&held.state, epochs.get_mut(&held.at.epoch))
-            else {
-                continue;
-            };
-            let content = epoch.open(unread, &held.at);
-            let (could_rename, size) = (unread.may_rename, held.size());
-            match &content {
-                Some((Content::Payload(payload), _)) => held.state = State::Read(payload.clone()),
-                None if !unread.is_want() => held.state = State::Undecryptable,
-                _ => ended.push(held.at.record),
+        let mut contents = Vec::new();
+        for held in self.held.values().filter(|it| !it.is_left()) {
+            if let State::Unread(unread) = &held.state
+                && let Some(epoch) = epochs.get_mut(&held.at.epoch)
+            {
+                contents.push((held.at.record, epoch.open(unread, &held.at)));
             }
-            let freed = size - held.size();
-            self.held_bytes -= freed;
-            self.bytes.entry(held.at.author.account).and_modify(|bytes| *bytes -= freed);
-            cx.touch(Part::Held(held.at.record));
-            let at = held.at.clone();
-            opened.extend(content.map(|(content, was_waiting)| Opened {
-                at,
-                content,
-                could_rename,
-                was_waiting,
-            }));
         }
-        ended.into_iter().for_each(|record| _ = self.remove(record, cx));
+        let settle = |(record, content)| self.settle(record, content, cx);
+        let opened = Vec::from_iter(contents.into_iter().filter_map(settle));
         self.forget_needless(cx);
+        self.senders().into_iter().for_each(|sender| self.note_due(sender));
         opened
+    }
+
+    /// An unread message has been opened, or has failed to open.
+    fn settle(
+        &mut self,
+        record: u64,
+        content: Option<(Content, bool)>,
+        cx: &mut Scope,
+    ) -> Option<Opened> {
+        let held = self.held.get_mut(&record)?;
+        let State::Unread(unread) = &held.state else { return None };
+        let (at, could_rename, size) = (held.at.clone(), unread.may_rename, held.size());
+        match &content {
+            Some((Content::Payload(payload), _)) => held.state = State::Read(payload.clone()),
+            None if !unread.is_want() => held.state = State::Undecryptable,
+            _ => {}
+        }
+        let (after, bytes) = (held.size(), self.bytes.entry(at.author.account).or_default());
+        (*bytes, self.held_bytes) = (*bytes + after - size, self.held_bytes + after - size);
+        cx.touch(Part::Held(record));
+        if held.is_unread() {
+            self.remove(record, cx);
+        }
+        // A message that was left is read with new ratchets, which have to pass this one.
+        if let Some(epoch) = self.unlocked.get_mut(&at.epoch) {
+            epoch.passed = epoch.passed.saturating_add(1);
+            cx.touch(Part::Missed(at.epoch));
+        }
+        content.map(|(content, was_waiting)| Opened { at, content, could_rename, was_waiting })
+    }
+
+    /// The first record that was left with the relays and is to be fetched now.
+    pub(super) fn first_due(&self) -> Option<u64> {
+        self.due.first().copied()
+    }
+
+    /// Opens the message that is due, which the relay says is this ciphertext. Returns its sender too.
+    pub(super) fn take_fetched(
+        &mut self,
+        ciphertext: &Bytes,
+        cx: &mut Scope,
+    ) -> Option<(DeviceId, Option<Opened>)> {
+        let Held { at, state: State::Unread(left), .. } = self.held.get(&self.due.pop_first()?)?
+        else {
+            return None;
+        };
+        if !self.readings.contains_key(&at.epoch) {
+            let reading = self.unlocked.get(&at.epoch).and_then(Missed::reading);
+            self.readings.extend(reading.map(|it| (at.epoch, it)));
+        }
+        let both = left.restored(ciphertext).zip(self.readings.get_mut(&at.epoch));
+        let content = both.and_then(|(unread, reading)| reading.open(&unread, at));
+        Some((at.author.device, self.settle(at.record, content, cx)))
+    }
+
+    /// The relays have nothing before this record any more.
+    pub(super) fn expire_left(&mut self, first_kept: u64, cx: &mut Scope) {
+        let left = self.held.range(..first_kept).filter(|(_, it)| it.is_left());
+        for record in Vec::from_iter(left.map(|(record, _)| *record)) {
+            self.due.remove(&record);
+            self.settle(record, None, cx);
+        }
+    }
+
+    /// Notes a sender's next message, if that was left and can now be read.
+    fn note_due(&mut self, sender: DeviceId) {
+        let next = self.queues.get(&sender).and_then(VecDeque::front).map(|it| &self.held[it]);
+        let next = next.filter(|it| it.is_left() && self.unlocked.contains_key(&it.at.epoch));
+        self.due.extend(next.map(|it| it.at.record));
     }
 
     /// The messages that wait for nothing any more, in the log's order. One that is still unread is
     /// given up. That is so of `all`, of one that has waited for twice the retention period or has
-    /// no room, and of one that holds up later ones although its own sender cannot supply its keys,
-    /// once others have had until the request was repeated to do so.
+    /// no room, and of one that holds up later ones although the request has been repeated and nobody
+    /// can supply its keys. A sender that has kept its escrow speaks for all in that. Otherwise each
+    /// of the possible `suppliers` must have said that it has nothing more to give.
     /// Only the queues of these senders are looked at for other reasons than age and room.
     pub(super) fn release(
         &mut self,
         senders: impl IntoIterator<Item = DeviceId>,
         all: bool,
+        suppliers: Option<&[DeviceId]>,
         cx: &mut Scope,
     ) -> Vec<Held> {
         let (mut senders, mut gone) = (Vec::from_iter(senders), Vec::new());
         loop {
             while let Some(sender) = senders.pop() {
-                let is_futile = self
-                    .request
-                    .as_ref()
-                    .is_some_and(|it| it.repeats > 0 && it.exhausted.contains(&sender));
+                let is_futile =
+                    self.request.as_ref().filter(|it| it.repeats > 0).is_some_and(|it| {
+                        let is_exhausted = |device| it.exhausted.contains(device);
+                        (is_exhausted(&sender) && !self.lapsed.contains(&sender))
+                            || suppliers.is_some_and(|all| all.iter().all(is_exhausted))
+                    });
                 while let Some(&record) = self.queues.get(&sender).and_then(VecDeque::front)
-                    && (!self.held[&record].is_unread() || (is_futile && self.holds_up(sender)))
+                    && let next = &self.held[&record]
+                    && (!next.is_unread()
+                        || (is_futile
+                            && !self.unlocked.contains_key(&next.at.epoch)
+                            && self.holds_up(sender)))
                 {
                     gone.extend(self.remove(record, cx));
                 }
@@ -379,7 +488,9 @@ impl Delayed {
         if all {
             self.window = None;
         }
-        if gone.iter().any(Held::is_unread) || all {
+        let has_fetched_all = (self.due.is_empty() && !self.readings.is_empty())
+            || (self.held.is_empty() && !self.unlocked.is_empty());
+        if gone.iter().any(Held::is_unread) || all || has_fetched_all {
             self.forget_needless(cx);
         }
         gone.retain(|held| !held.is_want());
@@ -403,7 +514,7 @@ impl Delayed {
     /// The oldest message of the person who has most, if there is no room for all.
     fn surplus(&self) -> Option<u64> {
         let largest = || self.bytes.iter().max_by_key(|(_, bytes)| **bytes);
-        let (account, _) = (self.held_bytes > BYTES).then(largest)??;
+        let (account, _) = (self.held_bytes > MOST_BYTES).then(largest)??;
         self.held.values().find(|it| it.at.author.account == *account).map(|it| it.at.record)
     }
 
@@ -413,12 +524,18 @@ impl Delayed {
     }
 
     /// Wipes the keys of each missed epoch that leads to no unread message.
-    fn forget_needless(&mut self, cx: &mut Scope) {
-        if self.window.is_some() {
+    pub(super) fn forget_needless(&mut self, cx: &mut Scope) {
+        if self.window.is_some() && self.unlocked.is_empty() {
             return;
         }
         let unread = self.held.values().filter(|it| it.is_unread());
         let unread = BTreeSet::from_iter(unread.map(|it| it.at.epoch));
+        let read = self.unlocked.extract_if(.., |epoch, _| !unread.contains(epoch));
+        read.for_each(|(epoch, _)| cx.touch(Part::Missed(epoch)));
+        self.readings.clear();
+        if self.window.is_some() {
+            return;
+        }
         for epoch in Vec::from_iter(self.missed.keys().rev().copied()) {
             if !unread.contains(&epoch) && !self.missed.contains_key(&(epoch + 1)) {
                 self.forget(epoch, cx);
@@ -436,14 +553,16 @@ impl Delayed {
     /// Records come in the log's order.
     fn insert(&mut self, held: Held) {
         let (record, Peer { device, account, .. }) = (held.at.record, &held.at.author);
+        let device = *device;
         if held.is_want() {
-            self.wants.insert(*device, record);
+            self.wants.insert(device, record);
         } else {
-            self.queues.entry(*device).or_default().push_back(record);
+            self.queues.entry(device).or_default().push_back(record);
         }
         self.held_bytes += held.size();
         *self.bytes.entry(*account).or_default() += held.size();
         self.held.insert(record, held);
+        self.note_due(device);
     }
 
     fn remove(&mut self, record: u64, cx: &mut Scope) -> Option<Held> {
@@ -455,8 +574,11 @@ impl Delayed {
             queue.binary_search(&record).into_iter().for_each(|at| _ = queue.remove(at));
             if queue.is_empty() {
                 self.queues.remove(&device);
+                self.lapsed.take(&device).inspect(|_| cx.touch(Part::Delayed));
             }
         }
+        self.due.remove(&record);
+        self.note_due(device);
         self.pass_over(held.at.epoch, cx);
         self.held_bytes -= held.size();
         let left = self.bytes.remove(&account).map_or(0, |bytes| bytes - held.size());
@@ -467,9 +589,12 @@ impl Delayed {
 
     pub(super) fn save(&self, part: &Part) -> Option<Vec<u8>> {
         match part {
-            Part::Delayed if self.window.is_none() && self.request.is_none() => None,
-            Part::Delayed => Some(encode(&(&self.window, &self.request))),
-            Part::Missed(epoch) => self.missed.get(epoch).map(encode),
+            Part::Delayed => {
+                let is_any = self.window.is_some() || self.request.is_some();
+                (is_any || !self.lapsed.is_empty())
+                    .then(|| encode(&(&self.window, &self.request, &self.lapsed)))
+            }
+            Part::Missed(epoch) => self.missed.get(epoch).or(self.unlocked.get(epoch)).map(encode),
             Part::Held(record) => self.held.get(record).map(encode),
             _ => None,
         }
@@ -477,11 +602,15 @@ impl Delayed {
 
     pub(super) fn load(&mut self, part: &Part, value: &[u8]) -> Result<(), LoadError> {
         match part {
-            Part::Delayed => (self.window, self.request) = decode(value)?,
+            Part::Delayed => (self.window, self.request, self.lapsed) = decode(value)?,
             Part::Missed(epoch) if *epoch < u64::MAX => {
                 let missed: Missed = decode(value)?;
-                self.missed_bytes += missed.size();
-                self.missed.insert(*epoch, missed);
+                if missed.secret.is_some() {
+                    self.unlocked.insert(*epoch, missed);
+                } else {
+                    self.missed_bytes += missed.size();
+                    self.missed.insert(*epoch, missed);
+                }
             }
             Part::Held(record) => {
                 let held = decode(value).ok().filter(|it: &Held| it.at.record == *record);
@@ -494,6 +623,11 @@ impl Delayed {
 }
 
 impl Missed {
+    fn reading(&self) -> Option<Reading> {
+        let past = Head(self.head.clone()).confirm(&self.secret.as_ref()?.0)?;
+        Some(Reading::new(past, self.passed))
+    }
+
     fn size(&self) -> usize {
         OVERHEAD_BYTES + self.head.len()
     }

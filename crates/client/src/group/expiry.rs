@@ -16,7 +16,9 @@ use crate::store::Part;
 
 impl Group {
     pub(crate) fn handle_gap(&mut self, gap: &Gap, cx: &mut Scope) {
-        if gap.first_kept > self.feed.cursor {
+        if self.feed.again.is_some_and(|next| next < gap.first_kept) {
+            self.give_up_left(gap.first_kept, cx);
+        } else if gap.first_kept > self.feed.cursor {
             self.lose(gap.first_kept, cx);
         }
     }

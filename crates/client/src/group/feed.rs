@@ -21,6 +21,10 @@ pub(super) struct Feed {
     following: bool,
     /// When that was, by the device's own clock.
     pub(super) followed_ms: u64,
+    /// Whether the log is set aside while delayed messages are fetched again.
+    pub(super) has_turned_back: bool,
+    /// The next old record that the relay should send, once it has been asked for those.
+    pub(super) again: Option<u64>,
     /// How far the log reached at that moment.
     head: Option<u64>,
     /// Where the backlog began, and how far it was last reported to be done.
@@ -35,7 +39,7 @@ impl Feed {
 
     /// Whether the device has all that the log held when it began to follow.
     pub(super) fn is_caught_up(&self) -> bool {
-        self.head.is_some_and(|head| head <= self.cursor)
+        self.head.is_some_and(|head| head <= self.cursor) && !self.has_turned_back
     }
 
     pub(super) fn has_head(&self) -> bool {
@@ -45,6 +49,21 @@ impl Feed {
     /// Forgets all that the relay has said, so that it is asked again.
     pub(super) fn restart(&mut self) {
         (self.following, self.refused, self.head, self.backlog) = (false, false, None, None);
+        (self.has_turned_back, self.again) = (false, None);
+    }
+
+    /// Has the relay send records from this one on, which is before the cursor, or else goes back
+    /// to the cursor. It must first have answered for that, which is how a rollback shows.
+    pub(super) fn fetch_again(&mut self, first: Option<u64>, cx: &mut Scope) {
+        match first {
+            None if self.has_turned_back => self.restart(),
+            Some(next) if self.has_head() && self.again.is_none_or(|again| again > next) => {
+                (self.has_turned_back, self.again, self.head) = (true, Some(next), None);
+                let follow = Follow { group: cx.group, next, last: Stamp::default() };
+                cx.device.outlet.request(follow.into());
+            }
+            _ => {}
+        }
     }
 
     /// The cursor, for a request that is about to be sent.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hawser_mls::rescue::Past;
-use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey};
+use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey, hash};
 use hawser_protocol::wire::{Payload, payload};
 use hawser_protocol::{DeviceId, Purpose};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,9 @@ pub(super) enum State {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Unread {
+    /// Only its hash, if it has been left with the relays.
     ciphertext: Bytes,
+    is_left: bool,
     leaf: u32,
     signature_key: [u8; 32],
     pub(super) may_rename: bool,
@@ -61,11 +63,23 @@ impl Unread {
     pub(super) fn new(ciphertext: &[u8], sender: &Member, may_rename: bool) -> Self {
         // A copy, so that keeping it does not keep the whole frame.
         let (ciphertext, leaf) = (Bytes::copy_from_slice(ciphertext), sender.leaf().0);
-        Self { ciphertext, leaf, signature_key: *sender.signature_key().as_bytes(), may_rename }
+        let signature_key = *sender.signature_key().as_bytes();
+        Self { ciphertext, is_left: false, leaf, signature_key, may_rename }
+    }
+
+    /// Drops the ciphertext, which is to be fetched again once it can be read.
+    pub(super) fn leave(&mut self) {
+        (self.ciphertext, self.is_left) = (hash(&[&self.ciphertext]).to_vec().into(), true);
+    }
+
+    /// The message that was left, if this is its ciphertext.
+    pub(super) fn restored(&self, ciphertext: &Bytes) -> Option<Self> {
+        let is_same = hash(&[ciphertext]) == self.ciphertext[..];
+        is_same.then(|| Self { ciphertext: ciphertext.clone(), is_left: false, ..*self })
     }
 
     pub(super) fn is_want(&self) -> bool {
-        Purpose::of(&self.ciphertext) == Purpose::Want
+        !self.is_left && Purpose::of(&self.ciphertext) == Purpose::Want
     }
 }
 
@@ -76,6 +90,11 @@ impl Held {
 
     pub(super) fn is_unread(&self) -> bool {
         matches!(self.state, State::Unread(_))
+    }
+
+    /// Whether its ciphertext has been left with the relays.
+    pub(super) fn is_left(&self) -> bool {
+        matches!(&self.state, State::Unread(unread) if unread.is_left)
     }
 
     pub(super) fn is_read(&self) -> bool {

@@ -7,14 +7,14 @@
 use bytes::Bytes;
 use hawser_mls::wire::LeafSource;
 use hawser_mls::{SecretBytes, SignatureCache, UpdateSecret};
-use hawser_protocol::wire::{MessageBody, Post, Reason, Record};
+use hawser_protocol::wire::{MessageBody, Post, Reason, Record, record::Body};
 use hawser_protocol::{DeviceId, Purpose, planted};
 
 use super::content::Content;
 use super::delayed::Opened;
 use super::held::{Heading, Held, State, Unread};
 use super::outbox::AHEAD;
-use super::want::Answer;
+use super::want::{AWAITED, Answer};
 use super::{Group, Standing};
 use crate::context::Scope;
 use crate::event::{GroupEvent, Lie, Received};
@@ -147,7 +147,7 @@ impl Group {
             || (purpose == Purpose::Want && self.escrow.owes(sender))
         {
             let unread = Unread::new(&message.ciphertext, member, roster.may_rename(sender));
-            self.delayed.hold(at, unread, cx);
+            self.delayed.hold(at, unread, roster.public().member_count(), cx);
             self.release([sender], false, cx);
         } else {
             self.delayed.pass_over(epoch, cx);
@@ -207,16 +207,46 @@ impl Group {
         if answer.asker != cx.device.id {
             return self.escrow.hear_answer(answer, supplier, &roster, cx);
         }
-        let members = roster.public().member_count();
         for opened in self.delayed.take(answer, supplier, &roster, cx) {
-            let Opened { at, content, could_rename, was_waiting } = opened;
-            if self.is_seated(&at) {
-                self.senders.hear_late(at.author.device, at.sequence, cx);
-                self.escrow.note_message(at.author.device, at.epoch, was_waiting, members, cx);
-            }
-            self.take_notice(&at, content, Some(could_rename), cx);
+            self.take_opened(opened, cx);
         }
         self.release(self.delayed.senders(), false, cx);
+    }
+
+    fn take_opened(&mut self, opened: Opened, cx: &mut Scope) {
+        let Opened { at, content, could_rename, was_waiting } = opened;
+        if self.is_seated(&at) {
+            let members = self.roster().map_or(0, |roster| roster.public().member_count());
+            self.senders.hear_late(at.author.device, at.sequence, cx);
+            self.escrow.note_message(at.author.device, at.epoch, was_waiting, members, cx);
+        }
+        self.take_notice(&at, content, Some(could_rename), cx);
+    }
+
+    /// Takes a record while messages that were left with the relays are being fetched. New records
+    /// wait for that, as one of them could end the seat.
+    pub(super) fn take_fetched(&mut self, record: &Record, cx: &mut Scope) {
+        self.feed.has_turned_back = true;
+        if self.feed.again != Some(record.number) {
+            return;
+        }
+        self.feed.again = record.number.checked_add(1);
+        let ciphertext = match &record.body {
+            _ if self.delayed.first_due() != Some(record.number) => return,
+            Some(Body::Message(message)) => &message.ciphertext,
+            _ => &Bytes::new(),
+        };
+        let Some((sender, opened)) = self.delayed.take_fetched(ciphertext, cx) else { return };
+        opened.into_iter().for_each(|opened| self.take_opened(opened, cx));
+        self.release([sender], false, cx);
+    }
+
+    /// The relays have been asked for a message that was left with them, and it has expired.
+    pub(super) fn give_up_left(&mut self, first_kept: u64, cx: &mut Scope) {
+        self.delayed.expire_left(first_kept, cx);
+        self.release(self.delayed.senders(), false, cx);
+        self.delayed.forget_needless(cx);
+        self.feed.restart();
     }
 
     /// Whether a message's sender still has the seat that it had then.
@@ -224,9 +254,21 @@ impl Group {
         self.has_member(at.author.device) && !self.senders.has_outlived(at.author.device, at.epoch)
     }
 
+    /// The members that may have a missed epoch in escrow, unless they are too many for a request to
+    /// name. One that has taken its seat since has none.
+    fn few_suppliers(&self, cx: &Scope) -> Option<Vec<DeviceId>> {
+        let (epoch, roster) = self.delayed.last_missed().zip(self.roster())?;
+        let members = roster.public().members().map(|it| DeviceId::from(it.id()));
+        let others =
+            members.filter(|it| *it != cx.device.id && !self.senders.has_outlived(*it, epoch));
+        Some(Vec::from_iter(others.take(AWAITED + 1))).filter(|it| it.len() <= AWAITED)
+    }
+
     /// Shows what [need wait no longer](super::delayed::Delayed::release).
     fn release(&mut self, senders: impl IntoIterator<Item = DeviceId>, all: bool, cx: &mut Scope) {
-        for Held { at, state, amendments } in self.delayed.release(senders, all, cx) {
+        let suppliers = self.few_suppliers(cx);
+        let gone = self.delayed.release(senders, all, suppliers.as_deref(), cx);
+        for Held { at, state, amendments } in gone {
             match state {
                 State::Read(payload) => self.show(at, payload, amendments, cx),
                 State::Unread(_) | State::Undecryptable => cx.event(GroupEvent::Undecryptable {
@@ -296,7 +338,7 @@ impl Group {
         let content = match asker.filter(|_| !wants) {
             Some(asker) => self.escrow.answer(asker, cx).map(Content::Answer),
             None => {
-                let want = self.delayed.want(cx);
+                let want = self.delayed.want(self.few_suppliers(cx).as_deref(), cx);
                 self.release(self.delayed.senders(), false, cx);
                 Some(Content::Want(want))
             }

@@ -24,7 +24,7 @@ pub(crate) struct Want {
     pub(super) round: u64,
     /// In order, and with a gap between each and the next.
     pub(super) epochs: Vec<Range<u64>>,
-    /// Senders of the unread messages. They answer even if they have nothing to give.
+    /// Senders of the unread messages, and then other members. They answer even with nothing to give.
     pub(super) awaited: Vec<DeviceId>,
     /// Members whose answers have silenced the others. They may answer again, but silence nobody.
     pub(super) tried: Vec<DeviceId>,
