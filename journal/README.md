@@ -333,3 +333,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N90: `hawser chat` sent a line that was typed before it had shown a refused removal](n90-chat-wrote-past-a-refused-removal.md)
 - [N84: An idle device can take minutes to find the one relay that is back](n84-an-idle-device-is-slow-to-find-the-last-relay.md)
 - [N85: Additions with messages between them are made one after another](n85-additions-wait-behind-their-own-queue.md)
+- [N94: Old leaf keys were pushed out, and messages lost with them](n94-old-leaf-keys-were-pushed-out.md)

@@ -41,7 +41,8 @@ const BATCH_LEAD: u64 = 1 << 32;
 /// Hostile claims can force restocking, and a Welcome may be waiting for any secret. So with this
 /// many, no more one-time packages are made, and the device is added by its last resort.
 const KEPT: usize = 10 * STOCK_PACKAGES;
-/// The most leaf keys of erased packages. Beyond that the oldest go.
+/// The most leaf keys of erased packages. A delayed message may need any of them, so no more one-time
+/// packages are made than will fit. Only a relay that demands last resorts can push out the oldest.
 const KEPT_LEAVES: usize = 4 * KEPT;
 
 /// What is left of an erased package that is still valid.
@@ -153,7 +154,10 @@ impl Shelf {
         let Some(wanted) = cx.config.key_packages.filter(|_| !self.refused) else { return };
         if self.stock.is_none() {
             let wanted = wanted.min(STOCK_PACKAGES as u32);
-            let wanted = if self.packages.len() + wanted as usize > KEPT { 0 } else { wanted };
+            let packages = self.packages.len() + wanted as usize;
+            let is_full =
+                packages > KEPT || packages + self.leaves.len() > KEPT_LEAVES - STOCK_PACKAGES;
+            let wanted = if is_full { 0 } else { wanted };
             // A batch that this device never sent means a restored backup, which lacks its secrets.
             // An earlier one means a lost Stock, and may hold packages whose secrets are about to go.
             let renew = !self.stocked.last_resort
