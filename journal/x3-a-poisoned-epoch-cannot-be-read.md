@@ -73,7 +73,7 @@ Polling a larger group would let one poisoner start a number of messages that is
 
 **The cost** is delay. If a member that was there never connects again, or nobody in a larger group has the keys, that sender's later messages wait for up to 60 days. Nobody else's do.
 
-`a_sender_that_cannot_supply_costs_no_message_that_another_can_days_later` was the expected failure. `a_sender_that_cannot_supply_holds_up_its_later_messages_for_only_about_a_day` demanded the loss
+`a_sender_that_cannot_supply_costs_no_message_that_another_can_days_later` was the expected failure. A test that the later messages are held up for only about a day demanded the loss
 in the same scene, so it has been replaced by three tests: `a_message_that_nobody_can_supply_holds_up_later_ones_for_only_about_a_day`,
 `nor_for_longer_if_the_other_members_all_say_that_they_were_cut_off_too` and `a_supplier_that_never_returns_holds_up_later_messages_for_sixty_days_and_loses_none_of_them`.
 A first version took no sender's word. A phone that was restored from before a gap then waited 60 days for everybody in a large group
@@ -88,7 +88,7 @@ follows the log again from that record. It reads no new record meanwhile, as one
 
 **The cost.** That part of the log is downloaded twice, and the group is catching up meanwhile. What was left can be had for the retention period, and not for twice as long. The store has a new format.
 
-`a_gap_of_any_size_is_filled` was the expected failure. `a_flood_into_a_gap_costs_only_the_flooders_oldest_messages` demanded the loss in the same scene.
+`a_gap_of_any_size_is_filled` was the expected failure. A test that a flood costs only the flooder's oldest messages demanded the loss in the same scene.
 `a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` replaces it, with the same bounds. Two more tests have crashes, a removal and a lying relay.
 
 ## What was rejected

@@ -1,0 +1,179 @@
+//! Reading what has been held, with the secrets that another member has given.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use hawser_mls::rescue::{self, Head};
+use hawser_protocol::DeviceId;
+
+use super::{Delayed, Key, Missed};
+use crate::context::Scope;
+use crate::group::content::Content;
+use crate::group::held::{Heading, Held, Reading, State};
+use crate::group::want::{ANSWER_BYTES, Answer, Share, TRIED};
+use crate::roster::Roster;
+use crate::store::{Part, decode};
+
+/// A message that an answer has opened.
+pub(in crate::group) struct Opened {
+    pub(in crate::group) at: Heading,
+    pub(in crate::group) content: Content,
+    /// Whether its sender could name the group then, and whether it was waiting for an answer.
+    pub(in crate::group) could_rename: bool,
+    pub(in crate::group) was_waiting: bool,
+}
+
+impl Delayed {
+    /// Opens what an answer allows. Each secret is checked against its epoch's confirmation tag, and
+    /// each message against its sender's signature. Payloads then wait for [`Self::release`].
+    pub(in crate::group) fn take(
+        &mut self,
+        answer: &Answer,
+        supplier: DeviceId,
+        roster: &Roster,
+        cx: &mut Scope,
+    ) -> Vec<Opened> {
+        // While the device is cut off, messages can still come for an epoch that would be wiped here.
+        let Some(mut request) = self.request.take_if(|_| self.window.is_none()) else {
+            return Vec::new();
+        };
+        let shares = Some(&answer.sealed).filter(|sealed| sealed.len() <= ANSWER_BYTES + 64);
+        let shares = shares.and_then(|it| rescue::open_answer(&request.private_key.0, it));
+        let shares: Vec<Share> = shares.and_then(|it| decode(&it).ok()).unwrap_or_default();
+        // An honest supplier's shares all open, so a false one costs a single attempt.
+        let mut epochs = BTreeMap::new();
+        for share in shares {
+            if self.missed.contains_key(&share.epoch()) {
+                let Some(past) = self.open_epoch(&share, cx) else { break };
+                epochs.insert(share.epoch(), past);
+            }
+        }
+        let is_current = request.due_ms != 0 && answer.round == request.want.round;
+        let mut asks_again = is_current && request.want.is_ended_by(answer, supplier, roster);
+        // However useful the answer is, or its sender could give an epoch a round and keep all others silent.
+        if asks_again {
+            let tried = &mut request.want.tried;
+            tried.push(supplier);
+            tried.drain(..tried.len().saturating_sub(TRIED));
+        }
+        if !epochs.is_empty() {
+            (asks_again, request.repeats) = (true, 0);
+        }
+        if is_current && (epochs.is_empty() || !answer.is_partial) {
+            let is_awaited =
+                self.queues.contains_key(&supplier) || request.want.awaited.contains(&supplier);
+            asks_again |= is_awaited && request.exhausted.insert(supplier);
+        }
+        if asks_again {
+            request.due_ms = 0;
+            cx.touch(Part::Delayed);
+        }
+        self.request = Some(request);
+        if epochs.is_empty() { Vec::new() } else { self.open_messages(epochs, cx) }
+    }
+
+    fn open_epoch(&mut self, share: &Share, cx: &mut Scope) -> Option<Reading> {
+        let epoch = share.epoch();
+        let missed = self.missed.get(&epoch)?;
+        let (head, passed) = (Head(missed.head.clone()), missed.passed);
+        let past = match share {
+            Share::Masked(_, masked) => head.unmask(&missed.link.as_ref()?.0, masked)?,
+            Share::Sealed(_, sealed) => head.unseal(&missed.leaf.as_ref()?.1.0, sealed)?,
+        };
+        self.forget(epoch, cx);
+        // This goes again before it is saved, unless one of its messages was left.
+        let secret = Some(Key(past.secret.clone()));
+        self.unlocked
+            .insert(epoch, Missed { head: head.0, link: None, leaf: None, passed, secret });
+        if let Some(next) = self.missed.get_mut(&(epoch + 1)) {
+            next.link = Some(Key(past.link.clone()));
+            cx.touch(Part::Missed(epoch + 1));
+        }
+        Some(Reading::new(past, passed))
+    }
+
+    fn open_messages(&mut self, mut epochs: BTreeMap<u64, Reading>, cx: &mut Scope) -> Vec<Opened> {
+        let mut contents = Vec::new();
+        for held in self.held.values().filter(|it| !it.is_left()) {
+            if let State::Unread(unread) = &held.state
+                && let Some(epoch) = epochs.get_mut(&held.at.epoch)
+            {
+                contents.push((held.at.record, epoch.open(unread, &held.at)));
+            }
+        }
+        let settle = |(record, content)| self.settle(record, content, cx);
+        let opened = Vec::from_iter(contents.into_iter().filter_map(settle));
+        self.forget_needless(cx);
+        self.senders().into_iter().for_each(|sender| self.note_due(sender));
+        opened
+    }
+
+    /// An unread message has been opened, or has failed to open.
+    fn settle(
+        &mut self,
+        record: u64,
+        content: Option<(Content, bool)>,
+        cx: &mut Scope,
+    ) -> Option<Opened> {
+        let held = self.held.get_mut(&record)?;
+        let State::Unread(unread) = &held.state else { return None };
+        let (at, could_rename, size) = (held.at.clone(), unread.may_rename, held.size());
+        match &content {
+            Some((Content::Payload(payload), _)) => held.state = State::Read(payload.clone()),
+            None if !unread.is_want() => held.state = State::Undecryptable,
+            _ => {}
+        }
+        let (after, bytes) = (held.size(), self.bytes.entry(at.author.account).or_default());
+        (*bytes, self.held_bytes) = (*bytes + after - size, self.held_bytes + after - size);
+        cx.touch(Part::Held(record));
+        if held.is_unread() {
+            self.remove(record, cx);
+        }
+        // A message that was left is read with new ratchets, which have to pass this one.
+        if let Some(epoch) = self.unlocked.get_mut(&at.epoch) {
+            epoch.passed = epoch.passed.saturating_add(1);
+            cx.touch(Part::Missed(at.epoch));
+        }
+        content.map(|(content, was_waiting)| Opened { at, content, could_rename, was_waiting })
+    }
+
+    /// The first record that was left with the relays and is to be fetched now.
+    pub(in crate::group) fn first_due(&self) -> Option<u64> {
+        self.due.first().copied()
+    }
+
+    /// Opens the message that is due, which the relay says is this ciphertext. Returns its sender too.
+    pub(in crate::group) fn take_fetched(
+        &mut self,
+        ciphertext: &Bytes,
+        cx: &mut Scope,
+    ) -> Option<(DeviceId, Option<Opened>)> {
+        let Held { at, state: State::Unread(left), .. } = self.held.get(&self.due.pop_first()?)?
+        else {
+            return None;
+        };
+        if !self.readings.contains_key(&at.epoch) {
+            let reading = self.unlocked.get(&at.epoch).and_then(Missed::reading);
+            self.readings.extend(reading.map(|it| (at.epoch, it)));
+        }
+        let both = left.restored(ciphertext).zip(self.readings.get_mut(&at.epoch));
+        let content = both.and_then(|(unread, reading)| reading.open(&unread, at));
+        Some((at.author.device, self.settle(at.record, content, cx)))
+    }
+
+    /// The relays have nothing before this record any more.
+    pub(in crate::group) fn expire_left(&mut self, first_kept: u64, cx: &mut Scope) {
+        let left = self.held.range(..first_kept).filter(|(_, it)| it.is_left());
+        for record in Vec::from_iter(left.map(|(record, _)| *record)) {
+            self.due.remove(&record);
+            self.settle(record, None, cx);
+        }
+    }
+
+    /// Notes a sender's next message, if that was left and can now be read.
+    pub(super) fn note_due(&mut self, sender: DeviceId) {
+        let next = self.queues.get(&sender).and_then(VecDeque::front).map(|it| &self.held[it]);
+        let next = next.filter(|it| it.is_left() && self.unlocked.contains_key(&it.at.epoch));
+        self.due.extend(next.map(|it| it.at.record));
+    }
+}
