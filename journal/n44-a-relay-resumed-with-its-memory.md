@@ -2,23 +2,35 @@
 
 Bug: N44
 
-Open: If a relay's machine is resumed from a snapshot that includes its memory, and its vote is needed before any leader has reached it, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
+Open: If a relay's machine is resumed from a snapshot that includes its memory, the relay cannot read a `/dev/vmclock0` that reports this, and its vote is needed before any leader has reached it, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
 
 **How it shows.** It was found in the simulator, while [making restarts safe](r21-a-restart-stops-a-bare-majority.md). Two nodes of three hold the latest entries. One goes down, and the other is put back
 with the disk and the memory that it had before them. It then elects the third node, which lacks them.
 
 **Cause.** A [replica's id](every-restart-is-suspect.md) is safe because it lives only in memory. Such a snapshot brings the id back without what was done under it. It has always done so for a running process.
 
-**Why the relay cannot fix it.** The node holds exactly what it would if it had been paused since the snapshot, and the third node hears the same from it in both cases. After a pause the two must go on, since only a minority is down.
-Only something outside the machine, such as a generation id from the hypervisor, can tell the cases apart, and that was not tried, for want of a hypervisor to test it on.
+**Fix, where the hypervisor tells.** A VMClock device shows a number that the hypervisor changes before a resumed machine runs again. Linux offers it as `/dev/vmclock0`. Firecracker has the device, and so does QEMU with `-device vmclock`.
 
-Two cheaper signs were considered, and neither was built.
+- The driver [reads the number](../crates/cluster/src/driver/generation.rs) after it has made each frame or write, and before that leaves. If it has changed, the node halts and destroys its witness, and the next process draws new ids.
+  So a resumed machine can at most repeat a frame or a write that the original went on to make.
+- The witness's checksum covers the number, for a snapshot that was taken while no relay ran.
+- The number is the device's generation counter. An older device has only a marker that live migration changes too, and then that is used.
+
+The better-known VM Generation ID was not used. Linux keeps that id to itself, and at most sends an event some time after the machine has resumed, by when the node may have voted.
+
+**Why the rest cannot be fixed.** With no word from outside, the node holds exactly what it would if it had been paused since the snapshot, and the third node hears the same from it in both cases. After a pause the two must go on, since only a minority is down.
+Two signs within the protocol were considered, and neither was built.
 
 - *A leap of a clock, or a long gap.* A pause shows the same. Giving up the ids on it would let one paused node, or one step of a clock, stop a bare majority, and would still miss a recent snapshot.
-- *A peer that remembers a later word from the same process.* The nodes that heard the forgotten acknowledgements are the ones that are down. The third node may have been cut off since before the snapshot.
+- *A peer that remembers a later word from the same process.* That would catch some cases. But the nodes that heard the forgotten acknowledgements are the ones that are down, and the third node may have been cut off since before the snapshot.
 
-**What was done.** The guide forbids it. A node that a leader's heartbeat shows to have forgotten entries stops, and comes back under new ids.
+So the guide still forbids such snapshots. A node that a leader's heartbeat shows to have forgotten entries stops, and comes back under new ids.
 
-**Cost.** None.
+**Cost.** Where the device exists, there is one more system call for each frame and each write. A relay whose machine is saved and resumed with nothing lost restarts without its votes, as after a reboot.
+With an older device, so does one that is migrated live. The systemd unit makes the device readable.
 
-**Tests.** `a_machine_that_is_put_back_with_its_memory_does_not_vote` is an expected failure. `a_machine_that_is_put_back_with_its_memory_gives_up_its_ids_on_hearing_its_leader` passes.
+**Tests.** `a_running_node_whose_hypervisor_has_resumed_it_sends_nothing_more_and_rejoins_afresh` and `a_stopped_node_whose_hypervisor_has_resumed_it_keeps_no_vote` fail without the fix, and
+`a_live_migration_costs_nothing_if_the_hypervisor_counts_generations` passes. They run the real driver, with an ordinary file in the device's layout.
+**Nothing was run under a hypervisor, on the real device or under systemd,** and no running process was really put back. What the hypervisors and the kernel do is taken from their sources.
+
+`a_machine_that_is_put_back_with_its_memory_does_not_vote` has no such device, and is an expected failure. `a_machine_that_is_put_back_with_its_memory_gives_up_its_ids_on_hearing_its_leader` passes.

@@ -25,7 +25,7 @@ up, and a [cold start](cold-starts-are-unanimous.md) waits for every node.
 | The witness is put back from a backup too | It [draws new ids](n64-a-restored-witness-was-believed.md). |
 | A write or a sync fails, the relay [panics](n65-a-panic-left-the-witness.md), or the log cannot be opened | It draws new ids. The witness is destroyed, since what can be read may not be on the disk. |
 | A second process starts on the directory, or on a copy | The witness is locked, so that process has no ids, and the first loses nothing. |
-| A snapshot of the machine is resumed **with its memory** | It keeps the ids, and that is not safe. See below. |
+| A snapshot of the machine is resumed **with its memory** | It keeps the ids unless the hypervisor [tells it](n44-a-relay-resumed-with-its-memory.md), and that is not safe. See below. |
 
 **Snapshots with memory.** These were never safe, since the running process goes back with its ids. The witness would extend that to a snapshot that is taken while the relay is stopped.
 So the systemd unit keeps the directory only through a restart, and `systemctl stop` empties it. A restart used to cure such a node. Now it halts and destroys its witness when a leader's heartbeat shows

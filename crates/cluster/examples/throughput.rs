@@ -51,6 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let site = Site {
             data_dir: dir.path().join(&node.name),
             run_dir: None,
+            vmclock: None,
             listen: port.local_addr()?,
             dial: [].into(),
             tls,

@@ -85,6 +85,9 @@ pub enum DiskError {
     /// The files are sound, but are of another version, another node or another number of shards.
     #[error("the data directory cannot be used: {0}")]
     Unsuitable(String),
+    /// The hypervisor says that the machine has been loaded from saved state, which may be old.
+    #[error("this machine has been resumed from a snapshot or migrated, so it must start afresh")]
+    Resumed,
 }
 
 impl From<Malformed> for DiskError {

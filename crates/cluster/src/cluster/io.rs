@@ -219,7 +219,7 @@ impl Cluster {
         self.context.outbox(to, lane)?.frame(now)
     }
 
-    pub(super) fn halt(&mut self, error: DiskError) {
+    pub(crate) fn halt(&mut self, error: DiskError) {
         self.shards.iter_mut().for_each(|shard| shard.halt(error.clone(), &mut self.context));
     }
 }

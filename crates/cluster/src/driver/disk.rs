@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use super::engine::{Engine, EngineWriter, failed};
+use super::generation::Generation;
 use super::identity;
 use super::snapshots::{SnapshotFiles, sync_dir};
 use super::space::RetryingFiles;
@@ -44,6 +45,7 @@ pub(super) struct Store {
 pub(super) fn recover(
     dir: &Path,
     run_dir: Option<&Path>,
+    generation: &Generation,
     config: &Config,
     seed: u64,
 ) -> Result<(Store, Cluster), DiskError> {
@@ -53,7 +55,7 @@ pub(super) fn recover(
             let run_dir = run_dir.display();
             tracing::warn!(%error, %run_dir, "this node will lose its votes at every restart");
         };
-        WitnessFile::open(run_dir, config).inspect_err(without).ok()
+        WitnessFile::open(run_dir, generation.at_start(), config).inspect_err(without).ok()
     };
     let (witness, mut found) = run_dir.and_then(open_witness).unzip();
     let witness = witness.map(Arc::new);

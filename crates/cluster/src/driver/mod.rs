@@ -7,6 +7,7 @@ mod connection;
 mod dialer;
 mod disk;
 mod engine;
+mod generation;
 pub(crate) mod hello;
 mod identity;
 mod mark;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use self::disk::Disk;
+use self::generation::Generation;
 use self::network::Network;
 pub use self::tls::Tls;
 use crate::cluster::Cluster;
@@ -38,6 +40,9 @@ pub struct Site {
     /// A directory on a `tmpfs` that only this user can write. With it, the node keeps its votes when
     /// its process restarts. It must never be put back from a copy.
     pub run_dir: Option<PathBuf>,
+    /// The hypervisor's VMClock device, which need not exist. With it, the node gives up its votes
+    /// if its machine is resumed from a snapshot.
+    pub vmclock: Option<PathBuf>,
     /// Where to listen for peers.
     pub listen: SocketAddr,
     /// Where to dial particular peers, by name, whatever addresses the cluster has for them.
@@ -51,6 +56,7 @@ pub struct Site {
 pub struct Driver {
     network: Network,
     disk: Disk,
+    generation: Generation,
     waker: Waker,
 }
 
@@ -92,6 +98,8 @@ impl Driver {
     /// hook that ends the process must be installed only afterwards.
     pub fn open(config: Config, site: Site) -> Result<(Self, Cluster), DriverError> {
         config.validate()?;
+        // This comes before the seed, so that no two machines go on with the same ids.
+        let generation = Generation::open(site.vmclock.as_deref());
         let poll = mio::Poll::new()?;
         let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), network::WAKER)?));
         let tls = tls::Authenticator::new(site.tls)?;
@@ -100,10 +108,10 @@ impl Driver {
             .map_err(|error| DriverError::Listen(site.listen, error))?;
         let network = Network::new(poll, listener, tls, &config, site.dial)?;
         let (store, cluster) =
-            disk::recover(&site.data_dir, site.run_dir.as_deref(), &config, seed)?;
+            disk::recover(&site.data_dir, site.run_dir.as_deref(), &generation, &config, seed)?;
         let wake = waker.clone();
         let disk = Disk::start(store, move || wake.wake())?;
-        Ok((Self { network, disk, waker }, cluster))
+        Ok((Self { network, disk, generation, waker }, cluster))
     }
 
     /// Checks that a configuration makes sense, and that `data_dir` is not another node's or another
@@ -126,10 +134,30 @@ impl Driver {
     /// Sends and writes what `cluster` has ready.
     pub fn flush(&mut self, cluster: &mut Cluster) {
         let now = Instant::now();
-        while let Some(job) = cluster.poll_job(now) {
+        while let Some(job) = cluster.poll_job(now)
+            && !self.halt_if_resumed(cluster)
+        {
             self.disk.submit(job);
         }
-        self.network.send(cluster, now);
+        self.send(cluster, now);
+    }
+
+    /// Sends every frame that is due. Each is checked once it has been made, so a resumed machine
+    /// can at most repeat one that the original went on to send.
+    fn send(&mut self, cluster: &mut Cluster, now: Instant) {
+        while let Some(frame) = cluster.poll_frame(now)
+            && !self.halt_if_resumed(cluster)
+        {
+            self.network.send(&frame, cluster, now);
+        }
+    }
+
+    fn halt_if_resumed(&self, cluster: &mut Cluster) -> bool {
+        let resumed = self.generation.has_changed();
+        if resumed {
+            cluster.halt(DiskError::Resumed);
+        }
+        resumed
     }
 
     /// Sends and writes what `cluster` has ready, waits for input, and gives that to `cluster`.
@@ -153,8 +181,9 @@ impl Driver {
         cluster.handle_timeout(now);
         // Beacons time the network, so they do not wait for the application.
         if beats {
-            self.network.send(cluster, now);
+            self.send(cluster, now);
         }
+        self.halt_if_resumed(cluster);
         let Some(failure) = cluster.failure() else { return Ok(()) };
         self.disk.abandon();
         Err(failure.clone().into())

@@ -20,7 +20,7 @@ use super::connection::Connection;
 use super::dialer::Dialer;
 use super::hello::{Hello, Refusal};
 use super::tls::Authenticator;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Frame};
 use crate::config::Config;
 use crate::ids::NodeId;
 use crate::lane::{Lane, LinkState};
@@ -97,15 +97,12 @@ impl Network {
         self.tls = tls;
     }
 
-    /// Sends every frame that is due.
-    pub(super) fn send(&mut self, cluster: &mut Cluster, now: Instant) {
-        while let Some(frame) = cluster.poll_frame(now) {
-            let Some(&token) = self.routes.get(&(frame.to, frame.lane)) else { continue };
-            let Some(link) = self.links.get_mut(&token) else { continue };
-            match link.connection.send(&frame.bytes) {
-                Ok(()) => link.report(cluster, now),
-                Err(error) => self.close(token, &error, cluster, now),
-            }
+    pub(super) fn send(&mut self, frame: &Frame, cluster: &mut Cluster, now: Instant) {
+        let Some(&token) = self.routes.get(&(frame.to, frame.lane)) else { return };
+        let Some(link) = self.links.get_mut(&token) else { return };
+        match link.connection.send(&frame.bytes) {
+            Ok(()) => link.report(cluster, now),
+            Err(error) => self.close(token, &error, cluster, now),
         }
     }
 

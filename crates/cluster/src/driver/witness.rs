@@ -1,7 +1,8 @@
 //! The file in memory that holds a [`Witness`].
 //!
 //! It counts only on a `tmpfs`, in the boot that wrote it, for one process at a time, and not if it
-//! has been copied. Without it a node starts under new ids, which is always safe.
+//! has been copied or the machine is known to have been resumed from a snapshot. Without it a node
+//! starts under new ids, which is always safe.
 
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
@@ -21,7 +22,8 @@ pub(super) struct WitnessFile {
     /// Holds the time at which `file` last changed, which no copy can bring back. It also holds the
     /// same bytes, as a write through a mapping may leave that time as it was.
     seal: File,
-    /// A checksum that has been fed the id of this boot, and what tells this file from a copy.
+    /// A checksum that has been fed the id of this boot, the machine's generation, and what tells
+    /// this file from a copy.
     boot: crc32fast::Hasher,
     shards: usize,
     pub(super) path: PathBuf,
@@ -29,12 +31,17 @@ pub(super) struct WitnessFile {
 
 impl WitnessFile {
     /// Opens and locks this node's file in `dir`, and reads it. One that is new or torn says nothing.
-    pub(super) fn open(dir: &Path, config: &Config) -> io::Result<(Self, Witness)> {
+    pub(super) fn open(
+        dir: &Path,
+        generation: Option<u64>,
+        config: &Config,
+    ) -> io::Result<(Self, Witness)> {
         if rustix::fs::statfs(dir)?.f_type != TMPFS_MAGIC.into() {
             return Err(io::Error::other("it is not on a tmpfs"));
         }
         let mut boot = crc32fast::Hasher::new();
         boot.update(&std::fs::read(BOOT_ID)?);
+        generation.inspect(|it| boot.update(&it.to_le_bytes()));
         let path = dir.join(format!("witness-{:016x}", config.uid()));
         let mut options = File::options();
         let mut file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;

@@ -106,6 +106,11 @@ impl Rack {
         self.dir.path().join(node.to_string())
     }
 
+    /// Where a test may put a file that stands in for the node's VMClock device.
+    pub(crate) fn vmclock(&self, node: usize) -> PathBuf {
+        self.dir(node).with_extension("vmclock")
+    }
+
     pub(crate) fn address(&self, node: usize) -> SocketAddr {
         self.config.nodes[node].address.parse().unwrap()
     }
@@ -120,6 +125,7 @@ impl Rack {
         let site = Site {
             data_dir: self.dir(node),
             run_dir,
+            vmclock: Some(self.vmclock(node)),
             listen: self.address(node),
             dial: [].into(),
             tls,

@@ -1,7 +1,7 @@
 //! Which real processes keep their votes, and which do not.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use hawser_cluster::*;
@@ -108,6 +108,7 @@ fn a_second_process_on_one_directory_is_refused_and_costs_the_first_nothing() {
     let site = Site {
         data_dir: rack.dir(0),
         run_dir: rack.run_dir.as_ref().map(|dir| dir.path().into()),
+        vmclock: None,
         listen: "127.0.0.1:0".parse().unwrap(),
         dial: [].into(),
         tls: rack.authority.issue("relay-0", true),
@@ -175,4 +176,84 @@ fn a_witness_that_is_rewritten_with_no_change_of_time_keeps_no_vote() {
         let seal = fs::read(to.with_extension("seal")).unwrap();
         fs::write(to.with_extension("seal"), [&changed(to), &seal[16..]].concat()).unwrap();
     });
+}
+
+/// Writes what node 0's hypervisor shows in its VMClock device.
+fn set_vmclock(rack: &Rack, disruptions: u64, generation: Option<u64>) {
+    let flags = if generation.is_some() { 0x300 } else { 0 };
+    let mut page = vec![0; 4096];
+    let header = 4096 << 32 | 0x4b4c_4356;
+    for (at, it) in [(0, header), (16, disruptions), (24, flags), (104, generation.unwrap_or(0))] {
+        page[at..at + 8].copy_from_slice(&it.to_le_bytes());
+    }
+    let file = fs::File::options().write(true).create(true).truncate(false).open(rack.vmclock(0));
+    file.unwrap().write_all_at(&page, 0).unwrap();
+}
+
+fn serving_under_a_hypervisor(count: u16, generation: Option<u64>) -> Rack {
+    let mut rack = Rack::new(count);
+    rack.run_dir = Some(TempDir::new_in("/dev/shm").unwrap());
+    set_vmclock(&rack, 0, generation);
+    (0..count.into()).for_each(|node| rack.start(node));
+    rack.write("first");
+    rack.settle();
+    rack
+}
+
+/// The log and the witness go back, and the witness's seal holds, as after a snapshot with memory.
+#[test]
+fn a_stopped_node_whose_hypervisor_has_resumed_it_keeps_no_vote() {
+    for (generation, keeps) in [(0, true), (1, false)] {
+        let (mut rack, log) = (serving_under_a_hypervisor(1, Some(0)), TempDir::new().unwrap());
+        rack.stop(0);
+        copy(&rack.dir(0), log.path());
+        let (path, old) = (witness(&rack), fs::read(witness(&rack)).unwrap());
+        rack.start(0);
+        rack.write("second");
+        rack.stop(0);
+        copy(log.path(), &rack.dir(0));
+        fs::write(&path, &old).unwrap();
+        fs::write(path.with_extension("seal"), [changed(&path), old].concat()).unwrap();
+        set_vmclock(&rack, generation, Some(generation));
+        assert_eq!(keeps_votes(&mut rack), keeps, "in generation {generation}");
+    }
+}
+
+#[test]
+fn a_running_node_whose_hypervisor_has_resumed_it_sends_nothing_more_and_rejoins_afresh() {
+    for counter in [Some(0), None] {
+        let mut rack = serving_under_a_hypervisor(3, counter);
+        let send = |rack: &mut Rack, text: &'static str| {
+            rack.node(0).cluster.send(NodeId(1), Lane::Log, text.into()).is_ok()
+        };
+        rack.run_until("a datagram has arrived", |rack| {
+            send(rack, "before");
+            !rack.node(1).received.is_empty()
+        });
+        rack.run_until("another is queued", |rack| send(rack, "after"));
+        // It is due, as no tick is longer than this.
+        std::thread::sleep(rack.config.timing.tick);
+        set_vmclock(&rack, 1, counter.map(|it| it + 1));
+        let outcome = rack.node(0).turn();
+        assert!(matches!(outcome, Err(DriverError::Disk(DiskError::Resumed))), "{outcome:?}");
+        let mut resumed = rack.nodes[0].take().unwrap();
+        rack.write("without it");
+        assert!(resumed.turn().is_err() && !witness(&rack).exists());
+        assert!(rack.node(1).received.iter().all(|it| it == "before"));
+        drop(resumed);
+        // A node that has failed does not wait for its disk's threads.
+        rack.run_until("its log is closed", |rack| !Driver::is_running(&rack.dir(0)));
+        assert!(!keeps_votes(&mut rack));
+        rack.start(0);
+        rack.settle();
+    }
+}
+
+#[test]
+fn a_live_migration_costs_nothing_if_the_hypervisor_counts_generations() {
+    let mut rack = serving_under_a_hypervisor(1, Some(0));
+    set_vmclock(&rack, 1, Some(0));
+    rack.write("second");
+    rack.stop(0);
+    assert!(keeps_votes(&mut rack));
 }

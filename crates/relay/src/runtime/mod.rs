@@ -89,6 +89,7 @@ impl Relay {
         let site = Site {
             data_dir: config.log_dir(),
             run_dir,
+            vmclock: Some("/dev/vmclock0".into()),
             listen: listen.peers,
             dial,
             tls: peers_tls,
