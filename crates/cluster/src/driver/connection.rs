@@ -18,6 +18,7 @@ pub(super) struct Connection {
     tls: rustls::Connection,
     /// Decrypted, and not yet a whole frame.
     received: BytesMut,
+    has_news: bool,
 }
 
 impl Connection {
@@ -27,7 +28,7 @@ impl Connection {
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         // No frame is sent until the last has left, which bounds the buffer.
         tls.set_buffer_limit(None);
-        Ok(Self { socket, tls, received: BytesMut::new() })
+        Ok(Self { socket, tls, received: BytesMut::new(), has_news: false })
     }
 
     pub(super) fn tls(&self) -> &rustls::Connection {
@@ -84,6 +85,11 @@ impl Connection {
         Ok(true)
     }
 
+    /// Whether the peer has sent anything since the last call, if only part of a frame.
+    pub(super) fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
     fn decrypt(&mut self, mut input: &[u8]) -> io::Result<()> {
         while !input.is_empty() {
             if self.tls.read_tls(&mut input)? == 0 {
@@ -99,6 +105,7 @@ impl Connection {
                 let count = plain.len();
                 self.received.extend_from_slice(plain);
                 reader.consume(count);
+                self.has_news = true;
             }
         }
         Ok(())

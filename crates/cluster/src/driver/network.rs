@@ -2,6 +2,7 @@
 //!
 //! The node with the lower id dials. A connection carries frames once both sides have sent a
 //! [`Hello`] that their certificates bear out. One that falls silent is closed and dialled again.
+//! The bulk lane has no beacons, so empty frames show that it is alive.
 //!
 //! Whatever its id, a node also dials the peers that it has no link with, only to introduce its list
 //! of nodes. They close that connection once they have read it.
@@ -31,6 +32,8 @@ const LISTENER: Token = Token(1);
 const TEND_INTERVAL: Duration = Duration::from_millis(25);
 /// Beyond this many callers that have not yet proved who they are, the oldest is dropped.
 const MAX_STRANGERS: usize = 256;
+/// How many times as long as the log lane the bulk lane may be silent. Closing it loses more.
+const BULK_PATIENCE: u32 = 4;
 
 pub(super) struct Network {
     poll: Poll,
@@ -51,6 +54,7 @@ pub(super) struct Network {
     introductions: BTreeMap<NodeId, Token>,
     introducer: Dialer,
     next_tend: Instant,
+    next_ping: Instant,
     last_complaint: Option<Instant>,
     buffer: Box<[u8]>,
 }
@@ -88,6 +92,7 @@ impl Network {
             introductions: BTreeMap::new(),
             introducer: Dialer::new(config, overrides),
             next_tend: Instant::now(),
+            next_ping: Instant::now(),
             last_complaint: None,
             buffer: vec![0; 128 << 10].into(),
         })
@@ -136,6 +141,7 @@ impl Network {
             self.links.values_mut().for_each(|link| link.heard = now.min(link.heard + stalled));
             self.next_tend = now + TEND_INTERVAL;
             self.accept(now);
+            self.ping(cluster, now);
             self.prune(cluster, now);
             self.dial(cluster, now);
             self.introduce(cluster, now);
@@ -152,6 +158,10 @@ impl Network {
     ) -> io::Result<()> {
         let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
         let read = link.connection.read(&mut self.buffer);
+        // On a thin link, one of its frames may take longer than the timeout.
+        if link.connection.take_news() && link.is_bulk() {
+            link.heard = now;
+        }
         if !link.up
             && let Some(hello) = link.connection.next_frame()?
         {
@@ -163,6 +173,9 @@ impl Network {
             link.report(cluster, now);
             while let Some(frame) = link.connection.next_frame()? {
                 link.heard = now;
+                if frame.is_empty() && lane == Lane::Bulk {
+                    continue;
+                }
                 let handled = cluster.handle_frame(now, from, lane, frame);
                 handled.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
             }
@@ -264,9 +277,21 @@ impl Network {
         let Some((node, lane)) = link.route else { return };
         self.routes.remove(&(node, lane));
         cluster.handle_link(now, node, lane, LinkState::Down);
-        // The bulk lane has no beacons by which to notice that it is dead, so it goes with the log's.
+        // The bulk lane is probably dead too, and would take longer to show it.
         if let Some(&bulk) = self.routes.get(&(node, Lane::Bulk)).filter(|_| link.up) {
             self.close(bulk, &io::Error::other("the log lane has closed"), cluster, now);
+        }
+    }
+
+    /// Now and then, sends an empty frame on each bulk lane that is not busy with another.
+    fn ping(&mut self, cluster: &mut Cluster, now: Instant) {
+        if now < self.next_ping {
+            return;
+        }
+        self.next_ping = now + cluster.link_timeout() / 2;
+        let idle = self.links.values().filter(|it| it.is_bulk() && !it.connection.is_busy());
+        for (to, lane) in Vec::from_iter(idle.filter_map(|it| it.route)) {
+            self.send(&Frame { to, lane, bytes: Bytes::new() }, cluster, now);
         }
     }
 
@@ -275,8 +300,8 @@ impl Network {
         let is_stale = |link: &Link| {
             let wanted =
                 link.route.is_none_or(|(id, _)| cluster.links().iter().any(|it| it.id == id));
-            let may_be_quiet = link.up && link.route.is_some_and(|(_, lane)| lane == Lane::Bulk);
-            !wanted || !may_be_quiet && now > link.heard + cluster.link_timeout()
+            let patience = if link.is_bulk() { BULK_PATIENCE } else { 1 };
+            !wanted || now > link.heard + patience * cluster.link_timeout()
         };
         let stale: Vec<_> =
             self.links.iter().filter(|(_, it)| is_stale(it)).map(|(t, _)| *t).collect();
@@ -383,6 +408,11 @@ impl Network {
 }
 
 impl Link {
+    /// Whether it is a bulk lane that is up.
+    fn is_bulk(&self) -> bool {
+        self.up && self.route.is_some_and(|(_, lane)| lane == Lane::Bulk)
+    }
+
     /// Tells the cluster whether this link can take a frame.
     fn report(&self, cluster: &mut Cluster, now: Instant) {
         if let Some((node, lane)) = self.route.filter(|_| self.up) {

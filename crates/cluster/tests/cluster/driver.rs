@@ -1,9 +1,11 @@
 //! The real driver: files, sockets and certificates.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -285,4 +287,44 @@ fn a_removed_nodes_certificate_introduces_no_list_under_another_id() {
     rack.stop(3);
     rack.start(3);
     rack.run_until("a certificate that was never a member's is believed", is_believed);
+}
+
+/// Passes on one direction of a connection. Once that has carried a megabyte, both directions drop
+/// everything and report nothing, as a firewall does that has forgotten a connection.
+fn forward(mut from: TcpStream, mut to: TcpStream, is_dead: Arc<AtomicBool>) {
+    std::thread::spawn(move || {
+        let (mut buffer, mut total) = ([0; 16 << 10], 0);
+        while let Ok(count @ 1..) = from.read(&mut buffer) {
+            total += count;
+            if !is_dead.fetch_or(total > 1 << 20, Relaxed) {
+                _ = to.write_all(&buffer[..count]);
+            }
+        }
+        if !is_dead.load(Relaxed) {
+            _ = to.shutdown(std::net::Shutdown::Both);
+        }
+    });
+}
+
+#[test]
+fn a_bulk_lane_that_dies_silently_beside_a_sound_log_lane_is_dialled_again() {
+    let (mut rack, firewall) = (Rack::new(2), TcpListener::bind("127.0.0.1:0").unwrap());
+    firewall.set_nonblocking(true).unwrap();
+    rack.dial.insert("relay-1".into(), firewall.local_addr().unwrap().to_string());
+    (0..2).for_each(|node| rack.start(node));
+    let mut deaths = Vec::new();
+    rack.run_until("a datagram has arrived since the bulk lane died", |rack| {
+        while let Ok((near, _)) = firewall.accept() {
+            let (far, is_dead) = (TcpStream::connect(rack.address(1)).unwrap(), Arc::default());
+            forward(near.try_clone().unwrap(), far.try_clone().unwrap(), Arc::clone(&is_dead));
+            forward(far, near, Arc::clone(&is_dead));
+            deaths.push(is_dead);
+        }
+        let (has_died, sender) = (deaths.iter().any(|it| it.load(Relaxed)), rack.node(1));
+        if sender.cluster.serving() && sender.cluster.queued_bytes(NodeId(0), Lane::Bulk) == 0 {
+            let bytes = if has_died { "after".into() } else { vec![0; 64 << 10].into() };
+            _ = sender.cluster.send(NodeId(0), Lane::Bulk, bytes);
+        }
+        rack.node(0).received.last().is_some_and(|it| it == "after")
+    });
 }

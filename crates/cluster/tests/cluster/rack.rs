@@ -1,5 +1,6 @@
 //! Real nodes, with TLS on loopback and files in a temporary directory, turned by one thread.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -55,6 +56,8 @@ pub(crate) struct Rack {
     pub(crate) written: [Vec<Bytes>; 2],
     /// Where all the nodes keep their witnesses, if they do.
     pub(crate) run_dir: Option<TempDir>,
+    /// Where all the nodes dial particular peers.
+    pub(crate) dial: BTreeMap<String, String>,
     dir: TempDir,
 }
 
@@ -91,6 +94,7 @@ impl Rack {
             config,
             written: Default::default(),
             run_dir: None,
+            dial: [].into(),
             dir,
         }
     }
@@ -127,7 +131,7 @@ impl Rack {
             run_dir,
             vmclock: Some(self.vmclock(node)),
             listen: self.address(node),
-            dial: [].into(),
+            dial: self.dial.clone(),
             tls,
         };
         let (driver, cluster) = Driver::open(config, site)?;
