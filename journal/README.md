@@ -335,3 +335,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N85: Additions with messages between them are made one after another](n85-additions-wait-behind-their-own-queue.md)
 - [N94: Old leaf keys were pushed out, and messages lost with them](n94-old-leaf-keys-were-pushed-out.md)
 - [N81: A bulk lane that died silently was not dialled again](n81-a-bulk-lane-died-silently.md)
+- [N82: An order that had waited on a cut-off node undid later ones](n82-an-old-order-undid-later-ones.md)

@@ -226,15 +226,22 @@ impl Context {
     pub(crate) fn learn(&mut self, roster: &Roster) {
         if roster.succeeds(&self.roster) {
             // The configuration may have given a request's id to another node than the cluster did.
-            let mut requests = std::mem::take(&mut self.requests);
+            let (mut requests, known) = (std::mem::take(&mut self.requests), self.roster.version);
             requests.retain(|change| {
                 let id = change.subject();
                 let (meant, listed) =
                     (self.known_nodes().find(|it| it.id == id), roster.nodes.get(&id));
+                // The operator may have had a later word, through another node. No word undoes a death.
+                let stands = roster.last_ordered(change) <= known
+                    || matches!(change, Change::DeclareDead(_));
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
+                    && stands
                     && matches!(roster.after(change), Ok(Some(_)))
             });
-            requests.extend(self.withdrawn.drain(..).filter_map(|change| roster.undoing(&change)));
+            // A leader takes a request only as the version after the one under which it was sent.
+            let recorded =
+                self.withdrawn.drain(..).filter(|it| roster.last_ordered(it) == known + 1);
+            requests.extend(recorded.filter_map(|change| roster.undoing(&change)));
             self.requests = requests;
             self.roster = roster.clone();
             self.placement =

@@ -313,7 +313,8 @@ impl Cluster {
     }
 
     /// Asks for a change to the list of nodes. Any node may ask, and it goes on asking for as long
-    /// as it runs; [`status`](Self::status) shows when the change has been made.
+    /// as it runs, unless another change to the same node is recorded first. [`status`](Self::status)
+    /// shows when the change has been made.
     pub fn change_nodes(&mut self, change: Change) -> Result<(), ChangeError> {
         self.context.request(change)
     }

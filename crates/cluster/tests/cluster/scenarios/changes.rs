@@ -156,6 +156,57 @@ fn a_withdrawn_change_that_is_recorded_all_the_same_is_undone() {
     assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Active));
 }
 
+/// Node 4 is given an order just as it is cut off. The operator goes on through node 0, and node 4
+/// then returns. This gives the list's entry for the order's node, before that return and after it.
+fn return_with_an_old_order(
+    id: u16,
+    give: impl FnOnce(&mut Cluster),
+    later: &[Change],
+    holds_last: bool,
+) -> [(Standing, String); 2] {
+    let mut world = World::serving(27, 5, 1);
+    world.start(NodeId(5));
+    world.partition(&[NodeId(4)], true, true);
+    give(world.cluster(NodeId(4)));
+    for (nth, change) in (1..).zip(later) {
+        world.holds_changes = holds_last && nth == later.len();
+        world.cluster(NodeId(0)).change_nodes(change.clone()).unwrap();
+        world.run(secs(10));
+    }
+    [(); 2].map(|()| {
+        let entry = world.cluster(NodeId(0)).status().nodes.remove(id.into());
+        world.hardware.heal();
+        world.run(secs(10));
+        (entry.standing, entry.node.address)
+    })
+}
+
+#[test]
+fn an_order_that_waited_on_a_cut_off_node_does_not_undo_a_later_one() {
+    let moved = |address: &str| Change::Move(Node { address: address.into(), ..node(1) });
+    for (id, [first, last], standing, address) in [
+        (5, [Change::Add(node(5)), Change::Remove(NodeId(5))], Standing::Removed, ""),
+        (1, [Change::Remove(NodeId(1)), Change::Add(node(1))], Standing::Active, ""),
+        (1, [Change::Drain(NodeId(1)), Change::Add(node(1))], Standing::Active, ""),
+        (1, [moved("old"), moved("new")], Standing::Active, "new"),
+    ] {
+        let give = |cluster: &mut Cluster| cluster.change_nodes(first.clone()).unwrap();
+        let entries = return_with_an_old_order(id, give, &[first.clone(), last], false);
+        assert_eq!(entries, [(); 2].map(|()| (standing, address.into())), "after {first:?}");
+    }
+}
+
+#[test]
+fn an_order_that_was_withdrawn_on_a_cut_off_node_does_not_call_off_a_later_one() {
+    let give = |cluster: &mut Cluster| {
+        cluster.change_nodes(Change::Remove(NodeId(1))).unwrap();
+        assert_eq!(cluster.withdraw_changes(), 1);
+    };
+    let later = [Change::Drain(NodeId(1)), Change::Remove(NodeId(1))];
+    let entries = return_with_an_old_order(1, give, &later, true);
+    assert_eq!(entries.map(|it| it.0), [Standing::Leaving; 2]);
+}
+
 /// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied, and started with this configuration.
 fn empty_the_last_founder(configured: [u16; 3]) {
     let mut world = World::serving(30, 3, 1);
