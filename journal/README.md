@@ -336,3 +336,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N94: Old leaf keys were pushed out, and messages lost with them](n94-old-leaf-keys-were-pushed-out.md)
 - [N81: A bulk lane that died silently was not dialled again](n81-a-bulk-lane-died-silently.md)
 - [N82: An order that had waited on a cut-off node undid later ones](n82-an-old-order-undid-later-ones.md)
+- [N83: A snapshot of over 1 GiB could not be sent](n83-a-large-snapshot-could-not-be-sent.md)

@@ -22,7 +22,8 @@ pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const MAX_EXPRESS_BYTES: usize = 256 << 10;
 /// No frame is larger: a piece, the express items, and room for the one that overshot.
 pub(crate) const MAX_FRAME_BYTES: usize = 2 << 20;
-const MAX_BATCH_BYTES: usize = 1 << 30;
+/// A batch may be larger, since a snapshot is, and its buffer then grows as the pieces come.
+const MAX_RESERVED_BYTES: usize = 1 << 30;
 /// Datagrams are refused while this much is waiting.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 
@@ -216,10 +217,10 @@ impl Outbox {
 /// of a large snapshot at once, on the thread that applies the log.
 fn buffer_for_batch(input: &mut Reader) -> Result<BytesMut, Malformed> {
     let bytes = usize::try_from(input.varint()?).unwrap_or(usize::MAX);
-    if bytes > MAX_BATCH_BYTES || input.0.len() != PIECE_BYTES {
+    if input.0.len() != PIECE_BYTES {
         return Err(Malformed("batch"));
     }
-    Ok(BytesMut::with_capacity(bytes))
+    Ok(BytesMut::with_capacity(bytes.min(MAX_RESERVED_BYTES)))
 }
 
 fn is_full(batch: &Writer) -> bool {
@@ -258,9 +259,6 @@ impl Inbox {
             _ => Some(buffer_for_batch(&mut input)?),
         } {
             pieces.put_slice(&input.0);
-            if pieces.len() > MAX_BATCH_BYTES {
-                return Err(Malformed("batch"));
-            }
             match flags & LAST_PIECE {
                 0 => self.partial = Some((session, pieces)),
                 _ => batch = pieces.freeze(),
@@ -283,5 +281,31 @@ impl Inbox {
             self.sessions.push_front((session, 0));
         }
         &mut self.sessions[position.unwrap_or(0)].1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{NodeId, ReplicaId, ShardId};
+    use crate::membership::Membership;
+    use crate::storage::SnapshotMeta;
+    use crate::wire::{Envelope, ShardItem};
+
+    #[test]
+    fn a_snapshot_of_over_a_gibibyte_arrives() {
+        let (route, size) = (Route { from: NodeId(0), to: NodeId(1) }, (1 << 30) + 1);
+        let [from, to] = [route.from, route.to].map(ReplicaId::placeholder);
+        let membership = Membership { voters: [from].into(), ..Membership::default() }.into();
+        let meta = SnapshotMeta { index: 1, term: 1, membership };
+        let item = ShardItem::Snapshot(Envelope { from, to, term: 1 }, meta, vec![0; size].into());
+        let (mut outbox, mut inbox, mut items) = (Outbox::new(1), Inbox::default(), Vec::new());
+        outbox.set_state(LinkState::Ready);
+        outbox.offer(&Item::Shard(ShardId(0), item)).unwrap();
+        while let Some(frame) = outbox.frame(Instant::now()) {
+            items.extend(inbox.open(frame, route).unwrap());
+        }
+        let [Item::Shard(_, ShardItem::Snapshot(.., data))] = &items[..] else { panic!() };
+        assert_eq!(data.len(), size);
     }
 }
