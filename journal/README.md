@@ -337,3 +337,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N81: A bulk lane that died silently was not dialled again](n81-a-bulk-lane-died-silently.md)
 - [N82: An order that had waited on a cut-off node undid later ones](n82-an-old-order-undid-later-ones.md)
 - [N83: A snapshot of over 1 GiB could not be sent](n83-a-large-snapshot-could-not-be-sent.md)
+- [N93: A thread that read two logs was given one's entries for the other's](n93-one-log-was-read-for-another.md)
