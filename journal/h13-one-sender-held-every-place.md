@@ -37,8 +37,8 @@ So did `ports.py`: the operator was answered ten times of ten, and a new address
 
 The two replaced tests were checked independently. Each makes the original attack on one gateway thread, and fails when its own part of the fix is taken out.
 `a_flood_from_the_operators_own_address_does_not_displace_the_operator` shows the fifth part. Its operator now shows the pass. Without one, that caller did exactly what the flood's did,
-so no rule could have preferred it. That was checked independently, and it fails without the reserved places. It tells the places that a pass was shown, so no test yet
-fails if a real pass goes unrecognised.
+so no rule could have preferred it. That was checked independently, and it fails without the reserved places. It tells the places that a pass was shown, so
+`a_real_operator_shows_a_pass_that_only_its_own_federation_takes` checks that what an operator really sends is recognised.
 
 On a real relay, under about 1,900 connections a second from the operator's address that each sent a byte, 20 commands of 20 were answered. A script that took 200 ms over its request and did not
 dial again was answered once in ten without the pass, and five times in ten with it.

@@ -108,3 +108,32 @@ impl Operator {
         Ok(StreamOwned::new(tls, socket))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::federation::{NodePlan, Plan, found};
+
+    #[test]
+    fn a_real_operator_shows_a_pass_that_only_its_own_federation_takes() {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let ports = [1, 2, port.local_addr().unwrap().port()];
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [own, other] = folders.each_ref().map(|folder| {
+            let nodes = vec![NodePlan::new("quay-1", "quay", "127.0.0.1", ports)];
+            let regions = vec!["quay".into()];
+            let plan = Plan { name: "harbor".into(), regions, shards_per_region: None, nodes };
+            found(folder.path(), &plan).unwrap().federation
+        });
+        let operator = Operator::load(&Directory::open(folders[0].path()).unwrap()).unwrap();
+        for (federation, is_taken) in [(&own, true), (&other, false)] {
+            std::thread::scope(|scope| {
+                scope.spawn(|| operator.dial(&own.nodes[0]).is_ok());
+                let mut socket = port.accept().unwrap().0;
+                assert_eq!(pass::read(&mut socket, federation).unwrap(), is_taken);
+            });
+        }
+    }
+}
