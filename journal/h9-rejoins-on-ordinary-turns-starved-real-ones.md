@@ -13,6 +13,8 @@ people who took turns and never used them could hold it up for ever.
 counts as one of the eight. So at most eight turns are put ahead of a device that waits to rejoin, for each rejoin before it in the
 queue. Once it has keys it asks for its removals as usual.
 
+Since [N78](n78-colluders-delay-a-change-by-a-second-each.md), a rejoin in an ordinary turn is refused, so only one that came with no turn, in a quiet group, clears the count.
+
 **Cost.** None.
 
 **Tests.** `two_members_that_keep_rejoining_cannot_keep_the_others_from_their_keys` and

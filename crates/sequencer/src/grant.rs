@@ -20,6 +20,8 @@ pub(crate) struct Grant {
     /// The holder is suspended or over its rate limit, so anything else is refused.
     pub(crate) restricted: bool,
     pub(crate) repair: bool,
+    /// The holder waited for this turn as a device that has to rejoin.
+    pub(crate) rejoin: bool,
     pub(crate) reseat: bool,
     /// The only key packages that a reseat may use.
     pub(crate) packages: Vec<Bytes>,
@@ -35,6 +37,7 @@ impl Grant {
         if self.remove.iter().any(is_in_both) {
             self.remove.retain(is_in_both);
         }
+        self.rejoin |= earlier.rejoin;
         self.warrant_bytes = self.warrant_bytes.max(earlier.warrant_bytes);
         if self.foreign_adds.is_empty() {
             self.foreign_adds.clone_from(&earlier.foreign_adds);

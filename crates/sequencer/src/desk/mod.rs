@@ -306,6 +306,7 @@ impl Desk {
                 }
             }
             Task::Rejoin => {
+                grant.rejoin = true;
                 turn.group_info = tree.start.group_info.clone();
                 // A change of leader may undo the tip. What it commits, the device finds in the log.
                 let seat = state.group(group).and_then(|committed| committed.seat(holder).ok());
@@ -474,6 +475,10 @@ impl Desk {
             // Not final: it may answer an earlier turn, and a copy of it may yet be taken.
             return Err(Reason::Halted.because("the commit leaves out a removal of its turn"));
         }
+        // The group pauses after a rejoin, so those wait as such, and leave room for other changes.
+        if change.rejoin && grant.invited && !grant.rejoin {
+            return Err(Reason::Queued.because("ask for a turn to rejoin"));
+        }
         let reseats = !change.reseated.is_empty();
         if reseats && !grant.reseat {
             return Err(Reason::Forbidden.because("members are reseated only by invitation"));
@@ -530,6 +535,9 @@ impl Desk {
             let owner = Owner::of(state, change.committer);
             self.recovery.committed(change, owner, &self.tip, wall_ms);
             self.turns.note_commit(change.rejoin);
+            if grant.removals_only && change.added.is_empty() && !change.chooses_policy {
+                self.turns.keep_place(change.committer, now);
+            }
             self.pacing.holds.note_commit(owner, now);
             if change.rejoin
                 && let Some(excuse) = self.recovery.take_excuse(change.committer)

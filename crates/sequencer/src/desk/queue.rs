@@ -25,6 +25,8 @@ pub(super) const PERSON_BYTES: usize = FOLDED_BYTES / 8;
 /// nobody has joined it for a moment.
 const GATHERING: Duration = Duration::from_millis(1000);
 const LULL: Duration = Duration::from_millis(100);
+/// How long a place is kept for a device that has yet to read its commit and ask again.
+const RESERVATION: Duration = Duration::from_secs(3);
 
 pub(super) struct Waiter {
     pub(super) member: Candidate,
@@ -54,12 +56,20 @@ struct Validated {
     bytes: usize,
 }
 
+/// A place in the queue, by when its device began to wait.
+struct Reserved {
+    device: DeviceId,
+    since: Instant,
+    until: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     /// The longest-waiting first.
     waiters: Vec<Waiter>,
     /// The waiter that was last given a turn.
     holder: Option<Waiter>,
+    reserved: Vec<Reserved>,
     /// The largest that the present crowd has been.
     peak: usize,
 }
@@ -73,13 +83,12 @@ impl Queue {
             (Some(waiter), Need::Proposal) if waiter.need == Need::Turn => waiter.member = member,
             (Some(waiter), _) => (waiter.member, waiter.need) = (member, need),
             (None, _) => {
-                self.waiters.push(Waiter {
-                    member,
-                    need,
-                    since: now,
-                    part: Part::None,
-                    slighted: false,
-                });
+                let own = self.reserved.extract_if(.., |it| it.device == member.device()).last();
+                let since = own.filter(|it| now < it.until).map(|it| it.since);
+                let place = since.and_then(|at| self.waiters.iter().position(|it| at <= it.since));
+                let since = since.unwrap_or(now);
+                let waiter = Waiter { member, need, since, part: Part::None, slighted: false };
+                self.waiters.insert(place.unwrap_or(self.waiters.len()), waiter);
             }
         }
     }
@@ -109,6 +118,14 @@ impl Queue {
     pub(super) fn start_turn(&mut self, device: DeviceId) {
         let place = self.waiters.iter().position(|waiter| waiter.member.device() == device);
         self.holder = place.map(|place| self.waiters.remove(place));
+    }
+
+    /// Lets the latest holder have its place again, if it is this device and soon asks.
+    pub(super) fn keep_place(&mut self, device: DeviceId, now: Instant) {
+        self.reserved.retain(|it| now < it.until);
+        if let Some(Waiter { since, .. }) = self.holder.take_if(|it| it.member.device() == device) {
+            self.reserved.push(Reserved { device, since, until: now + RESERVATION });
+        }
     }
 
     /// Whether the latest turn went to a device that had asked to rejoin.

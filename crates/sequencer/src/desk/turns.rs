@@ -433,7 +433,7 @@ impl Turns {
     }
 
     /// Takes note of the kind of each commit. The group pauses after a rejoin, so a long queue of
-    /// them must not keep everything else waiting. A rejoin that took an ordinary turn has jumped
+    /// them must not keep everything else waiting. A rejoin that came without a turn has jumped
     /// that queue, which therefore goes next.
     pub(super) fn note_commit(&mut self, rejoin: bool) {
         self.rejoins_yield = match rejoin {
@@ -441,6 +441,11 @@ impl Turns {
             true => 0,
             false => self.rejoins_yield.saturating_sub(1),
         };
+    }
+
+    /// A device's turn could carry only removals, so it is still owed the one that it waited for.
+    pub(super) fn keep_place(&mut self, device: DeviceId, now: Instant) {
+        self.queue.keep_place(device, now);
     }
 
     /// A commit has just shut out the messages in flight. Leaves time to send them again.

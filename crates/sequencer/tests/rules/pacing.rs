@@ -392,9 +392,28 @@ fn nor_can_four_members_together() {
     assert!(rate <= 650_000, "{rate} bytes a second");
 }
 
-/// Bug N78. Each rejoin pauses the group for a second.
+/// Bug N78. Each of these commits shuts out the messages in flight, and so pauses the group for a second.
 #[test]
 #[should_panic(expected = "no turn in 10 s")]
+fn colluders_who_remove_devices_of_their_own_delay_a_change_by_under_ten_seconds() {
+    let mut dock = Dock::open(20);
+    dock.add_siblings(1..20, 1);
+    (1..20).chain([0]).for_each(|phone| dock.ask(phone, Need::Turn));
+    for _ in 0..200 {
+        for (phone, turn) in dock.turns() {
+            if phone == 0 {
+                return;
+            }
+            let removal = dock.phones[phone].remove(dock.id(spares(&dock, phone, true)[0]));
+            commit(&mut dock, phone, vec![removal], Some(turn));
+            dock.follow();
+        }
+        dock.node.wait(STEP);
+    }
+    panic!("no turn in 10 s");
+}
+
+#[test]
 fn colluders_who_rejoin_on_ordinary_turns_delay_a_change_by_under_ten_seconds() {
     let mut dock = Dock::open(20);
     (1..20).chain([0]).for_each(|phone| dock.ask(phone, Need::Turn));

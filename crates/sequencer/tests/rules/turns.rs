@@ -73,6 +73,29 @@ fn a_persons_refused_commit_ends_the_turns_of_both_their_phones() {
 }
 
 #[test]
+fn a_turn_that_could_carry_only_removals_does_not_cost_its_holder_its_place() {
+    let mut dock = Dock::open(6);
+    [1, 2, 0, 3].into_iter().for_each(|phone| dock.ask(phone, Need::Turn));
+    let first = dock.only_turn();
+    dock.node.wait(Duration::from_millis(10));
+    let ask = Ask { need: Need::Turn.into(), ..dock.removal(0, 5) };
+    dock.node.request(dock.id(0), ask);
+    dock.take(first);
+    // The turn that could carry more than the removal is wasted.
+    let wasted = dock.only_turn();
+    assert_eq!(wasted.0, 2);
+    lapse(&mut dock, &wasted.1);
+    let errand = dock.only_turn();
+    assert!(errand.0 == 0 && errand.1.removals_only);
+    [4, 1].into_iter().for_each(|phone| dock.ask(phone, Need::Turn));
+    dock.take(errand);
+    let next = dock.only_turn();
+    dock.ask(0, Need::Turn);
+    dock.take(next);
+    assert_eq!(dock.only_turn().0, 0, "it was sent to the back");
+}
+
+#[test]
 fn a_turn_is_sent_once_more_to_a_holder_that_has_dialled_again() {
     let mut dock = Dock::open(3);
     dock.ask(1, Need::Turn);
