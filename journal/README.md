@@ -338,3 +338,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N82: An order that had waited on a cut-off node undid later ones](n82-an-old-order-undid-later-ones.md)
 - [N83: A snapshot of over 1 GiB could not be sent](n83-a-large-snapshot-could-not-be-sent.md)
 - [N93: A thread that read two logs was given one's entries for the other's](n93-one-log-was-read-for-another.md)
+- [N104: Removals were logged behind a commit that had made them stale](n104-stale-removals-were-logged-behind-a-commit.md)

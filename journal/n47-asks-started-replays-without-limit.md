@@ -17,3 +17,5 @@ logged as a departure at once, which halts the group. A removal whose tree is me
 
 **Tests.** `asks_across_many_groups_start_only_one_persons_share_of_loads`, `a_removal_takes_effect_although_its_asker_has_used_up_the_ration_of_loads` and
 `a_removal_takes_effect_although_its_groups_tree_is_slow_to_load`.
+
+Checked independently, by attack: logging the removals at once brought a new bug, [N104](n104-stale-removals-were-logged-behind-a-commit.md), which is fixed. No fault was found in the charging of loads.

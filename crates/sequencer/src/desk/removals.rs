@@ -110,7 +110,7 @@ impl Removals {
     }
 
     /// Drops those that a commit has carried out, or left without authority.
-    pub(super) fn prune(&mut self, group: &Group, state: &State) {
+    pub(crate) fn prune(&mut self, group: &Group, state: &State) {
         self.search = Search::default();
         self.waiting.iter_mut().for_each(|(removal, _)| find_siblings(removal, group, state));
         self.targets.clear();

@@ -117,10 +117,7 @@ impl Sequencer {
         }
         self.desk(ask.group)?.tip.seat(asker)?;
         let taken = self.take_removals(ask.group, asker, ask.removals);
-        let warrants = self.desk(ask.group)?.removals.take();
-        if !warrants.removals.is_empty() {
-            self.depart(ask.group, warrants);
-        }
+        self.log_removals(ask.group);
         taken
     }
 
@@ -215,8 +212,7 @@ impl Sequencer {
         let Ok(desk) = self.desk(group) else { return };
         // A reseat can take seconds, and a removal must take effect sooner than that.
         if desk.turns.is_reseating() && !desk.removals.is_empty() {
-            let warrants = desk.removals.take();
-            self.depart(group, warrants);
+            self.log_removals(group);
             return self.schedule(group);
         }
         let epoch = desk.tip.epoch();
@@ -277,7 +273,19 @@ impl Sequencer {
         let now = self.now.instant;
         let Ok(desk) = self.desk(group) else { return };
         if desk.removals.are_overdue(now) {
-            let warrants = desk.removals.take();
+            self.log_removals(group);
+        }
+    }
+
+    /// Halts the group for all the removals that are waiting.
+    fn log_removals(&mut self, group: GroupId) {
+        let Ok((desk, state)) = self.desk_and_state(group) else { return };
+        // They go into the log after any commit that is on its way, and members judge them as of then.
+        if desk.proposed.is_some() {
+            desk.removals.prune(&desk.tip, state);
+        }
+        let warrants = desk.removals.take();
+        if !warrants.removals.is_empty() {
             self.depart(group, warrants);
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use hawser_protocol::limits::{FOUND_ACCOUNTS, PERSON_DEVICES, PERSON_GROUPS};
 use hawser_protocol::wire::{
-    Ask, Certificate, Close, CommitBody, Enter, Grant, Lookup, Offers, Reason, Record,
-    amendment::Action, notice, record::Body,
+    Ask, Certificate, Close, Commit, CommitBody, Enter, Grant, Lookup, Need, Offers, Reason,
+    Record, amendment::Action, notice, record::Body,
 };
 use hawser_protocol::{AccountId, DeviceId, GroupId, handle};
 use hawser_sequencer::sim::{Entries, Entry, steps};
@@ -347,4 +347,62 @@ fn a_removal_takes_effect_although_its_groups_tree_is_slow_to_load() {
     let turn = dock.only_turn();
     dock.take(turn);
     assert_eq!(dock.members(), [0, 1]);
+}
+
+/// Phone 1's commit is on its way into the log. Its owner has the leader drop the group's tree and use
+/// up the ration of loads, and then sends an Ask that is put off, so that all waiting removals are logged.
+fn log_removals_behind(dock: &mut Dock, commit: Commit) {
+    dock.node.host.stalled = true;
+    assert_eq!(dock.refusal(1, commit), None);
+    for epoch in 1..=3 {
+        dock.node.wait(Duration::from_millis(1));
+        dock.send(1, Enter { group: GROUP, epoch, rejoin: true });
+    }
+    dock.node.host.stuck_reads = Some(Vec::new());
+    (0..64).for_each(|_| _ = dock.send(1, Enter { group: GROUP, epoch: 1, rejoin: false }));
+    let idle = Ask { group: GROUP, removals: vec![<_>::default()], ..Ask::default() };
+    assert_eq!(dock.refusal(1, idle), Some(Reason::Overloaded));
+    dock.node.resume_reads();
+    dock.node.resume();
+    dock.follow();
+}
+
+/// Phone 1 has a turn, in a group that has had a few epochs. Its owner has two more devices there.
+fn with_turn_and_siblings() -> (Dock, usize, usize) {
+    let mut dock = Dock::open(3);
+    let siblings = dock.add_siblings(1..2, 2);
+    siblings.clone().for_each(|phone| dock.join(phone));
+    (0..3).for_each(|_| dock.commit(2, vec![]));
+    dock.node.wait(Duration::from_secs(20));
+    dock.ask(1, Need::Turn);
+    dock.only_turn();
+    (dock, siblings.start, siblings.start + 1)
+}
+
+#[test]
+fn a_removal_whose_asker_the_last_commit_removes_does_not_halt_the_group() {
+    let (mut dock, asker, target) = with_turn_and_siblings();
+    dock.ask_to_remove(asker, target);
+    let commit = dock.build(1, vec![dock.phones[1].remove(dock.id(asker))]);
+    log_removals_behind(&mut dock, commit);
+    assert_eq!(dock.members(), [0, 1, 2, target]);
+    assert_eq!(dock.post(0, 1), None, "no member would accept that warrant");
+}
+
+#[test]
+fn a_person_is_removed_with_the_device_that_the_last_commit_adds() {
+    let (mut dock, ..) = with_turn_and_siblings();
+    let newer = dock.sponsor(2);
+    let (epoch, targets) = (dock.phones[0].mls().epoch().0, vec![dock.id(2)]);
+    let removals = vec![dock.phones[0].identity.removal_of_owners(GROUP, epoch, targets)];
+    dock.send(0, Ask { group: GROUP, removals, ..Ask::default() });
+    let add = dock.add(newer);
+    let commit = dock.build(1, vec![add]);
+    log_removals_behind(&mut dock, commit);
+    let departures = dock.node.records.iter().filter_map(|record| match &record.body {
+        Some(Body::Departure(warrants)) => Some(&warrants.removals),
+        _ => None,
+    });
+    let siblings = departures.flatten().flat_map(|it| &it.siblings).map(|it| it.device);
+    assert_eq!(Vec::from_iter(siblings), [dock.id(newer)], "the new device stays in the group");
 }
