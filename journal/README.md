@@ -339,3 +339,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N83: A snapshot of over 1 GiB could not be sent](n83-a-large-snapshot-could-not-be-sent.md)
 - [N93: A thread that read two logs was given one's entries for the other's](n93-one-log-was-read-for-another.md)
 - [N104: Removals were logged behind a commit that had made them stale](n104-stale-removals-were-logged-behind-a-commit.md)
+- [N101: `hawser devices link` called an invitation unused when it could not know](n101-a-link-was-called-unused.md)
+- [N102: `hawser react` succeeded with a reaction that every member ignores](n102-an-ignored-reaction-was-called-done.md)

@@ -20,7 +20,8 @@ use crate::timeline::{Cause, Entry, Kind, Message, Position};
 use said::Source;
 pub use said::{Said, Words, mentions};
 
-const EMOJI_BYTES: usize = 32;
+/// Members ignore a longer reaction.
+pub const EMOJI_BYTES: usize = 32;
 
 /// One group's messages, and what happened between them.
 pub struct Conversation {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use hawser_client::native::Client;
 use hawser_client::{Announcement, Device, Peer, Status, Wish};
 use hawser_protocol::{DeviceId, GroupId};
@@ -148,11 +148,21 @@ async fn link(
     }
     eprintln!("Waiting for it. If you stop this, finish with {finish}.");
     let linked = move |it: &Device| it.device_list().invited_by(&key).map(|device| device.id);
+    let mut is_over = false;
     let device = loop {
         match session.client.inspect(linked.clone()).await? {
             Some(device) => break device,
-            None if began.elapsed() > within => bail!("the invitation has expired unused"),
+            None if is_over => bail!("the invitation has expired unused"),
             None => tokio::time::sleep(GLANCE / 4).await,
+        }
+        if began.elapsed() > within {
+            // This device may have been cut off, and is never told later of one that it has linked.
+            let doubt = "the invitation has expired, but may have been used; see `hawser devices`";
+            let peers = own(me, session).await.context(doubt)?;
+            let has_all = move |it: &Device| {
+                peers.iter().all(|peer| it.device_list().device(peer.device).is_some())
+            };
+            is_over = session.client.inspect(has_all).await?;
         }
     };
     share(device, session).await

@@ -1,7 +1,7 @@
 //! Finding messages, and reacting to, editing and deleting them.
 
 use anyhow::Result;
-use hawser_client::conversation::Item;
+use hawser_client::conversation::{EMOJI_BYTES, Item};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 use serde_json::json;
@@ -88,6 +88,9 @@ pub(crate) struct React {
 }
 
 pub(super) async fn react(React { target, emoji }: React, session: &Session) -> Result<()> {
+    if emoji.len() > EMOJI_BYTES {
+        return Err(usage(format!("a reaction is at most {EMOJI_BYTES} bytes")));
+    }
     let group = target.check(false, session).await?;
     post(group, Payload::reaction(target.number, emoji), session).await
 }

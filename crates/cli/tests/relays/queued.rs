@@ -135,3 +135,24 @@ fn a_line_that_is_typed_before_chat_has_shown_a_refused_removal_is_not_sent() {
     cho.ok(&["status"]);
     ana.expect("quay", &["cho: hello", "cho: for all"]);
 }
+
+#[test]
+fn a_sponsor_that_is_cut_off_does_not_call_its_invitation_unused() {
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    let mut link = ana.spawn(&["devices", "link", "--expires-in=10s", "--timeout=10s"]);
+    link.next();
+    fleet.end(0, "KILL");
+    assert_eq!(link.child.wait().unwrap().code(), Some(5));
+    fleet.launch(0);
+    fleet.await_ready(0);
+    ana.fails(&["devices", "link", "--expires-in=1s"], 1, "expired unused");
+}
+
+#[test]
+fn a_reaction_that_every_member_would_ignore_is_not_called_done() {
+    let (_fleet, [ana, ..]) = scene();
+    let record = ana.ok(&["send", "quay", "hello"])[0]["record"].to_string();
+    ana.fails(&["react", "quay", &record, &"x".repeat(33)], 2, "at most 32 bytes");
+    ana.ok(&["react", "quay", &record, &"x".repeat(32)]);
+}
