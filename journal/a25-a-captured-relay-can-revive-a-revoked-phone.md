@@ -34,8 +34,18 @@ can keep it so, by dropping every message of those who know. No check on that de
 the heads of lists, or a recent signature by each of Ana's valid devices. The first is a new service. The second would keep a person from being added
 while any device of theirs is offline, and the stolen phone could sign a list in which the others are revoked.
 
-**What was not built.** A device that has the evidence of the revocation, and was never shown the true list, refuses the revoked phone but not an impostor. The evidence does not say which devices
-the phone had linked by then. A member that finds an impostor and may not remove it does not tell the others. Either would need lists to travel inside groups, and would help only while the captured relay carries those messages.
+**What was tried and undone.** A device that has the evidence of the revocation, and was never shown the true list, refuses the revoked phone but not an impostor. To demand a list that reaches the head which the revoker signed gains nothing.
+The thief keeps that prefix, links a phone, and appends the owner's very revocation, which need not be signed over the latest head. `a_device_that_has_only_the_evidence_of_a_revocation_adds_no_phone_that_the_thief_has_enrolled` does that, and is expected to fail.
+
+We then built a stricter rule: add nothing that the revoked phone linked after that head. It made that test pass. But an honest relay serves the same list when a phone is linked just as its sponsor is revoked, and that phone was then never added.
+`a_phone_that_was_linked_just_as_its_sponsor_was_revoked_is_written_to` failed with the rule, and is kept. By reading, the thief also has three ways round it.
+
+- The relay chooses the evidence that a group's log shows. The thief's new phone can revoke the stolen one over a head that includes itself, and members who know better then see no need to speak.
+- The authority signs no head, so a revocation by the operator binds no list.
+- A list that starts again from the first invitation has no link in it.
+
+**What was not built.** A member that finds an impostor and may not remove it does not tell the others. Its bare word would let any member halt a group, so it would have to send both lists, which can exceed a message.
+The relay is captured whenever there is an impostor, and it sees that member look the account up. It can drop that member's messages from then on.
 
 **Cost.** Each revocation causes up to one Lookup by each member that reads of it. A member's first message to a new device of such an account waits for one more, and so needs every shard to have a leader.
 A device stores about 50 bytes for each device of up to 1,024 such accounts. If a restore from a backup loses an enrolment, and its invitation is used again for another device, those who remember the first

@@ -12,3 +12,5 @@ and they looked only once something was queued. The repeat is not queued while m
 **Cost.** One Lookup, which the next message would have made.
 
 **Test.** `a_replacement_phone_is_told_a_name_that_crossed_its_welcome`.
+
+**Checked independently,** by reading. All else that waits for a Lookup also asks for it: a message, and an answer to a request for keys. The request itself and the news of a revocation are not held. No fault was found.
