@@ -63,4 +63,4 @@ In a browser, `web/tests/answers.spec.ts` shows that the successor can post.
 **Checked independently,** by reading. The three attackers still put a wrong external key in a GroupInfo that the relay takes, and the tests that use them assert what they did. The member on `mls-rs` keeps its assertions, and
 now derives the hash without Hawser's engine, so it checks more. Commits, replays, checkpoints, supplied trees and Welcomes all derive the epochs or check their hash, so no member alone and no relay alone can change them.
 
-The group's context does not cover them. So a captured relay and a member together could give false epochs to a device that takes a new tree, and it would then disagree about the next succession. That has not been tried.
+The group's context does not cover them. So a captured relay and a member together can give false epochs to a device that takes a new tree, and it then disagrees about the next succession. [The agreement code now shows that](n103-forged-seniority-had-the-same-code.md).

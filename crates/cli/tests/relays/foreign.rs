@@ -196,7 +196,10 @@ impl<C: MlsConfig> Foreigner<C> {
     }
 
     fn code(&self) -> String {
-        let hash = self.keys.export_secret(b"hawser agreement", b"", 32).unwrap();
+        let hash = self
+            .keys
+            .export_secret(b"hawser agreement", &self.seniority(self.keys.roster()), 32)
+            .unwrap();
         let digits = |bytes: &[u8; 4]| format!("{:05} ", u32::from_be_bytes(*bytes) % 100_000);
         hash.as_chunks().0.iter().map(digits).collect()
     }
@@ -277,7 +280,13 @@ impl<C: MlsConfig> Foreigner<C> {
     fn next_group_info(&self) -> MlsMessage {
         let mut next = self.keys.clone();
         next.apply_pending_commit().unwrap();
-        let members = next.roster().members();
+        let extensions =
+            vec![Extension::new(SENIORITY.into(), self.seniority(next.roster()))].into();
+        next.group_info_message_allowing_ext_commit_with_extensions(false, extensions).unwrap()
+    }
+
+    fn seniority(&self, roster: mls_rs::group::Roster) -> Vec<u8> {
+        let members = roster.members();
         let leaves = (members.last().unwrap().index as usize + 1).next_power_of_two();
         let mut level = vec![vec![0; 32]; leaves];
         for member in members {
@@ -291,8 +300,7 @@ impl<C: MlsConfig> Foreigner<C> {
             };
             level = level.chunks(2).map(|pair| parent(pair.concat())).collect();
         }
-        let extensions = vec![Extension::new(SENIORITY.into(), level.remove(0))].into();
-        next.group_info_message_allowing_ext_commit_with_extensions(false, extensions).unwrap()
+        level.remove(0)
     }
 }
 

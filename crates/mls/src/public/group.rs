@@ -203,7 +203,7 @@ impl PublicGroup {
         Some(self.tree().node_with_key(key)?.leaves())
     }
 
-    fn seniority_hash(&self) -> Option<&[u8]> {
+    pub(crate) fn seniority_hash(&self) -> Option<&[u8]> {
         self.tree().seniority_hash().map(|hash| &hash[..])
     }
 
