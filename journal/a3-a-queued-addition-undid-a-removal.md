@@ -65,3 +65,6 @@ no device can both make those and refuse the same request from a wrong clock. Th
 
 That change was checked independently. The rule matches the stated cost, leaves removals as they were, and still demands an opposite change that the device had not read. It was too lenient in one respect: any later restart
 counted, even one long after the request had ended. A restart now counts only up to the step in which it ended.
+
+**Tried with failovers that lose entries.** In 1,200 random histories the leader also stalled, and was replaced with entries uncommitted. No request was lost or repeated. One addition was refused although the leave that it yielded to was 11 s older.
+Its phone had begun it on a link that had silently died, and a request that has begun takes every record that it then reads as later. That errs on the safe side, and the reason given is true.
