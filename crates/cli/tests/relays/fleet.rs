@@ -251,6 +251,11 @@ impl Fleet {
         line.trim_end_matches("kB").trim().parse().unwrap()
     }
 
+    pub(crate) fn descriptors(&self, node: usize) -> usize {
+        let id = self.processes[node].as_ref().unwrap().id();
+        fs::read_dir(format!("/proc/{id}/fd")).unwrap().count()
+    }
+
     /// The space that a folder of a node's data takes, in whole blocks.
     pub(crate) fn disk_bytes(&self, node: usize, folder: &str) -> u64 {
         disk_bytes(&self.path(node, "data").join(folder))

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use hawser_client::{Outcome, Wish};
 use hawser_protocol::wire::{Claim, Reason, notice::Kind, request};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
 use super::quay::Quay;
@@ -36,6 +37,31 @@ fn half_open_connections_from_one_address_keep_out_no_other() {
     let port: Vec<_> = (0..30).map(greet).collect();
     assert_eq!(fleet.metric(0, "shut_out_total"), 280);
     drop((flood, port));
+}
+
+/// A relay of a large cluster needs over a hundred for its peers and its log, where this one needs few.
+#[test]
+fn strangers_on_all_three_ports_leave_a_relay_descriptors_for_its_peers_and_its_log() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let mut fleet = Fleet::init(1, "[limits]\nhandshake_s = 600");
+    fleet.launch_after(0, "ulimit -n 1024");
+    fleet.await_ready(0);
+    let node = &fleet.federation.nodes[0];
+    let knock = |to: &str, nth: u8| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 1, 1 + nth], 0)).into()).unwrap();
+        socket.connect(&to.parse::<SocketAddr>().unwrap().into()).unwrap();
+        socket
+    };
+    let flood =
+        |to: &str, each| Vec::from_iter((0..each * 100).map(|n| knock(to, (n % 100) as u8)));
+    let devices = flood(&node.address, 8);
+    eventually("the flood", || (fleet.metric(0, "shut_out_total") > 0).then_some(()));
+    let others = [flood(&node.peer_address, 3), flood(&fleet.admin_address(0), 1)];
+    let most = (0..1000).map(|_| fleet.descriptors(0)).max().unwrap();
+    assert!(most <= 1024 - 256, "the relay has {most} descriptors open");
+    drop((devices, others));
 }
 
 #[test]

@@ -20,8 +20,9 @@ use super::listener::Listener;
 use super::lobby::{Lobby, Occupant};
 use super::shared::{GatewayMail, Shared};
 
-/// Descriptors that devices may never take, so that the log and the peers always have some.
-const RESERVED: usize = 384;
+/// Descriptors that devices may never take, so that the log and the peers always have some. Strangers
+/// on the other two ports may hold nearly half of them.
+const RESERVED: usize = 768;
 /// Connections let in beyond the limit, only to be told that the node is full.
 const DOORSTEP: usize = 64;
 /// Unsent bytes that the kernel may hold for a device. More would only hide that it is slow.
