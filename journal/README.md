@@ -343,3 +343,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N102: `hawser react` succeeded with a reaction that every member ignores](n102-an-ignored-reaction-was-called-done.md)
 - [N103: A forged seniority did not show in the agreement code](n103-forged-seniority-had-the-same-code.md)
 - [N108: Floods of all three ports together took every descriptor](n108-three-floods-took-every-descriptor.md)
+- [N111: An unread record kept its whole page of history alive](n111-an-unread-record-kept-its-page.md)

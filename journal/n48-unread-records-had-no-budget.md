@@ -19,3 +19,5 @@ One person's devices are enough for that.
 
 **Tests.** `many_people_together_pin_no_more_records_than_a_gateways_budget`, `a_crowd_that_shares_one_large_record_keeps_its_connections` and
 `a_thiefs_unread_records_do_not_end_the_connection_that_would_revoke_them`. The first was checked independently to fail without the budget for small records.
+
+Checked independently, by attack: records of history could still keep far more alive than was counted, which was [N111](n111-an-unread-record-kept-its-page.md), and is fixed. No fault was found in the order in which connections are ended.

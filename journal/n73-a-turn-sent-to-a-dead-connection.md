@@ -16,3 +16,4 @@ A leader still cannot tell a phone that was away for a whole lease from one that
 **Test.** `a_turn_is_sent_once_more_to_a_holder_that_has_dialled_again`. The seed passes with the fix, and failed on the commit before it.
 
 Checked independently, by reading: a Turn is repeated once, only to its holder and only during its lease. No fault was found.
+The test was also run without the fix, and failed.

@@ -15,3 +15,4 @@ So each colluder can spoil a victim's change only until it has been reported. Re
 **Test.** `two_members_that_poison_in_turn_leave_their_victim_a_change_of_its_own`. The seed passes too, though its trace has changed.
 
 Checked independently, by reading: the wait is bounded, ends with the epoch, and never applies while a removal or a departure waits. No fault was found.
+The test was also run without the fix, and failed.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use hawser_protocol::wire::{
     Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject, notice::Kind,
 };
@@ -225,7 +226,13 @@ impl Gateway {
     }
 
     fn supply(&mut self, now: Now, page: Page) {
-        let Page { group, from, content } = page;
+        let Page { group, from, mut content } = page;
+        if let Content::Records(records) = &mut content
+            && records.len() > 1
+        {
+            // An unread record counts by its own size, so it must not keep the rest of its page alive.
+            records.iter_mut().for_each(|record| *record = Bytes::copy_from_slice(record));
+        }
         let end = match &content {
             Content::Records(records) => from + records.len() as u64,
             Content::Expired(first_kept) => *first_kept,

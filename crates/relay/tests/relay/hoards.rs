@@ -2,16 +2,19 @@
 //!
 //! The clock stands still and nothing is served until a test says so, which is the worst case.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use hawser_protocol::limits::{FRAME_BYTES, PERSON_DEVICES, REQUEST_FIELDS};
 use hawser_protocol::wire::Reason::{Overloaded, TooLarge, Unavailable};
 use hawser_protocol::wire::{
-    Ask, Commit, DeviceFrame, Entry, Follow, Found, Hello, Lookup, Message, Offers, Ping, Pong,
-    Post, Propose, Ready, Removal, Request, Stock, Subject, notice::Kind, request,
+    Ask, Commit, Credit, DeviceFrame, Entry, Follow, Found, Hello, Lookup, Message, Offers, Ping,
+    Pong, Post, Propose, Ready, Removal, Request, Stock, Subject, notice::Kind, request,
 };
 use hawser_protocol::{GroupId, Identity};
 use hawser_relay::Charge;
-use hawser_relay::gateway::Limits;
-use hawser_relay::link::{Caller, Command, SessionId, Update};
+use hawser_relay::gateway::{Lane, Limits};
+use hawser_relay::link::{Caller, Command, Content, Page, SessionId, Update};
 
 use crate::rig::{GROUP, PLENTY, Rig, hello};
 
@@ -432,6 +435,60 @@ fn many_people_together_pin_no_more_records_than_a_gateways_budget() {
         let pinned = unread_bytes(&mut rig, sessions);
         assert!((MIB..=256 * MIB).contains(&pinned), "{pinned} bytes of records were pinned");
     }
+}
+
+/// The memory of a page of history, which counts itself for as long as it is kept alive.
+struct Buffer {
+    bytes: Vec<u8>,
+    _alive: Arc<()>,
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// A node sends a page's records in one buffer. Each session takes the last record of 200 pages that
+/// another has just had read, and reads none of them.
+#[test]
+fn unread_records_of_history_keep_no_whole_page_alive() {
+    let (mut rig, alive) = (Rig::new(Limits::default(), 1), Arc::new(()));
+    let who = rig.identity();
+    let groups = Vec::from_iter(cursors(200, 200).iter().map(|it| it.group));
+    for group in &groups {
+        rig.publish(*group, 127 << 10, &[who.device()], &[]);
+        rig.publish(*group, 1, &[], &[]);
+    }
+    rig.settle();
+    let from = |next| groups.iter().map(move |&group| Follow { group, next, ..<_>::default() });
+    for _ in 0..4 {
+        let reader = rig.dial(&who, from(0).collect(), PLENTY);
+        for _ in 0..1000 {
+            rig.serve();
+            for (group, from) in std::mem::take(&mut rig.reads) {
+                let records = &rig.logs[&group].records[from as usize..];
+                let buffer = Buffer { bytes: records.concat(), _alive: alive.clone() };
+                let mut buffer = Bytes::from_owner(buffer);
+                let records = records.iter().map(|it| buffer.split_to(it.len())).collect();
+                let page = Page { group, from, content: Content::Records(records) };
+                rig.updates.push_back(Update::Page(0, page));
+            }
+            rig.deliver(usize::MAX);
+            Lane::ALL.into_iter().for_each(|lane| drop(rig.write(lane, usize::MAX)));
+        }
+        assert_eq!(rig.numbers(reader).len(), 400);
+        rig.gateway.close(reader);
+
+        let deaf = rig.dial(&who, from(1).collect(), 1);
+        rig.settle();
+        rig.send(deaf, Credit { bytes: 1 << 20 });
+        assert_eq!(rig.gateway.poll_session(Lane::Backlog), Some(deaf));
+        rig.wait(std::time::Duration::from_secs(21));
+        assert!(rig.gateway.is_open(deaf));
+    }
+    assert_eq!(rig.gateway.stats().cached_bytes, 0);
+    assert_eq!(Arc::strong_count(&alive) - 1, 0, "pages of 128 KiB that no budget counts");
 }
 
 #[test]
