@@ -51,6 +51,10 @@ At first that turn could go to a removed device, if a node that was behind named
 
 A change of policy, a rejoin and an addition of 256 devices or more need the person's own commit, and still wait. So does everything while no honest member is online.
 
+Two ways to free the policy were worked through, and neither was built. Letting a suspended admin commit a policy gives a real poisoner another commit, since a change of extensions needs a path, and the liars need
+only report that one too. Having another member commit it is allowed by the rules of commits. But that member's own removals may need a policy too, and a commit takes only one, so the proposal could have a removal refused. Devices
+also take a policy for its committer's doing. A rejoin is the person's own commit by its nature. The admin can still have the liars removed.
+
 **Cost.** A real poisoner can add people while suspended, if the policy lets it. The sequencer's stored format changed, to tell an operator's suspension from the other kind.
 
 **Tests.** `false_reports_by_many_people_delay_an_honest_persons_changes_by_seconds`, `a_falsely_accused_person_adds_somebody_although_the_liars_leave_that_out_of_their_commits` and
@@ -71,6 +75,8 @@ for each message, those of a copy that was not logged and of a blank, so it neve
 
 **Tests.** `a_member_cannot_make_readers_derive_a_thousand_keys_for_each_message` counts the keys, as does
 `nor_can_it_make_the_victim_of_a_poisoned_commit_do_so_when_it_reads_them_late`, and `a_sender_that_burns_two_keys_for_every_message_loses_none` is the honest case.
+
+The stretched gap and the proposals of suspended people were checked independently, by reading. No way was found to put off a removal or a revocation by them, or to have a device that is going heard or handed a proposal.
 
 ## In the simulator
 
