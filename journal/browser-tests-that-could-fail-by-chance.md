@@ -16,5 +16,10 @@ if no toast were ever shown. It now records only those that are visible.
 
 The last two were checked independently, by reading. The test of full relays asserts all that it did. The test of a swap asks the same of the page and never repeats that assertion, but it would now miss a fault that split the commit only some of the time. The test without popovers is stricter, as its toast must be visible.
 
-"someone whose phone is swapped in one commit" can still fail by chance. Only an epoch's first turn may add as well as remove, so a connection that closes during that turn makes two commits.
-For a while the test set its scene again when that happened. That was less strict, and has been undone.
+"someone whose phone is swapped in one commit" left two things to chance, and either made two commits of the one. The relay offers a turn for the removal as soon as its search finds the device, which
+may be before the device has the key package for the addition. (The test said that it had the package, but the claim shares a frame with the Ask that the test holds back.) And a turn lasts 400 ms, after
+which the next is for the removals alone. A device that hears nothing for about a second also moves to another relay, which is how a connection came to close during the turn.
+
+The test now hides turns from the device until it has asked for one on that connection, and clears `removals_only` in the others. The relay takes such a commit, as it would one for the lapsed turn. There is no retry, and the assertions
+are the same. With one of the reconnecting device's first frames delayed by 3 s, the old test failed in both of two runs. The new one passed in all of nine, which delayed frames from the first to the ninth.
+The other specs were read for a commit that must combine two changes, and none has one.
