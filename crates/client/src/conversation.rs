@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hawser_protocol::GroupId;
+pub use hawser_protocol::limits::EMOJI_BYTES;
 use hawser_protocol::wire::{Attachment, Payload, Text, payload};
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +20,6 @@ use crate::event::Peer;
 use crate::timeline::{Cause, Entry, Kind, Message, Position};
 use said::Source;
 pub use said::{Said, Words, mentions};
-
-/// Members ignore a longer reaction.
-pub const EMOJI_BYTES: usize = 32;
 
 /// One group's messages, and what happened between them.
 pub struct Conversation {
@@ -225,6 +223,8 @@ impl Conversation {
 
     fn amend(&mut self, source: Source, message: &Message, change: payload::Kind) {
         let by = &message.sender;
+        // To a reader who got it on time, a message that was logged after it did not yet exist.
+        let is_earlier = |target: u64| message.record.is_none_or(|record| target < record);
         // The device's own has no record if that expired unread.
         let is_latest = |last: &mut u64| {
             let record = message.record.unwrap_or(*last);
@@ -235,6 +235,7 @@ impl Conversation {
             payload::Kind::Text(_) => {}
             payload::Kind::Reaction(reaction) => {
                 if let Some(said) = self.text_in(reaction.record)
+                    && is_earlier(reaction.record)
                     && reaction.emoji.len() <= EMOJI_BYTES
                     && is_latest(said.reacted_in.entry(by.person.clone()).or_default())
                 {
@@ -246,6 +247,7 @@ impl Conversation {
             }
             payload::Kind::Edit(edit) => {
                 if let Some(said) = self.text_in(edit.record).filter(|it| it.is_by(by))
+                    && is_earlier(edit.record)
                     && is_latest(&mut said.edited_in)
                 {
                     said.words = Words::Text(edit.body);
@@ -255,7 +257,8 @@ impl Conversation {
                     self.erase(source, BLANK);
                 }
             }
-            payload::Kind::Deletion(deletion) => self.delete(deletion.record, by),
+            payload::Kind::Deletion(it) if is_earlier(it.record) => self.delete(it.record, by),
+            payload::Kind::Deletion(_) => {}
         }
     }
 

@@ -44,6 +44,9 @@ pub const GROUP_INFO_BYTES: usize = 64 << 10;
 /// The most devices in one group.
 pub const GROUP_MEMBERS: usize = 16_384;
 
+/// The longest reaction. Members ignore a longer one.
+pub const EMOJI_BYTES: usize = 32;
+
 /// The most bytes in a leaf besides its certificate. Hawser's own have about 200.
 pub const LEAF_OVERHEAD_BYTES: usize = 384;
 

@@ -149,6 +149,43 @@ fn a_delayed_edit_or_reaction_does_not_undo_a_later_one_from_another_device() {
     }
 }
 
+/// What a phone shows of the message in this record.
+fn shown(world: &World, phone: usize, group: GroupId, record: u64) -> (Words, Vec<String>) {
+    let conversation = conversation(world, phone, group);
+    let said = conversation.message(record).and_then(Item::said).unwrap();
+    (said.words.clone(), said.reactions.values().cloned().collect())
+}
+
+#[test]
+fn a_delayed_change_to_a_message_that_was_yet_to_be_sent_counts_for_nobody() {
+    let changes: [fn(u64) -> Payload; 3] =
+        [|it| Payload::edit(it, "I vote no"), Payload::deletion, |it| Payload::reaction(it, "-")];
+    for change in changes {
+        let scene = |record: u64| {
+            let (mut world, group) = World::with_group(3);
+            let laptop = world.enrol_sibling(1);
+            world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+            let victims = spoiling(&mut world);
+            [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
+            cut_off(&mut world, &victims, 0, &[2, laptop], group);
+            say(&mut world, 1, group, change(record));
+            [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
+            come_back(&mut world, [2, laptop]);
+            let record = say(&mut world, laptop, group, Payload::text("I vote yes"));
+            come_back(&mut world, [0]);
+            (world, group, record)
+        };
+        // A rehearsal tells which record the message will have.
+        let foreseen = scene(1).2;
+        let (world, group, record) = scene(foreseen);
+        assert_eq!(record, foreseen);
+        for phone in [0, 2] {
+            let expected = (Words::Text("I vote yes".into()), vec![]);
+            assert_eq!(shown(&world, phone, group, record), expected, "phone {phone}");
+        }
+    }
+}
+
 #[test]
 fn only_the_last_edit_or_the_deletion_is_kept_with_a_delayed_message() {
     for deletes in [false, true] {
