@@ -210,12 +210,10 @@ impl Delayed {
     /// Notes a payload that is being shown, in case it amends a message that is still held.
     pub(super) fn note_shown(&mut self, at: &Heading, payload: &Bytes, cx: &mut Scope) {
         let target = (!self.held.is_empty()).then(|| amended(payload)).flatten();
-        let Some((record, is_reaction)) = target.filter(|(record, _)| *record < at.record) else {
-            return;
-        };
+        let Some(record) = target.filter(|record| *record < at.record) else { return };
         if let Some(held) = self.held.get_mut(&record) {
             let before = held.size();
-            held.amend(at, payload, is_reaction);
+            held.amend(at, payload);
             let (after, bytes) =
                 (held.size(), self.bytes.entry(held.at.author.account).or_default());
             (*bytes, self.held_bytes) = (*bytes + after - before, self.held_bytes + after - before);

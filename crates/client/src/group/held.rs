@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hawser_mls::rescue::Past;
 use hawser_mls::{LeafIndex, Limits, Member, SignaturePublicKey, hash};
+use hawser_protocol::limits::{EMOJI_BYTES, GROUP_MEMBERS};
 use hawser_protocol::wire::{Payload, payload};
 use hawser_protocol::{DeviceId, Purpose};
 use serde::{Deserialize, Serialize};
@@ -16,9 +17,6 @@ use crate::peer::Peer;
 
 /// What a message or an epoch counts for besides its length.
 pub(super) const OVERHEAD_BYTES: usize = 256;
-/// The most reactions that are kept for one message, and the largest.
-const REACTIONS: usize = 64;
-const REACTION_BYTES: usize = 64;
 /// The most messages of one epoch, not held, whose keys a sender's later ones may skip.
 const PASSED: u32 = 1 << 19;
 
@@ -115,34 +113,47 @@ impl Held {
     }
 
     /// Keeps each person's last reaction, and its deletion or else its last edit by its sender's
-    /// other devices. It is saved whole each time, so this must stay small.
-    pub(super) fn amend(&mut self, at: &Heading, payload: &Bytes, is_reaction: bool) {
+    /// other devices. "Last" goes by the log, as these may have been delayed too.
+    pub(super) fn amend(&mut self, at: &Heading, payload: &Bytes) {
+        let kind = |payload: &[u8]| Payload::parse(payload).and_then(|it| it.kind);
+        let is_reaction = |it: &[u8]| matches!(kind(it), Some(payload::Kind::Reaction(_)));
+        let is_deletion = |it: &[u8]| matches!(kind(it), Some(payload::Kind::Deletion(_)));
         let account = at.author.account;
-        let is_alike = |(it, payload): &(Heading, Bytes)| {
-            it.author.account == account && amended(payload).is_some_and(|it| it.1 == is_reaction)
+        let payload = match kind(payload) {
+            // It is encoded again, so that fields which nobody reads take no room.
+            Some(payload::Kind::Reaction(it)) if it.emoji.len() <= EMOJI_BYTES => {
+                Payload::reaction(it.record, it.emoji).to_bytes()
+            }
+            Some(payload::Kind::Edit(_) | payload::Kind::Deletion(_))
+                if account == self.at.author.account =>
+            {
+                payload.clone()
+            }
+            _ => return,
+        };
+        let is_alike = |(it, other): &(Heading, Bytes)| {
+            it.author.account == account && is_reaction(other) == is_reaction(&payload)
         };
         if let Some(place) = self.amendments.iter().position(is_alike) {
-            let earlier = Payload::parse(&self.amendments[place].1).and_then(|it| it.kind);
-            if matches!(earlier, Some(payload::Kind::Deletion(_))) {
+            let (kept_at, kept) = &self.amendments[place];
+            if is_deletion(kept) || (kept_at.record > at.record && !is_deletion(&payload)) {
                 return;
             }
             self.amendments.remove(place);
         }
-        let is_kept = match is_reaction {
-            true => payload.len() <= REACTION_BYTES && self.amendments.len() < REACTIONS,
-            false => account == self.at.author.account,
-        };
-        self.amendments.extend(is_kept.then(|| (at.clone(), payload.clone())));
+        if self.amendments.len() <= GROUP_MEMBERS || !is_reaction(&payload) {
+            self.amendments.push((at.clone(), payload));
+        }
     }
 }
 
-/// The record that a payload edits, deletes or reacts to, and whether it is a reaction.
-pub(super) fn amended(payload: &[u8]) -> Option<(u64, bool)> {
+/// The record that a payload edits, deletes or reacts to.
+pub(super) fn amended(payload: &[u8]) -> Option<u64> {
     match Payload::parse(payload)?.kind? {
         payload::Kind::Text(_) => None,
-        payload::Kind::Reaction(it) => Some((it.record, true)),
-        payload::Kind::Edit(it) => Some((it.record, false)),
-        payload::Kind::Deletion(it) => Some((it.record, false)),
+        payload::Kind::Reaction(it) => Some(it.record),
+        payload::Kind::Edit(it) => Some(it.record),
+        payload::Kind::Deletion(it) => Some(it.record),
     }
 }
 

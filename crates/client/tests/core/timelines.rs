@@ -187,6 +187,63 @@ fn a_delayed_change_to_a_message_that_was_yet_to_be_sent_counts_for_nobody() {
 }
 
 #[test]
+fn a_delayed_change_to_a_message_that_is_delayed_for_longer_undoes_no_later_one() {
+    let (mut world, group) = World::with_group(3);
+    let [laptop, tablet] = [(); 2].map(|()| world.enrol_sibling(1));
+    world.grant(0, group, Wish::Add(vec![world.id(laptop)]));
+    let victims = spoiling(&mut world);
+    [2, laptop].into_iter().for_each(|phone| world.go_offline(phone));
+    cut_off(&mut world, &victims, 0, &[2, laptop], group);
+    let record = say(&mut world, 1, group, Payload::text("first"));
+    // The tablet can supply the epoch of its own changes, but not that of the message.
+    world.grant(0, group, Wish::Add(vec![world.id(tablet)]));
+    say(&mut world, tablet, group, Payload::edit(record, "second"));
+    say(&mut world, tablet, group, Payload::reaction(record, "-"));
+    [0, 1, tablet].into_iter().for_each(|phone| world.go_offline(phone));
+    come_back(&mut world, [2, laptop]);
+    say(&mut world, laptop, group, Payload::edit(record, "third"));
+    say(&mut world, laptop, group, Payload::reaction(record, "+"));
+    come_back(&mut world, [tablet]);
+    assert_eq!(world.view(2, group).delayed(), 1);
+    come_back(&mut world, [0]);
+    for phone in [0, 2] {
+        let expected = (Words::Text("third".into()), vec!["+".into()]);
+        assert_eq!(shown(&world, phone, group, record), expected, "phone {phone}");
+    }
+}
+
+#[test]
+fn a_reaction_to_a_delayed_message_counts_as_it_does_for_others() {
+    let (mut world, group, record) = one_delayed_message();
+    // A field that this version does not know makes it long.
+    let padded = [&Payload::reaction(record, "+").to_bytes()[..], &[0x7a, 100], &[0; 100]].concat();
+    world.phones[3].device.send(group, padded.into(), world.now_ms).unwrap();
+    say(&mut world, 3, group, Payload::reaction(record, "-".repeat(33)));
+    come_back(&mut world, [0]);
+    for phone in [0, 2] {
+        assert_eq!(shown(&world, phone, group, record).1, ["+"], "phone {phone}");
+    }
+}
+
+#[test]
+fn a_delayed_message_has_the_reactions_of_a_crowd() {
+    let (mut world, group) = World::with_group(70);
+    let (victims, crowd) = (spoiling(&mut world), Vec::from_iter(1..70));
+    crowd.iter().for_each(|phone| world.go_offline(*phone));
+    cut_off(&mut world, &victims, 0, &crowd, group);
+    let record = say(&mut world, 0, group, Payload::text("Who can work on Sunday?"));
+    world.go_offline(0);
+    come_back(&mut world, crowd);
+    world.run(120_000);
+    for phone in 2..70 {
+        say(&mut world, phone, group, Payload::reaction(record, "+"));
+    }
+    assert_eq!(world.view(1, group).delayed(), 1);
+    come_back(&mut world, [0]);
+    assert_eq!(shown(&world, 1, group, record).1.len(), 68);
+}
+
+#[test]
 fn only_the_last_edit_or_the_deletion_is_kept_with_a_delayed_message() {
     for deletes in [false, true] {
         let (mut world, group, record) = one_delayed_message();
