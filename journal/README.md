@@ -346,3 +346,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N111: An unread record kept its whole page of history alive](n111-an-unread-record-kept-its-page.md)
 - [N95: A delayed edit could change a message that came after it](n95-a-delayed-change-to-a-later-message.md)
 - [N96: Changes that overtook a delayed message were kept wrongly](n96-changes-that-overtook-a-delayed-message.md)
+- [N97: Declining a request erased the unsent words of the membership before it](n97-declining-erased-unsent-words.md)

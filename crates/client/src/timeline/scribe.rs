@@ -47,7 +47,15 @@ impl Scribe {
         let mut entries = Vec::new();
         for event in events {
             let &Event::Group(group, ref event) = event else { continue };
-            entries.extend(self.entry(device, group, event, now_ms));
+            if let Some(entry) = self.entry(device, group, event, now_ms) {
+                // What a removal leaves undone is listed before it, as part of the membership that it
+                // ends. Declining a later request erases all that comes after.
+                let is_undone = matches!(entry.kind, Kind::Failed { .. } | Kind::Unknown { .. });
+                let removal = entries.pop_if(|last: &mut Entry| {
+                    is_undone && last.group == group && matches!(last.kind, Kind::Removed { .. })
+                });
+                entries.extend([entry].into_iter().chain(removal));
+            }
             let GroupEvent::Received(received) = event else { continue };
             entries.extend(received.overtaken_by.iter().map(|it| Entry {
                 group,

@@ -86,6 +86,33 @@ fn declining_erases_the_request_and_no_membership_that_was_accepted() {
     }
 }
 
+#[test]
+fn declining_keeps_the_words_that_an_earlier_removal_left_unsent() {
+    let mut world = World::new(1);
+    world.config.unaccepted = Some(Quota::default());
+    let group = world.form_group(2, Policy::open());
+    world.go_offline(1);
+    let report = Payload::text("A long and careful report").to_bytes();
+    world.phones[1].device.send(group, report.clone(), world.now_ms).unwrap();
+    let mut scribe = Scribe::new(&world.phones[1].device);
+    world.grant(0, group, Wish::Remove(vec![world.id(1)]));
+    come_back(&mut world, [1]);
+    world.grant(0, group, Wish::Add(vec![world.id(1)]));
+    assert!(world.view(1, group).request().is_some());
+    world.phones[1].device.decline(group, world.now_ms).unwrap();
+    world.settle();
+
+    let (phone, mut conversation) = (&world.phones[1], Conversation::new(group));
+    for (position, entry) in (1..).zip(scribe.write(&phone.device, &phone.history, world.now_ms)) {
+        conversation.push(position, entry);
+    }
+    let unsent = conversation.items().iter().filter_map(|item| match &item.body {
+        Body::Notice(Kind::Failed { payload, .. }) => payload.clone(),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(unsent), [report]);
+}
+
 /// Phone 2 is cut off, and only phones 0 and 1 can read the message of phone 1's, whose record this
 /// returns. Phone 3 is another of that person's, and is cut off too.
 fn one_delayed_message() -> (World, GroupId, u64) {
