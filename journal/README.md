@@ -347,3 +347,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N95: A delayed edit could change a message that came after it](n95-a-delayed-change-to-a-later-message.md)
 - [N96: Changes that overtook a delayed message were kept wrongly](n96-changes-that-overtook-a-delayed-message.md)
 - [N97: Declining a request erased the unsent words of the membership before it](n97-declining-erased-unsent-words.md)
+- [N98: One reaction could make a browser read a whole history at once](n98-one-reaction-read-every-segment.md)

@@ -345,7 +345,7 @@ impl History {
         };
         self.resident.insert(id, Conversation::from_items(group, first));
         let rest = (place + 1..).zip(pieces).map(|(at, items)| self.insert(group, at, read, items));
-        Vec::from_iter(rest).into_iter().chain([id]).for_each(|id| self.summarise(id));
+        [id].into_iter().chain(Vec::from_iter(rest)).for_each(|id| self.summarise(id));
     }
 
     /// Makes a segment, at a place among its group's.
@@ -363,7 +363,10 @@ impl History {
     fn summarise(&mut self, id: SegmentId) {
         let Summary { group, read, .. } = self.summaries[&id];
         let is_last = self.ids(group).last() == Some(&id);
-        self.summaries.insert(id, Summary::of(group, &self.resident[&id], read, &self.me, is_last));
+        let earlier = self.ids(group).iter().take_while(|it| **it != id);
+        let before = earlier.filter_map(|it| self.summaries[it].highest()).max();
+        let summary = Summary::of(group, &self.resident[&id], before, read, &self.me, is_last);
+        self.summaries.insert(id, summary);
         self.revised.insert(id);
     }
 

@@ -11,7 +11,7 @@ import { type IDBPDatabase, openDB, unwrap } from "idb";
 import type { Bytes } from "../model";
 import { Displaced, Seeds } from "./seeds";
 
-const VERSION = 4;
+const VERSION = 5;
 /** Sealed values, and their seeds' slots, both by name. */
 const STORES = ["sealed", "slots", "meta"];
 const STRICT = { durability: "strict" } as const;

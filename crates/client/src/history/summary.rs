@@ -13,8 +13,11 @@ pub(super) struct Summary {
     pub(super) items: usize,
     pub(super) first: Position,
     pub(super) last: Position,
-    /// The lowest and the highest of its messages' records.
+    /// The lowest and the highest of its messages' records that are above all of earlier segments.
+    /// So no two segments' ranges overlap, however messages are delayed.
     pub(super) records: Option<(u64, u64)>,
+    /// Its other messages' records, in order.
+    pub(super) late: Vec<u64>,
     /// When something in it next disappears.
     pub(super) expiry_ms: Option<u64>,
     /// Its items up to here have been read.
@@ -25,10 +28,11 @@ pub(super) struct Summary {
 }
 
 impl Summary {
-    /// The segment must not be empty.
+    /// The segment must not be empty. `before` is the highest record in the segments before it.
     pub(super) fn of(
         group: GroupId,
         segment: &Conversation,
+        before: Option<u64>,
         read: Position,
         me: &str,
         is_last: bool,
@@ -41,13 +45,24 @@ impl Summary {
             first: items[0].position,
             last: last.position,
             records: None,
+            late: Vec::new(),
             expiry_ms: segment.next_expiry_ms(),
             read,
             unread: Habits { read, ..Habits::default() }.unread(segment, me),
             latest: is_last.then(|| Box::new(last.abridged())),
         };
-        items.iter().filter_map(Item::said).for_each(|said| summary.cover(said.record));
+        for record in items.iter().filter_map(|item| item.said()?.record) {
+            match before.is_some_and(|before| record <= before) {
+                true => summary.late.push(record),
+                false => summary.cover(Some(record)),
+            }
+        }
+        summary.late.sort_unstable();
         summary
+    }
+
+    pub(super) fn highest(&self) -> Option<u64> {
+        self.records.map(|(_, high)| high).max(self.late.last().copied())
     }
 
     pub(super) fn cover(&mut self, record: Option<u64>) {
@@ -60,6 +75,7 @@ impl Summary {
     /// Whether it may hold the message in this record.
     pub(super) fn covers(&self, record: u64) -> bool {
         self.records.is_some_and(|(low, high)| (low..=high).contains(&record))
+            || self.late.binary_search(&record).is_ok()
     }
 
     pub(super) fn is_due(&self, now_ms: u64) -> bool {

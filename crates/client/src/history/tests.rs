@@ -276,3 +276,28 @@ fn no_kind_of_flood_makes_a_segment_or_the_memory_grow() {
         assert!(driver.peak < 80, "{} segments were in memory", driver.peak);
     }
 }
+
+/// A poisoner gives up the key of one missed epoch at a time, and fills a segment in between.
+#[test]
+fn late_messages_in_many_segments_do_not_make_one_reaction_read_them_all() {
+    let mut driver = Driver::default();
+    let push = |driver: &mut Driver, record, payload| {
+        driver.history.push(entry(GROUPS[0], 0, message("eve", record, payload)));
+        driver.finish();
+    };
+    for late in 1..=500 {
+        push(&mut driver, late, text("a".into(), 0));
+        push(&mut driver, 1000 + late, text("a".repeat(SEGMENT_BYTES), 0));
+    }
+    assert!(driver.segments.len() > 400);
+    for record in [250, 500, 750, 1001] {
+        driver.restart();
+        push(&mut driver, 2000 + record, Payload::reaction(record, "+"));
+        let reactions = driver.ask(|history| {
+            let said = history.message(GROUPS[0], record)?.and_then(Item::said);
+            Ok(said.map(|said| said.reactions.len()))
+        });
+        assert_eq!(reactions, (record != 750).then_some(1));
+    }
+    assert!(driver.peak < 4, "{} segments were in memory", driver.peak);
+}
