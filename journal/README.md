@@ -348,3 +348,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N96: Changes that overtook a delayed message were kept wrongly](n96-changes-that-overtook-a-delayed-message.md)
 - [N97: Declining a request erased the unsent words of the membership before it](n97-declining-erased-unsent-words.md)
 - [N98: One reaction could make a browser read a whole history at once](n98-one-reaction-read-every-segment.md)
+- [N99: An edit of a disappearing message outlasted it as a draft](n99-an-edit-outlasted-its-message-as-a-draft.md)

@@ -13,6 +13,8 @@ const join = (...texts: string[]) => texts.filter(Boolean).join("\n");
 /** Words that are out of the box, as they are being sent or are an edit. */
 export interface Held {
   text: string;
+  /** Whether they edit a message that is to disappear. A draft would outlast that message. */
+  fleeting?: boolean;
 }
 
 class Draft {
@@ -41,12 +43,14 @@ class Draft {
     if (this.held.delete(held)) this.save();
   }
 
-  /** Puts them in the box, unless they have been released. */
-  giveBack(held: Held) {
-    if (!this.held.delete(held)) return;
+  /** Puts them in the box, unless they have been released. Returns whether they were dropped instead. */
+  giveBack(held: Held): boolean {
+    if (!this.held.delete(held)) return false;
+    if (held.fleeting) return true;
     const since = this.typed.get().slice(this.returned ? this.returned.length + 1 : 0);
     this.returned = join(this.returned, held.text);
     this.typed.set(join(this.returned, since));
+    return false;
   }
 
   /** Takes what the vault holds at a start. Another tab may have changed that. */
@@ -59,6 +63,8 @@ class Draft {
   }
 
   isSaved = () => this.whole() === this.saved;
+
+  hasFleeting = () => [...this.held].some((it) => it.fleeting);
 
   save = () => {
     clearTimeout(this.timer);
@@ -73,7 +79,8 @@ class Draft {
   }
 
   private whole() {
-    return join(...[...this.held].map((it) => it.text), this.typed.get());
+    const lasting = [...this.held].filter((it) => !it.fleeting);
+    return join(...lasting.map((it) => it.text), this.typed.get());
   }
 }
 
@@ -97,4 +104,5 @@ standing.subscribe(() => standing.get().is === "empty" && drafts.clear());
 document.addEventListener("visibilitychange", () => unsaved().forEach((it) => it.save()));
 addEventListener("beforeunload", (event) => {
   for (const draft of unsaved()) (draft.save(), event.preventDefault());
+  if ([...drafts.values()].some((it) => it.hasFleeting())) event.preventDefault();
 });

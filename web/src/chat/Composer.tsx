@@ -1,7 +1,7 @@
 import { Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
 import { type KeyboardEvent, useEffect, useLayoutEffect, useMemo, useReducer, useRef } from "react";
 import { call, useQuery } from "../app/device";
-import { draftOf, useTyped } from "../app/drafts";
+import { draftOf, type Held, useTyped } from "../app/drafts";
 import { hasKeyboard } from "../app/focus";
 import { gist, LIFETIMES } from "../app/words";
 import type { Prepared } from "../files/prepare";
@@ -9,7 +9,7 @@ import { Attach, Tray, useTray } from "../files/Tray";
 import type { Args, Group, Message } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { Deliberate } from "../parts/Sheet";
-import { attempt } from "../parts/Toasts";
+import { attempt, toast } from "../parts/Toasts";
 
 /** What the next message does to an earlier one. */
 export interface Intent {
@@ -25,6 +25,7 @@ interface Props {
 }
 
 const MENTION = /(?<=^|\s)@(\S*)$/;
+const DROPPED = "Your edit of a disappearing message was not sent, and is not kept.";
 let turn = Promise.resolve();
 
 export function Composer({ group, intent, onIntent, onSent }: Props) {
@@ -32,7 +33,9 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
   const typed = useTyped(draft);
   const editing = intent?.to === "edit";
   // An edit has the box for a while, and leaves the draft as it is.
-  const edit = useMemo(() => ({ text: intent?.message.text ?? "" }), [intent]);
+  const fleeting = editing && Boolean(intent.message.expiresMs);
+  const edit = useMemo(() => ({ text: intent?.message.text ?? "", fleeting }), [intent]);
+  const giveBack = (held: Held) => void (draft.giveBack(held) && toast(DROPPED));
   const [, redraw] = useReducer((count) => count + 1, 0);
   const text = editing ? edit.text : typed;
   const setText = (text: string) =>
@@ -45,7 +48,7 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
   }, [text]);
   useEffect(() => {
     if (intent || hasKeyboard) box.current!.focus();
-    return () => draft.giveBack(edit);
+    return () => giveBack(edit);
   }, [intent]);
   const cancel = () => (draft.release(edit), onIntent(null));
 
@@ -54,7 +57,8 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
   const send = async () => {
     if (!ready) return;
     const [words, record] = [{ group: group.id, text: text.trim() }, intent?.message.record];
-    draft.hold(words);
+    const held = { text: words.text, fleeting };
+    draft.hold(held);
     if (editing) draft.release(edit);
     else (draft.type(""), tray.setFiles([]), onSent());
     onIntent(null);
@@ -64,8 +68,8 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
       const sending = editing
         ? call("edit", { ...words, record: record! })
         : post({ ...words, replyTo: record }, left);
-      if ((await attempt(sending)) || left.length < files.length) draft.release(words);
-      else draft.giveBack(words);
+      if ((await attempt(sending)) || left.length < files.length) draft.release(held);
+      else giveBack(held);
       if (left.length > 0) tray.setFiles((since) => [...left, ...since]);
     }));
   };
