@@ -349,3 +349,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N97: Declining a request erased the unsent words of the membership before it](n97-declining-erased-unsent-words.md)
 - [N98: One reaction could make a browser read a whole history at once](n98-one-reaction-read-every-segment.md)
 - [N99: An edit of a disappearing message outlasted it as a draft](n99-an-edit-outlasted-its-message-as-a-draft.md)
+- [N105: A browser did not report a queued display name that was refused](n105-a-refused-name-reached-nobody.md)

@@ -16,6 +16,8 @@ export interface Overview {
   /** Goes up whenever words are erased. Any that the page has kept must then be checked. */
   erasures: number;
   displayName: string;
+  /** Why a new one was refused, until the user has dismissed that. */
+  nameRefusal: string | null;
   /** The person's valid devices, each with the invitation that it used. */
   devices: { device: string; invitation: string }[];
   /** Each is a device that has joined the account, or null if the relays rewrote its list. */
@@ -234,6 +236,7 @@ export interface Commands {
   lifetime(_: In<{ seconds: number }>): void;
   link(_: object): { code: string; passcode: string; invitation: string };
   dismiss(_: { device: string | null }): void;
+  dismissName(_: object): void;
   name(_: { name: string }): void;
   share(_: { device: string }): void;
   revoke(_: { device: string }): void;

@@ -1,6 +1,7 @@
 // What the page says of a change that is queued, refused or overtaken.
 
 import { expect } from "@playwright/test";
+import { opened } from "./burglar";
 import type { Harbor } from "./harbor";
 import { type Phone, test } from "./phone";
 
@@ -151,6 +152,30 @@ test("each request that fails is named, although the app was reloaded", async ({
   await ada.sees(/^Not done: .*\. You had asked to change who can post$/);
   await ada.sees(/^Not done: .*\. You had asked to change the name$/);
   await ada.sees(/^Not done: .*\. You had asked to change the topic$/);
+});
+
+test("a queued name that is refused is reported, although the app was reloaded", async ({
+  harbor,
+  phone,
+}) => {
+  const ada = await (await phone()).join(await harbor.invite("ada"));
+  await cutOff(ada);
+  await ada.visit("You and your devices");
+  // This is the quickest way to a refusal. Another is to change it too often.
+  const field = ada.page.getByLabel("Your name in the directory");
+  await field.evaluate((it) => it.removeAttribute("maxlength"));
+  await field.fill("Ada".repeat(100));
+  await ada.tap("Save");
+  await expect.poll(async () => JSON.stringify(await opened(ada.page))).toContain("AdaAdaAda");
+  await ada.visit();
+  await ada.page.reload();
+  await ada.page.context().setOffline(false);
+  const notice = /Your name was not changed/;
+  await ada.sees(notice);
+  await ada.page.reload();
+  await ada.sees(notice);
+  await ada.tap("Dismiss");
+  await expect(ada.page.getByText(notice)).toHaveCount(0);
 });
 
 test("a queued leave is shown as that, and then as done", async ({ harbor, phone }) => {

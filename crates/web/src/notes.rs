@@ -15,6 +15,8 @@ pub(crate) struct Notes {
     pub(crate) region: u32,
     /// Whether a relay has ever accepted the device, and holds its key packages.
     pub(crate) enrolled: bool,
+    /// Why a new display name was refused, until the user has dismissed that.
+    pub(crate) name_refusal: Option<String>,
     pub(crate) linking: Option<Linking>,
     pub(crate) errands: Errands,
     pub(crate) groups: BTreeMap<String, Habits>,

@@ -108,6 +108,12 @@ impl Phone {
             self.saving_device = batch.is_some();
             let batch = batch.unwrap_or_default();
             self.changes = batch.changes;
+            // The page that asked may be gone by now.
+            for event in &batch.events {
+                if let Event::Named { result, .. } = event {
+                    self.notes.name_refusal = result.as_ref().err().map(|it| it.detail.clone());
+                }
+            }
             for mut entry in self.scribe.write(&self.device, &batch.events, now_ms) {
                 self.notes.errands.explain(&mut entry);
                 let position = self.history.push(entry.clone());

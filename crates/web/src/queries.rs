@@ -36,6 +36,7 @@ pub(crate) fn overview(phone: &Phone) -> Value {
         "relaysFull": phone.relays_full,
         "erasures": phone.erasures,
         "displayName": device.device_list().display_name(),
+        "nameRefusal": phone.notes.name_refusal,
         "devices": device.device_list().valid_devices().map(rows::device).collect::<Value>(),
         "announcements": device.announcements().iter().map(rows::announcement).collect::<Value>(),
         "groups": groups.into_iter().map(|group| summary(phone, group)).collect::<Value>(),

@@ -53,6 +53,7 @@ pub(crate) enum Request {
     Link {},
     Share { device: String },
     Dismiss { device: Option<String> },
+    DismissName {},
 
     // These answer with a ticket, and the news brings the rest.
     Lookup { person: String, prefix: bool },
@@ -206,6 +207,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             let mut shown = phone.device.announcements();
             shown.retain(|it| rows::announcement(it)["device"] == json!(device));
             phone.device.dismiss_announcements(&shown);
+            Value::Null
+        }
+        Request::DismissName {} => {
+            phone.notes.name_refusal = None;
             Value::Null
         }
         Request::Share { device } => {

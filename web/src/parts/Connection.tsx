@@ -1,4 +1,4 @@
-import { CloudOff, HardDrive, ShieldAlert, ShieldX } from "lucide-react";
+import { CloudOff, HardDrive, ShieldAlert, ShieldX, TriangleAlert } from "lucide-react";
 import { useEffect, useState } from "react";
 import { call, start, useStanding } from "../app/device";
 import { sentence } from "../app/words";
@@ -33,6 +33,15 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
           </button>
         </p>
       ))}
+      {me.nameRefusal !== null && (
+        <p className="banner">
+          <TriangleAlert size={18} />
+          <span>Your name was not changed. {sentence(me.nameRefusal)}</span>
+          <button className="quiet" onClick={() => attempt(call("dismissName", {}))}>
+            Dismiss
+          </button>
+        </p>
+      )}
       {me.rejection ? (
         <p className="banner alarm">
           <ShieldX size={18} /> This device can no longer connect. {sentence(me.rejection)}
