@@ -58,6 +58,37 @@ test("reloads, a second tab and a killed browser neither lose nor repeat a messa
   await browser.close();
 });
 
+test("after each start, a browser changes its key in a group before it first sends there", async ({
+  harbor,
+  phone,
+}) => {
+  const chidi = await harbor.member("chidi");
+  let ada = await (await phone()).join(await harbor.invite("ada"));
+  await chidi(["create", GROUP, "ada"]);
+  await ada.visit(GROUP);
+  const said: string[] = [];
+  /** The epoch that the message was encrypted for. Only Ada commits. */
+  const say = async (text: string): Promise<number> => {
+    said.push(text);
+    await ada.say(text);
+    await ada.reads(said);
+    return (await chidi(["read", GROUP, "--all"])).findLast((it) => it.text === text).epoch;
+  };
+  const takeOver = async () => {
+    const other = new Phone(await ada.page.context().newPage());
+    await other.page.goto(ada.page.url());
+    await other.tap("Use it here");
+    ada = other;
+  };
+  let epoch = await say("Before");
+  const reload = () => ada.page.reload();
+  for (const [round, start] of [reload, reload, takeOver].entries()) {
+    await start();
+    epoch++;
+    expect([await say(`First ${round}`), await say(`Second ${round}`)]).toEqual([epoch, epoch]);
+  }
+});
+
 /** Kills the browser that has this profile, with all the processes in its group. */
 function killAllUsing(profile: string) {
   const processes = String(execSync("ps -A -ww -o pgid= -o args=", { maxBuffer: 1 << 28 })).split(
