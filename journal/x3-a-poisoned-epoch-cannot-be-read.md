@@ -91,6 +91,18 @@ follows the log again from that record. It reads no new record meanwhile, as one
 `a_gap_of_any_size_is_filled` was the expected failure. A test that a flood costs only the flooder's oldest messages demanded the loss in the same scene.
 `a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` replaces it, with the same bounds. Two more tests have crashes, a removal and a lying relay.
 
+## A victim that is removed
+
+A removed device may not post and is served no later record, and a removal may not wait for a supplier to connect. So the only way to reach it is the commit that removes it, and unasked.
+That commit now carries the masks of the epochs since the device's floor, sealed to its leaf ([`parting.rs`](../crates/client/src/group/parting.rs)). The device had that same leaf in all of them. So whoever can use a mask has
+the leaf's key and the epoch before, and could have followed the commit if it had been sound. A removed device thus reads what it would have read without poison, and no more. A revoked device is given nothing.
+
+**The cost.** A commit that removes a device which has not shown the current epoch is up to 800 bytes longer, which the relay's limit already allowed. That is 22 epochs for one device, and 4 each for four.
+SECURITY.md said that nothing is given to a device whose removal the supplier has asked for. That now holds of requests only: the thief of a victim that is removed, and not revoked, reads its gap, as he would have without poison.
+
+`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` was the expected failure. Two tests used such a removal to see how a loss is shown:
+`a_victim_that_is_removed_before_it_can_ask_is_told_of_each_message_that_it_missed` and `a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named`. Their gaps are now longer, and their assertions are the same.
+
 ## What was rejected
 
 - **Senders send again.** Every sender must return and answer every victim, and a removed sender's messages stay lost.
@@ -113,12 +125,15 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 
 In each of these, the device shows every message that it gives up as undecryptable.
 
-- A victim that is removed, or leaves, before it is answered cannot ask any more. That needs a channel outside the group's log. Giving it the keys unasked, ahead of each removal,
-  would give them to every stolen phone at the moment of its revocation.
+- A victim that is removed, or leaves, before it is answered has only what that commit brings. No fix can be complete, for the first two of these reasons:
+  - The committer may be the poisoner, or a victim, or a newcomer. Only waiting for another member would help, and a removal must not wait.
+  - After a spoilt Welcome, or once it has a new leaf, the victim needs a seal or an older mask. Nobody can tell it from a phone that read those epochs, erased their keys and was stolen.
+    Giving them would open deleted messages to a thief at the moment that he is removed.
+  - The gap may have more epochs than fit. More room would help, but every member downloads it at every removal, poisoned or not, and a removal's size has to be bounded.
 - All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
   whose keys have been used and wiped. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys, or if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them; each is then shown as undecryptable.
+Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the gap has over 22 epochs, or the remover lacks them), or if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, or the other limits on escrow are passed; each is then shown as undecryptable.
 
 ## The cost
 
@@ -146,5 +161,5 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/rescue.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
-`a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member`
+`a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`
 and `any_amount_can_wait_behind_a_delayed_message` are expected failures.

@@ -16,9 +16,10 @@ use hawser_protocol::wire::{
 };
 use hawser_protocol::{Denial, DeviceId};
 
-use super::Member;
 use super::agenda::Agenda;
+use super::escrow::Escrow;
 use super::offers::{Offer, Offers};
+use super::{Member, parting};
 use crate::context::Scope;
 use crate::event::Upload;
 use crate::roster::Roster;
@@ -73,10 +74,10 @@ impl Member {
         Ok(())
     }
 
-    /// Answers a Turn.
+    /// Answers a Turn. The `gifts` are for the devices that it adds, and for those that it removes.
     pub(super) fn commit(
         &self,
-        welcome: &Extensions,
+        gifts: (&Extensions, &Escrow),
         agenda: &Agenda,
         turn: &Turn,
         offers: &mut Offers,
@@ -95,7 +96,7 @@ impl Member {
         let basis = basis(agenda, Some(turn));
         if offers.commit.as_ref().is_none_or(|offer| offer.basis != basis) {
             let cited = if agenda.alone { &[][..] } else { &turn.proposals };
-            let built = match self.build(welcome, agenda, turn, cited, &newcomers, cx) {
+            let built = match self.build(gifts, agenda, turn, cited, &newcomers, cx) {
                 // The engine leaves out what breaks MLS. Only now is the policy worth checking too.
                 Err(Pass::Failed(_)) if !cited.is_empty() => {
                     let (trust, public) = (&cx.device.trust, self.roster.public());
@@ -107,7 +108,7 @@ impl Member {
                         judge_proposal(trust, public, p, cx.device.log_ms()).is_ok_and(stays)
                     };
                     let cited: Vec<Bytes> = cited.iter().filter(fit).cloned().collect();
-                    self.build(welcome, agenda, turn, &cited, &newcomers, cx)
+                    self.build(gifts, agenda, turn, &cited, &newcomers, cx)
                 }
                 built => built,
             };
@@ -119,7 +120,7 @@ impl Member {
 
     fn build(
         &self,
-        welcome: &Extensions,
+        (welcome, escrow): (&Extensions, &Escrow),
         agenda: &Agenda,
         turn: &Turn,
         cited: &[Bytes],
@@ -142,7 +143,11 @@ impl Member {
         if !own.is_empty() {
             warrants.removals.push(cx.device.identity.removal(cx.group, self.roster.epoch(), own));
         }
-        let warrants = warrants.encode_to_vec();
+        let mut revoked = BTreeSet::from_iter(warrants.revocations.iter().map(|it| it.device));
+        revoked.extend(self.revoked.devices().chain(cx.device.revoking.iter().copied()));
+        revoked.extend(self.unlisted.impostors().map(|it| it.device));
+        let parting = parting::give(going.difference(&revoked).copied(), escrow, &self.roster, cx);
+        let data = [warrants.encode_to_vec(), parting].concat();
         let mut proposals: Vec<Proposal> =
             additions.chain(removals.map(|m| Proposal::Remove(m.leaf()))).chain(policy).collect();
         let needed = proposals.len();
@@ -150,7 +155,7 @@ impl Member {
         let request = CommitRequest {
             proposals,
             cited: cited.iter().map(|proposal| &proposal[..]).collect(),
-            authenticated_data: &warrants,
+            authenticated_data: &data,
             skip_invalid_proposals: true,
             welcome_extensions: welcome.clone(),
             ..CommitRequest::default()

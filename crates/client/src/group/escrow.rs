@@ -176,6 +176,17 @@ impl Escrow {
         self.debts.get(&device).is_some_and(|debt| !debt.owed.is_empty())
     }
 
+    /// The masks of this epoch and of those before it, the latest first, back to a member's floor.
+    /// Every change of its leaf raises that.
+    pub(super) fn last_masks(
+        &self,
+        device: DeviceId,
+        epoch: u64,
+    ) -> impl Iterator<Item = [u8; 32]> {
+        let floor = self.debts.get(&device).map_or(0, |debt| debt.floor);
+        (floor..=epoch).rev().map_while(|epoch| self.epochs.get(&epoch)?.masked)
+    }
+
     pub(super) fn hear_want(
         &mut self,
         want: Want,

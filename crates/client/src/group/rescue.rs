@@ -15,7 +15,7 @@ use super::delayed::Opened;
 use super::held::{Heading, Held, State, Unread};
 use super::outbox::AHEAD;
 use super::want::{AWAITED, Answer};
-use super::{Group, Standing};
+use super::{Group, Standing, parting};
 use crate::context::Scope;
 use crate::event::{GroupEvent, Lie, Received};
 use crate::roster::{Verdict, peer};
@@ -211,6 +211,15 @@ impl Group {
             self.take_opened(opened, cx);
         }
         self.release(self.delayed.senders(), false, cx);
+    }
+
+    /// This commit removes the device, and may bring the keys that it can no longer ask for.
+    pub(super) fn take_parting(&mut self, verdict: &Verdict, cx: &mut Scope) {
+        let data = verdict.commit.authenticated_data();
+        let Some(sealed) = parting::find(data, cx.device.id) else { return };
+        for opened in self.delayed.take_parting(&sealed, verdict.commit.epoch().0, cx) {
+            self.take_opened(opened, cx);
+        }
     }
 
     fn take_opened(&mut self, opened: Opened, cx: &mut Scope) {

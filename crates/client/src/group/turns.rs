@@ -144,7 +144,7 @@ impl Group {
                 }
                 true => {
                     let welcome = self.mark_request(self.name.for_welcome(&member.roster, cx));
-                    member.commit(&welcome, own, &turn, &mut self.offers, cx)
+                    member.commit((&welcome, &self.escrow), own, &turn, &mut self.offers, cx)
                 }
                 false if self.evidence.and_then(|it| it.epoch(cx)).is_none() => Err(Pass::Idle),
                 false => member.reseat(&self.name, &turn, &mut self.offers, cx),

@@ -303,6 +303,8 @@ fn a_gap_is_called_a_delay_and_a_sender_that_came_and_went_inside_it_is_named() 
         say(&mut world, visitor, group, Payload::text("hello"));
         world.grant(0, group, Wish::Remove(vec![world.id(visitor)]));
         if !is_answered {
+            // The gap is then too long for the removal to bring its keys.
+            (0..24).for_each(|_| _ = world.grant(0, group, Wish::Rotate));
             world.grant(0, group, Wish::Remove(vec![world.id(2)]));
         }
         come_back(&mut world, [2]);

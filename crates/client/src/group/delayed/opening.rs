@@ -72,6 +72,26 @@ impl Delayed {
         if epochs.is_empty() { Vec::new() } else { self.open_messages(epochs, cx) }
     }
 
+    /// Opens what the commit that ends the seat after this epoch has sealed to the device's leaf.
+    pub(in crate::group) fn take_parting(
+        &mut self,
+        sealed: &[u8],
+        last: u64,
+        cx: &mut Scope,
+    ) -> Vec<Opened> {
+        let leaf = self.missed.get(&last).and_then(|missed| missed.leaf.as_ref());
+        let Some(masks) = leaf.and_then(|(_, key)| rescue::open_answer(&key.0, sealed)) else {
+            return Vec::new();
+        };
+        let shares = Vec::from_iter((0..=last).rev().zip(masks.as_chunks().0));
+        let mut epochs = BTreeMap::new();
+        for (epoch, masked) in shares.into_iter().rev() {
+            epochs
+                .extend(self.open_epoch(&Share::Masked(epoch, *masked), cx).map(|it| (epoch, it)));
+        }
+        self.open_messages(epochs, cx)
+    }
+
     fn open_epoch(&mut self, share: &Share, cx: &mut Scope) -> Option<Reading> {
         let epoch = share.epoch();
         let missed = self.missed.get(&epoch)?;

@@ -1,0 +1,105 @@
+//! A victim that is removed before it can ask gets what its removal's committer can safely give.
+
+use hawser_client::{GroupEvent, Status, Wish};
+use hawser_mls::rescue::{self, Head};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::record::Body;
+
+use super::{a_week, come_back, cut_off, days, say, spoiling};
+use crate::wishes::strict;
+use crate::world::World;
+
+#[test]
+fn a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member() {
+    let (mut world, group, victims) = a_week(strict(), None);
+    world.grant(0, group, Wish::Remove(vec![world.id(victims[0])]));
+    come_back(&mut world, [victims[0]]);
+    assert_eq!(world.phones[victims[0]].heard(group), days(), "it had no way to ask");
+}
+
+#[test]
+fn so_do_several_that_are_removed_together_and_they_read_nothing_later() {
+    let (mut world, group, victims) = a_week(strict(), None);
+    world.grant(0, group, Wish::Remove(vec![world.id(victims[0]), world.id(victims[1])]));
+    say(&mut world, 0, group, "afterwards");
+    come_back(&mut world, victims[..2].to_vec());
+    victims[..2].iter().for_each(|phone| assert_eq!(world.phones[*phone].heard(group), days()));
+}
+
+/// The victim's gap has more epochs than its removal has room for.
+fn a_removal_long_after_the_poison() -> (World, GroupId, usize) {
+    let (mut world, group, victims) = a_week(strict(), None);
+    (0..20).for_each(|_| _ = world.grant(0, group, Wish::Rotate));
+    world.grant(0, group, Wish::Remove(vec![world.id(victims[0])]));
+    come_back(&mut world, [victims[0]]);
+    (world, group, victims[0])
+}
+
+#[test]
+fn a_victim_that_is_removed_before_it_can_ask_is_told_of_each_message_that_it_missed() {
+    let (world, group, victim) = a_removal_long_after_the_poison();
+    assert_eq!(world.view(victim, group).status(), Status::Removed);
+    let events = world.phones[victim].events(group);
+    assert_eq!(events.filter(|it| matches!(it, GroupEvent::Undecryptable { .. })).count(), 7);
+}
+
+#[test]
+#[should_panic(expected = "it had no way to ask")]
+fn a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member() {
+    let (world, group, victim) = a_removal_long_after_the_poison();
+    assert_eq!(world.phones[victim].heard(group), days(), "it had no way to ask");
+}
+
+/// All that a leaf's key opens in the last commit.
+fn opened_by(leaf: &[u8], world: &World, group: GroupId) -> Vec<[u8; 32]> {
+    let commit = |body| if let Some(Body::Commit(it)) = body { Some(it.commit) } else { None };
+    let records = world.relay.records(group).into_iter();
+    let commit = records.filter_map(|it| commit(it.body)).next_back().unwrap();
+    let seals = (1..=24).flat_map(|masks| commit.windows(48 + 32 * masks));
+    let opened = seals.filter_map(|it| rescue::open_answer(leaf, it));
+    opened.flat_map(|it| it.as_chunks().0.to_vec()).collect()
+}
+
+#[test]
+fn a_removal_gives_no_epoch_from_itself_on_nor_from_before_the_last_change_of_key() {
+    let (mut world, group) = World::with_group(3);
+    let mut epochs = Vec::new();
+    let mut note = |world: &mut World, by: usize, wish: Wish| {
+        let link = world.view(0, group).keys().unwrap().link();
+        world.grant(by, group, wish);
+        epochs.push((link, Head::of(world.view(0, group).keys().unwrap().public())));
+    };
+    // Phone 1 shows nothing, so every mask is kept.
+    world.go_offline(1);
+    [0, 2, 0, 0].into_iter().for_each(|by| note(&mut world, by, Wish::Rotate));
+    let leaf = world.view(2, group).keys().unwrap().leaf_secret();
+    let removal = Wish::Remove(vec![world.id(2)]);
+    note(&mut world, 0, removal);
+    let given = opened_by(&leaf, &world, group);
+    let is_given = epochs.iter().map(|(link, head)| {
+        assert!(given.iter().all(|it| head.confirm(it).is_none()));
+        given.iter().any(|it| head.unmask(link, it).is_some())
+    });
+    assert_eq!(Vec::from_iter(is_given), [false, false, true, true, false]);
+}
+
+#[test]
+fn a_revoked_device_is_given_nothing() {
+    for is_revoked in [false, true] {
+        let (mut world, group) = World::with_group(2);
+        let stolen = world.enrol_sibling(1);
+        world.settle();
+        world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+        let (victims, id) = (spoiling(&mut world), world.id(stolen));
+        let leaf = world.view(stolen, group).keys().unwrap().leaf_secret();
+        world.go_offline(stolen);
+        cut_off(&mut world, &victims, 0, &[stolen], group);
+        match is_revoked {
+            true => world.phones[1].device.revoke(id, world.now_ms),
+            false => _ = world.grant(0, group, Wish::Remove(vec![id])),
+        }
+        world.run(10_000);
+        assert_eq!(world.view(0, group).members().len(), 2);
+        assert_eq!(opened_by(&leaf, &world, group).is_empty(), is_revoked);
+    }
+}
