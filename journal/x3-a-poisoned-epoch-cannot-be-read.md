@@ -83,13 +83,15 @@ A first version took no sender's word. A phone that was restored from before a g
 
 Held messages are in memory, as a device reads its store only when it starts. Beyond 64 MiB, the person who had most lost their oldest.
 
-Now a further ciphertext is left with the relays, and the device keeps its place and its hash, which count for 288 bytes. When the epoch's secret has come and the message is its sender's next, the device
+Now a further ciphertext is left with the relays, and the device keeps its place and its hash, which count for 288 bytes. When the epoch's secret has come, and there is room or the message is its sender's next, the device
 follows the log again from that record. It reads no new record meanwhile, as one might end its seat. The secret stays on its disk until those messages are read.
 
 **The cost.** That part of the log is downloaded twice, and the group is catching up meanwhile. What was left can be had for the retention period, and not for twice as long. The store has a new format.
 
 `a_gap_of_any_size_is_filled` was the expected failure. A test that a flood costs only the flooder's oldest messages demanded the loss in the same scene.
 `a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` replaces it, with the same bounds. Two more tests have crashes, a removal and a lying relay.
+The hostile simulator, with every ciphertext left, found that one which waited behind an unreadable message was not fetched before it expired
+(`what_was_left_behind_a_message_that_nobody_supplies_is_fetched_before_it_expires`).
 
 ## A victim that is removed
 
@@ -131,9 +133,9 @@ In each of these, the device shows every message that it gives up as undecryptab
     Giving them would open deleted messages to a thief at the moment that he is removed.
   - The gap may have more epochs than fit. More room would help, but every member downloads it at every removal, poisoned or not, and a removal's size has to be bounded.
 - All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
-  whose keys have been used and wiped. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
+  whose keys have been used and wiped. A ciphertext that was left with the relays is lost if it expires there first. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the gap has over 22 epochs, or the remover lacks them), or if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, or the other limits on escrow are passed; each is then shown as undecryptable.
+Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the gap has over 22 epochs, or the remover lacks them), if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, if more than 64 MiB of them wait for 30 days, or if the other limits on escrow are passed; each is then shown as undecryptable.
 
 ## The cost
 

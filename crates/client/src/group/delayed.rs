@@ -4,7 +4,7 @@
 //! message that is held ends as received or as undecryptable.
 //!
 //! A ciphertext for which there is no room is *left* with the relays. It is fetched again once its
-//! epoch's secret has come and it is its sender's next.
+//! epoch's secret has come, and either there is room or it is its sender's next.
 
 mod opening;
 
@@ -78,7 +78,9 @@ pub(super) struct Delayed {
     /// Each sender's records, and apart from those its last unread [`Want`], which holds up nothing.
     queues: BTreeMap<DeviceId, VecDeque<u64>>,
     wants: BTreeMap<DeviceId, u64>,
-    /// The records that are to be fetched now, and the ratchets of their epochs.
+    /// The records that were left and can be read, those of them that are their senders' next, and the
+    /// ratchets of their epochs.
+    readable: BTreeSet<u64>,
     due: BTreeSet<u64>,
     readings: BTreeMap<u64, Reading>,
     bytes: BTreeMap<AccountId, usize>,
@@ -326,7 +328,7 @@ impl Delayed {
         if all {
             self.window = None;
         }
-        let has_fetched_all = (self.due.is_empty() && !self.readings.is_empty())
+        let has_fetched_all = (self.first_due().is_none() && !self.readings.is_empty())
             || (self.held.is_empty() && !self.unlocked.is_empty());
         if gone.iter().any(Held::is_unread) || all || has_fetched_all {
             self.forget_needless(cx);
@@ -356,9 +358,14 @@ impl Delayed {
         self.held.values().find(|it| it.at.author.account == *account).map(|it| it.at.record)
     }
 
-    /// Whether a message of this sender's has been read, and is waiting.
+    /// Whether a message of this sender's has been read, or could be, and is waiting.
     fn holds_up(&self, sender: DeviceId) -> bool {
-        self.queues.get(&sender).into_iter().flatten().rev().any(|it| self.held[it].is_read())
+        self.queues
+            .get(&sender)
+            .into_iter()
+            .flatten()
+            .rev()
+            .any(|it| self.held[it].is_read() || self.readable.contains(it))
     }
 
     /// Wipes the keys of each missed epoch that leads to no unread message.
@@ -399,6 +406,9 @@ impl Delayed {
         }
         self.held_bytes += held.size();
         *self.bytes.entry(*account).or_default() += held.size();
+        if held.is_left() && self.unlocked.contains_key(&held.at.epoch) {
+            self.readable.insert(record);
+        }
         self.held.insert(record, held);
         self.note_due(device);
     }
@@ -415,6 +425,7 @@ impl Delayed {
                 self.lapsed.take(&device).inspect(|_| cx.touch(Part::Delayed));
             }
         }
+        self.readable.remove(&record);
         self.due.remove(&record);
         self.note_due(device);
         self.pass_over(held.at.epoch, cx);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_mls::rescue::{self, Head};
 use hawser_protocol::DeviceId;
 
-use super::{Delayed, Key, Missed};
+use super::{BYTES, Delayed, Key, Missed};
 use crate::context::Scope;
 use crate::group::content::Content;
 use crate::group::held::{Heading, Held, Reading, State};
@@ -124,6 +124,9 @@ impl Delayed {
         let settle = |(record, content)| self.settle(record, content, cx);
         let opened = Vec::from_iter(contents.into_iter().filter_map(settle));
         self.forget_needless(cx);
+        let left =
+            self.held.values().filter(|it| it.is_left() && epochs.contains_key(&it.at.epoch));
+        self.readable.extend(left.map(|it| it.at.record));
         self.senders().into_iter().for_each(|sender| self.note_due(sender));
         opened
     }
@@ -135,6 +138,8 @@ impl Delayed {
         content: Option<(Content, bool)>,
         cx: &mut Scope,
     ) -> Option<Opened> {
+        self.readable.remove(&record);
+        self.due.remove(&record);
         let held = self.held.get_mut(&record)?;
         let State::Unread(unread) = &held.state else { return None };
         let (at, could_rename, size) = (held.at.clone(), unread.may_rename, held.size());
@@ -157,9 +162,12 @@ impl Delayed {
         content.map(|(content, was_waiting)| Opened { at, content, could_rename, was_waiting })
     }
 
-    /// The first record that was left with the relays and is to be fetched now.
+    /// The first record that was left with the relays and is to be fetched now. One that has to wait
+    /// for an earlier message is fetched too while there is room, or it could expire meanwhile.
     pub(in crate::group) fn first_due(&self) -> Option<u64> {
-        self.due.first().copied()
+        if self.held_bytes < BYTES + BYTES / 2 { &self.readable } else { &self.due }
+            .first()
+            .copied()
     }
 
     /// Opens the message that is due, which the relay says is this ciphertext. Returns its sender too.
@@ -168,8 +176,7 @@ impl Delayed {
         ciphertext: &Bytes,
         cx: &mut Scope,
     ) -> Option<(DeviceId, Option<Opened>)> {
-        let Held { at, state: State::Unread(left), .. } = self.held.get(&self.due.pop_first()?)?
-        else {
+        let Held { at, state: State::Unread(left), .. } = self.held.get(&self.first_due()?)? else {
             return None;
         };
         if !self.readings.contains_key(&at.epoch) {
@@ -185,15 +192,13 @@ impl Delayed {
     pub(in crate::group) fn expire_left(&mut self, first_kept: u64, cx: &mut Scope) {
         let left = self.held.range(..first_kept).filter(|(_, it)| it.is_left());
         for record in Vec::from_iter(left.map(|(record, _)| *record)) {
-            self.due.remove(&record);
             self.settle(record, None, cx);
         }
     }
 
     /// Notes a sender's next message, if that was left and can now be read.
     pub(super) fn note_due(&mut self, sender: DeviceId) {
-        let next = self.queues.get(&sender).and_then(VecDeque::front).map(|it| &self.held[it]);
-        let next = next.filter(|it| it.is_left() && self.unlocked.contains_key(&it.at.epoch));
-        self.due.extend(next.map(|it| it.at.record));
+        let next = self.queues.get(&sender).and_then(VecDeque::front);
+        self.due.extend(next.filter(|it| self.readable.contains(it)));
     }
 }

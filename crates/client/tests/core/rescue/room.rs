@@ -143,3 +143,16 @@ fn any_amount_can_wait_behind_a_delayed_message() {
     assert_eq!(heard_of_the_flood(&world, group), [0, 1320]);
     assert!(world.phones[2].heard(group)[0] == "missed", "there was no room");
 }
+
+#[test]
+fn what_was_left_behind_a_message_that_nobody_supplies_is_fetched_before_it_expires() {
+    let (mut world, group) = a_sender_without_escrow();
+    let victims = spoiling(&mut world);
+    world.go_offline(2);
+    cut_off(&mut world, &victims, 1, &[2], group);
+    flood(&mut world, group, 0..660);
+    come_back(&mut world, [2]);
+    world.run(60_000);
+    [20, 20, 21].into_iter().for_each(|days| world.skip_days(days));
+    assert_eq!(heard_of_the_flood(&world, group), [0, 660]);
+}
