@@ -350,3 +350,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N98: One reaction could make a browser read a whole history at once](n98-one-reaction-read-every-segment.md)
 - [N99: An edit of a disappearing message outlasted it as a draft](n99-an-edit-outlasted-its-message-as-a-draft.md)
 - [N105: A browser did not report a queued display name that was refused](n105-a-refused-name-reached-nobody.md)
+- [N110: A gap that could not be filled kept later ones from being filled](n110-one-gap-blocked-the-later-ones.md)

@@ -271,10 +271,12 @@ impl Escrow {
         Some(Answer { asker, round: want.round, is_partial: bytes > ANSWER_BYTES, sealed })
     }
 
-    /// What the asker is owed, has asked for, and can open if it is honest.
+    /// What the asker is owed, has asked for, and can open if it is honest. The latest gap comes first, as
+    /// a restored device may have no key for an earlier one, which would then fill every answer.
     fn shares<'a>(&'a self, asker: DeviceId, want: &'a Want) -> impl Iterator<Item = Share> + 'a {
         let debt = self.debts.get(&asker);
-        let owed = debt.into_iter().flat_map(|debt| &debt.owed).filter(|it| it.start < it.end);
+        let owed = debt.into_iter().flat_map(|debt| debt.owed.iter().rev());
+        let owed = owed.filter(|it| it.start < it.end);
         let kept = owed.flat_map(|range| self.epochs.range(range.clone()));
         let mut last = None;
         kept.filter(|(epoch, _)| want.asks_for(**epoch)).filter_map(move |(&epoch, kept)| {

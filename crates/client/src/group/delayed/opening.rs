@@ -40,10 +40,14 @@ impl Delayed {
         let shares = Some(&answer.sealed).filter(|sealed| sealed.len() <= ANSWER_BYTES + 64);
         let shares = shares.and_then(|it| rescue::open_answer(&request.private_key.0, it));
         let shares: Vec<Share> = shares.and_then(|it| decode(&it).ok()).unwrap_or_default();
-        // An honest supplier's shares all open, so a false one costs a single attempt.
+        // An honest supplier's shares all open if the key is here, so a false one costs a single attempt.
         let mut epochs = BTreeMap::new();
         for share in shares {
-            if self.missed.contains_key(&share.epoch()) {
+            let has_key = |missed: &Missed| match share {
+                Share::Masked(..) => missed.link.is_some(),
+                Share::Sealed(..) => missed.leaf.is_some(),
+            };
+            if self.missed.get(&share.epoch()).is_some_and(has_key) {
                 let Some(past) = self.open_epoch(&share, cx) else { break };
                 epochs.insert(share.epoch(), past);
             }
