@@ -62,6 +62,9 @@ Each finding has a test in [`abuse.rs`](../crates/client/tests/core/escrow/abuse
 SECURITY.md now also says that a waiting message is on the disk as plaintext, and that a poisoner can keep a phone's earlier gaps open to its thief.
 The changes to existing tests were checked independently: two expected failures lost only their marks, and the others only follow new types.
 
+The fixes in that table were checked independently, by reading and by the hostile simulator with restored phones. No fault was found in them, but the check found two more losses nearby:
+[N94](n94-old-leaf-keys-were-pushed-out.md) and [N110](n110-one-gap-blocked-the-later-ones.md). The three changes that follow have not been checked independently.
+
 ## A sender that has lost its escrow
 
 A sender that has been restored, or removed and added again, may be unable to supply its own messages, and its later ones wait behind them. At first the victim gave the earlier ones up after a day, though another member
