@@ -94,7 +94,7 @@ enum Command {
         #[command(flatten)]
         mode: Mode,
     },
-    /// Call off every addition and removal that is not complete. Interrupt its command first
+    /// Call off every addition and removal that is not complete, and any move or drain that is not recorded yet. Interrupt its command first
     CallOff,
     /// Strike off, at once and for good, nodes that will never run again
     DeclareDead {

@@ -241,7 +241,7 @@ impl Context {
             // A leader takes a request only as the version after the one under which it was sent.
             let recorded =
                 self.withdrawn.drain(..).filter(|it| roster.last_ordered(it) == known + 1);
-            requests.extend(recorded.filter_map(|change| roster.undoing(&change)));
+            requests.extend(recorded.filter_map(|change| roster.undoing(&change, &self.roster)));
             self.requests = requests;
             self.roster = roster.clone();
             self.placement =
@@ -269,11 +269,11 @@ impl Context {
         Ok(())
     }
 
-    /// Drops the requests that would have a node begin to join or to leave, and counts them.
+    /// Drops the requests that would have a node begin to join, leave or drain, or move it, and counts them.
     pub(crate) fn withdraw_requests(&mut self) -> usize {
         let begins = |change: &mut Change| {
             let next = self.roster.after(change).ok().flatten();
-            next.is_some_and(|next| next.undoing(change).is_some())
+            next.is_some_and(|next| next.undoing(change, &self.roster).is_some())
         };
         let before = self.withdrawn.len();
         self.withdrawn.extend(self.requests.extract_if(.., begins));

@@ -24,7 +24,9 @@ const PAUSE: Duration = Duration::from_millis(300);
 pub(super) enum Goal {
     Active,
     /// No longer leaving, whether it runs or not.
-    Kept,
+    Kept {
+        ends_drain: bool,
+    },
     Drained,
     Removed,
     Dead {
@@ -68,7 +70,8 @@ pub(super) fn call_off(mut console: Console) -> Result<()> {
         let nodes = view.nodes.iter().filter(move |node| node.standing == standing);
         nodes.map(move |node| (node.name.clone(), goal))
     };
-    let goals = undo(Standing::Leaving, Goal::Kept).chain(undo(Standing::Joining, Goal::Removed));
+    let goals = undo(Standing::Leaving, Goal::Kept { ends_drain: false })
+        .chain(undo(Standing::Joining, Goal::Removed));
     match Vec::from_iter(goals) {
         goals if goals.is_empty() && withdrawn > 0 => console.say(
             json!({ "withdrawn": withdrawn }),
@@ -88,7 +91,8 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     let find = |(name, goal): (String, Goal)| {
         let leaves =
             view.node(&name).is_some_and(|it| it.standing == Standing::Leaving && !it.live);
-        let goal = if goal == Goal::Active && leaves { Goal::Kept } else { goal };
+        let goal =
+            if goal == Goal::Active && leaves { Goal::Kept { ends_drain: true } } else { goal };
         Ok((member(&console.directory.federation, &name)?.clone(), goal))
     };
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
@@ -154,7 +158,9 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
 /// a change can always be repeated or called off, and the dead can always be declared.
 fn estimate(survey: &Survey, goals: &[(Member, Goal)]) -> Result<Option<Estimate>> {
     let (_, view) = survey.best()?;
-    if !view.ready || goals.iter().any(|(_, goal)| matches!(goal, Goal::Drained | Goal::Kept)) {
+    if !view.ready
+        || goals.iter().any(|(_, goal)| matches!(goal, Goal::Drained | Goal::Kept { .. }))
+    {
         return Ok(None);
     }
     let nodes = |stay| goals.iter().filter(move |(_, goal)| goal.stays() == stay).map(|it| &it.0);
@@ -189,7 +195,11 @@ fn pursue(
     {
         unheard = true;
         let is_leaving = view.node(&node.name).is_some_and(|it| it.standing == Standing::Leaving);
-        ensure!(*goal != Goal::Kept || is_leaving, "too late: {} has left already", node.name);
+        ensure!(
+            !matches!(goal, Goal::Kept { .. }) || is_leaving,
+            "too late: {} has left already",
+            node.name
+        );
         if let Err(OrderError::Refused(why)) = console.order::<()>(asked, &goal.order(node)) {
             bail!("{}: {why}", node.name);
         }
@@ -242,7 +252,7 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
                      bring some back, or give --accept-loss"
                 );
             }
-            Goal::Kept | Goal::Drained | Goal::Removed => {}
+            Goal::Kept { .. } | Goal::Drained | Goal::Removed => {}
         }
     }
     if goals.iter().all(|(_, goal)| matches!(goal, Goal::Drained | Goal::Removed)) {
@@ -261,7 +271,8 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
 impl Goal {
     fn order(self, node: &Member) -> Order {
         match self {
-            Self::Active | Self::Kept => Order::Add(node.clone()),
+            Self::Active | Self::Kept { ends_drain: true } => Order::Add(node.clone()),
+            Self::Kept { ends_drain: false } => Order::Keep(node.uid),
             Self::Drained => Order::Drain(node.uid),
             Self::Removed => Order::Remove(node.uid),
             Self::Dead { .. } => Order::DeclareDead(node.uid),
@@ -269,7 +280,7 @@ impl Goal {
     }
 
     fn stays(self) -> bool {
-        matches!(self, Self::Active | Self::Kept | Self::Drained)
+        matches!(self, Self::Active | Self::Kept { .. } | Self::Drained)
     }
 
     fn is_under_way(self, node: Option<&NodeStatus>) -> bool {
@@ -277,7 +288,8 @@ impl Goal {
         matches!(
             (self, node.map(|node| node.standing)),
             (Self::Active, Some(Active | Joining))
-                | (Self::Kept, Some(Active))
+                | (Self::Kept { .. }, Some(Active))
+                | (Self::Kept { ends_drain: false }, Some(Draining))
                 | (Self::Drained, Some(Draining | Leaving))
                 | (Self::Removed, Some(Leaving | Removed | Dead))
                 | (Self::Dead { .. }, Some(Dead))
@@ -293,7 +305,7 @@ impl Goal {
             let leads = view.shards.iter().any(|it| it.leader.as_ref() == Some(&node.name));
             match self {
                 Self::Active => seen.serving && seen.votes == view.shards.len(),
-                Self::Kept => true,
+                Self::Kept { .. } => true,
                 Self::Drained => !seen.serving && !leads,
                 Self::Removed | Self::Dead { .. } => !seen.standing.is_member() && seen.votes == 0,
             }
@@ -306,7 +318,7 @@ impl Goal {
     fn outcome(self) -> &'static str {
         match self {
             Self::Active => "votes and takes devices",
-            Self::Kept => "is no longer leaving",
+            Self::Kept { .. } => "is no longer leaving",
             Self::Drained => "is drained",
             Self::Removed => "is removed, and may be switched off",
             Self::Dead { .. } => "is dead, and must never be started again",

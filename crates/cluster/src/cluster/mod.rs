@@ -319,7 +319,7 @@ impl Cluster {
         self.context.request(change)
     }
 
-    /// Stops asking for nodes to join or to leave, and says how many such changes were waiting. If
+    /// Stops asking for nodes to join, leave, drain or move, and says how many were waiting. If
     /// one of them is recorded all the same, as a leader already had it, this node asks to undo it.
     pub fn withdraw_changes(&mut self) -> usize {
         self.context.withdraw_requests()

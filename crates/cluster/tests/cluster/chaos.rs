@@ -245,7 +245,7 @@ impl Chaos {
         let Some(change) = self.change.clone() else { return };
         let shards = self.world.histories.len();
         let (subject, standing, votes) = match change {
-            Change::Add(Node { id, .. }) | Change::Move(Node { id, .. }) => {
+            Change::Add(Node { id, .. }) | Change::Move(Node { id, .. }) | Change::Keep(id) => {
                 (id, Standing::Active, shards)
             }
             Change::Drain(id) => (id, Standing::Draining, shards),

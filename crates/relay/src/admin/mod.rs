@@ -38,10 +38,12 @@ pub enum Order {
     Drain(Uid),
     /// Has a node leave, once history is safe without it.
     Remove(Uid),
+    /// Ends a node's leaving, and not its draining.
+    Keep(Uid),
     /// Strikes a node off at once, and for good.
     DeclareDead(Uid),
-    /// Withdraws the additions and removals that this node was given and that the cluster has yet to
-    /// record. Answered with how many there were.
+    /// Withdraws the additions, removals, drains and moves that this node was given and that the
+    /// cluster has yet to record. Answered with how many there were.
     Withdraw,
     /// Ends the report of the [`Rollback`]s that had ended by this time, in the shards that the node leads.
     AcknowledgeRollbacks(u64),

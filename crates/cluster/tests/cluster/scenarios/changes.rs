@@ -156,6 +156,28 @@ fn a_withdrawn_change_that_is_recorded_all_the_same_is_undone() {
     assert_eq!(world.cluster(NodeId(1)).standing(NodeId(2)), Some(Standing::Active));
 }
 
+#[test]
+fn a_move_or_a_drain_is_withdrawn_whether_or_not_its_leader_had_it() {
+    let moved = Change::Move(Node { address: "elsewhere".into(), ..node(2) });
+    for change in [moved, Change::Drain(NodeId(2))] {
+        for leader_is_heard in [false, true] {
+            let mut world = World::serving(26, 3, 1);
+            world.partition(&[NodeId(0)], !leader_is_heard, true);
+            world.cluster(NodeId(0)).change_nodes(change.clone()).unwrap();
+            world.run(secs(5));
+            let is_as_before = |world: &mut World| {
+                let entry = world.cluster(NodeId(1)).status().nodes.remove(2);
+                (entry.node, entry.standing) == (node(2), Standing::Active)
+            };
+            assert_eq!(is_as_before(&mut world), !leader_is_heard);
+            let withdrawn = world.cluster(NodeId(0)).withdraw_changes();
+            world.hardware.heal();
+            world.run(secs(5));
+            assert_eq!((withdrawn, is_as_before(&mut world)), (1, true), "{change:?}");
+        }
+    }
+}
+
 /// Node 4 is given an order just as it is cut off. The operator goes on through node 0, and node 4
 /// then returns. This gives the list's entry for the order's node, before that return and after it.
 fn return_with_an_old_order(

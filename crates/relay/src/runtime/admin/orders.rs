@@ -43,6 +43,7 @@ pub(super) fn obey(
         Order::Move(node) => change(Change::Move((&node).into())),
         Order::Drain(uid) => change_one(uid, Change::Drain),
         Order::Remove(uid) => change_one(uid, Change::Remove),
+        Order::Keep(uid) => change_one(uid, Change::Keep),
         Order::DeclareDead(uid) => change_one(uid, Change::DeclareDead),
         Order::Withdraw => {
             tracing::info!("an operator called off the changes of nodes that were waiting");
