@@ -352,3 +352,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N105: A browser did not report a queued display name that was refused](n105-a-refused-name-reached-nobody.md)
 - [N110: A gap that could not be filled kept later ones from being filled](n110-one-gap-blocked-the-later-ones.md)
 - [N100: `call-off` ended a drain, and left a move to take effect later](n100-a-call-off-did-not-undo-everything.md)
+- [N107: A backup that was copied over the log brought back overwritten entries](n107-a-backup-brought-back-overwritten-entries.md)

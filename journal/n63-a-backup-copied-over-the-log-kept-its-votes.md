@@ -11,6 +11,8 @@ boundary, shows as damage only if some shard is left with a gap in its entries.
 **Fix.** Each write also records a checksum of every shard's state, snapshot and last index. A log that no longer matches it has no stamps, so the process draws new ids.
 
 **Cost.** About 25 more bytes in each write. The checksum does not cover the entries themselves. It would miss a lost write that only replaced uncommitted entries, if the shard was appended to
-afterwards, as the checks of a log always have.
+afterwards. [Another check](n107-a-backup-brought-back-overwritten-entries.md) finds those.
 
 **Tests.** `a_backup_that_is_copied_over_the_log_does_not_end_with_the_last_write` fails without the fix. `purges_and_installed_snapshots_leave_a_log_its_stamps` shows that a sound log still matches.
+
+Checked independently. The case that the checksum misses was reproduced, and is worse than a kept vote, so it was fixed as N107. No other fault was found by reading.

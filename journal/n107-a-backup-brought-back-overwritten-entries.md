@@ -1,0 +1,14 @@
+# A backup that was copied over the log brought back overwritten entries
+
+Bug: N107
+
+**How it showed.** On real files, a backup held entries that were never committed. The next leader replaced them, and the log went on in a newer file. The backup was then copied over the directory, as `cp` and `tar` do, and the log opened as sound
+with the old entry followed by the new leader's. Raft compares only the ends of logs, so the node would have applied an entry that no other did. That last step was not run.
+
+**Cause.** A lost write shows as a gap, or in the [checksum of each shard's last state](n63-a-backup-copied-over-the-log-kept-its-votes.md). One that only replaced entries, in a shard that was appended to afterwards, shows in neither.
+
+**Fix.** Each write says how many writes have replaced entries or installed a snapshot, and each of those leaves its number under a key of its own. A log that lacks one of the last 256 is damaged, so it is set aside and the node catches up afresh.
+
+**Cost.** About ten more bytes in each write. A lost write is still missed if 256 more of its kind have followed while its file was kept.
+
+**Tests.** `a_backup_that_is_copied_over_the_log_does_not_bring_back_overwritten_entries` fails without the fix. `a_log_that_is_cut_again_and_again_is_not_taken_for_damaged` passes.
