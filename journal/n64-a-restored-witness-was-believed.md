@@ -22,4 +22,4 @@ Checked independently: the pipe and the copies are the same, and no assertion ha
 The second file was checked independently. An orderly stop waits for the log's thread, so it cannot fall between the two writes, and the test of a torn witness is as strict. One way remains, and was reproduced: on a tmpfs, a program that maps the witness, reads it and then writes the old bytes through the mapping leaves its time of change alone, and the node then votes with an old log.
 
 **That case is now closed too.** The second file also holds the witness's bytes. So a witness that is rewritten with no change of time disagrees with it, and an old second file has the wrong time.
-`a_witness_that_is_rewritten_with_no_change_of_time_keeps_no_vote` makes the same state without a mapping. Nobody else has examined this last step.
+`a_witness_that_is_rewritten_with_no_change_of_time_keeps_no_vote` makes the same state without a mapping. This last step was checked independently, by reading: an old witness passes only with a second file that is made for it on purpose, from its old bytes and its present time.

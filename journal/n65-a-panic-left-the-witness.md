@@ -12,3 +12,5 @@ ends the process first. The same went for Raft's panic on finding that a [resume
 **Cost.** After any panic the node restarts under new ids, so a cluster with no node to spare stops, as after a reboot.
 
 **Test.** `a_relay_whose_sync_has_failed_leaves_its_successor_no_vote` fails without the fix.
+
+Checked independently, by reading: a sync that fails while the log is opened, written or purged ends the witness too, with or without the hook. A kill in the moment between the failure and the deletion would leave it.

@@ -13,3 +13,5 @@ the acknowledgement, which [waits for the old lease](a24-a-deposed-leader-writes
 **Cost.** None.
 
 **Test.** `a_rollback_is_noticed_at_once_though_the_new_leader_has_a_revocation_to_acknowledge` fails without the fix.
+
+Checked independently, by reading: the first entry is appended before any request is routed to the new leader, and before the archive is told who leads, also when a reign begins late. No fault was found.

@@ -13,3 +13,5 @@ Bug: N67
 **Cost.** None that was seen. An emptied member may still believe an old snapshot's voters until a peer sends it the list, but it has no vote and serves nobody until it has caught up.
 
 **Tests.** `a_node_that_replays_its_log_does_not_go_by_the_clocks_of_an_earlier_list` and `a_joiner_does_not_go_by_the_clocks_of_a_snapshots_list` each fail without their half of the fix. The seed passes.
+
+Checked independently, by reading: a node learns its log's newest committed list before it replays anything, so no earlier list's clocks suffice. No fault was found beyond the emptied member above.

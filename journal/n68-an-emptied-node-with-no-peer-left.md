@@ -10,6 +10,7 @@ Open: A relay whose disk is emptied does not rejoin if every other relay in its 
 
 **Why it was not fixed.** It used to believe such callers, and a removed node's key could then [strike the sound nodes off](r3-restored-founders-formed-a-second-cluster.md) after a power cut.
 Believing them only after a wait would reopen that for a longer power cut. A list that the operator's key had signed would do, but lists are not signed.
+Following such a caller only as a learner is no safer: the node would take up the caller's list, and pass it on to the sound nodes when they returned.
 
 **Cost.** None. The guide says which file to give an emptied node.
 
