@@ -2,7 +2,7 @@
 
 Bug: N78
 
-Open: Several hostile members who act together can delay another member's addition or key change by about a second each, and so by over 10 s, though they cannot delay a removal in that way.
+Open: Several hostile members who act together can delay another member's addition, key change or rejoin by about a second each, and so by over 10 s, though they cannot delay a removal in that way.
 
 **How it showed.** In seed 97000796 of `HAWSER_HARSH=gang --hostile`, an admin's addition waited for over 10 s while hostile devices rejoined one after another.
 
@@ -17,6 +17,9 @@ A device whose turn could carry only removals has its place again if it asks wit
 **What is left.** Whoever is ahead in the queue can still use a turn to remove a device of their own, or as an admin to change the policy, which also pauses the group for a second. Refusing the first would put off a
 removal, and not pausing would starve senders. They can also let a lease run out, which takes 0.4 s or more, and which a leader cannot tell from a slow phone. So a queue that is fair to people takes time in proportion to the colluders.
 The remedy is to remove them.
+
+The same goes for the queue of rejoins, in which a relay cannot tell a false one from a true one. In seed 274899420417484 of `HAWSER_HARSH=gang,poison,people,churn,strict --hostile`, a person's second phone waited over 10 s to rejoin,
+as it went behind the colluders again once the first had had its turn. That seed fails with or without the fix.
 
 **Tests.** `colluders_who_rejoin_on_ordinary_turns_delay_a_change_by_under_ten_seconds` and `a_turn_that_could_carry_only_removals_does_not_cost_its_holder_its_place` each fail without their half of the fix. The seed passes, though its trace has changed.
 `colluders_who_remove_devices_of_their_own_delay_a_change_by_under_ten_seconds` shows what is left, and is an expected failure.
