@@ -28,6 +28,8 @@ pub(crate) struct Measures {
     pub(crate) catch_up: Histogram,
     pub(crate) returning: Histogram,
     pub(crate) lateness: Histogram,
+    /// For how long errands were held for devices that had no seat, and that nobody was adding.
+    pub(crate) held: Histogram,
     /// Equal slices of the measured time: its days, if it is accelerated.
     pub(crate) slices: Vec<Slice>,
     /// For each fault.
@@ -134,6 +136,13 @@ impl Measures {
         &mut self.slices[index.min(slices - 1)]
     }
 
+    /// Notes an errand that was scheduled for `at`, if its wait began only later.
+    pub(crate) fn hold(&mut self, at: Time, due: Time) {
+        if due > at {
+            self.held.record(Wait::between(at, due));
+        }
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         self.counts.merge(other.counts);
         self.deliveries.iter_mut().zip(&other.deliveries).for_each(|(a, b)| a.merge(b));
@@ -141,6 +150,7 @@ impl Measures {
         self.catch_up.merge(&other.catch_up);
         self.returning.merge(&other.returning);
         self.lateness.merge(&other.lateness);
+        self.held.merge(&other.held);
         for (ours, theirs) in self.slices.iter_mut().zip(&other.slices) {
             ours.waits.merge(&theirs.waits);
             ours.slow += theirs.slow;
@@ -155,7 +165,7 @@ impl Measures {
     /// Shrinks the histograms for travel: reported waits to within 1%, and the chart's to 12%.
     pub(crate) fn coarsen(&mut self) {
         let deliveries = self.deliveries.iter_mut().flat_map(|d| [&mut d.wait, &mut d.excess]);
-        let rest = [&mut self.catch_up, &mut self.returning, &mut self.lateness];
+        let rest = [&mut self.catch_up, &mut self.returning, &mut self.lateness, &mut self.held];
         deliveries.chain(&mut self.changes).chain(rest).for_each(|waits| waits.coarsen(7));
         self.slices.iter_mut().for_each(|slice| slice.waits.coarsen(3));
     }

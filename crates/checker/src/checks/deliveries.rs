@@ -168,12 +168,12 @@ fn measure(scope: &mut Scope<'_>, device: DeviceId, message: &Message, t: Time) 
             || size_class(scope.group.founders.len()),
             |named| SIZE_CLASSES.len() + named,
         );
-        let (measures, wait) = (&mut scope.findings.measures, Wait::between(at, t));
+        let (measures, wait) = (&mut scope.findings.measures, Wait::between(message.due, t));
         let floor = plan.floor(message.sender, scope.id, device);
         measures.deliveries[class].wait.record(wait);
-        measures.deliveries[class].excess.record(Wait::between(at + floor, t));
+        measures.deliveries[class].excess.record(Wait::between(message.due + floor, t));
         let slice = measures.slice(at, plan.end());
         slice.waits.record(wait);
-        slice.slow += u64::from(t > at + floor + SLOW);
+        slice.slow += u64::from(t > message.due + floor + SLOW);
     }
 }

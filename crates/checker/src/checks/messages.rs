@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::chain::Chain;
 use super::scope::Scope;
 use super::seat::Seat;
+use super::unseated::Unseated;
 use crate::event::{Content, Event};
 use crate::histogram::Wait;
 use crate::record::Seen;
@@ -23,6 +24,8 @@ pub(super) struct Message {
     pub(super) content: Content,
     /// When send was pressed, if the sender is in this record.
     pressed: Option<Time>,
+    /// When the wait for it began.
+    pub(super) due: Time,
     pub(super) outcome: Outcome,
     /// Its epoch, if anyone saw it in the log.
     pub(super) epoch: Option<u64>,
@@ -53,13 +56,19 @@ pub(super) fn send_digest(sender: DeviceId, group: GroupId, stamp: Stamp) -> u64
 }
 
 impl Messages {
-    pub(super) fn read(scope: &mut Scope<'_>, chain: &Chain<'_>, seats: &[Seat<'_>]) -> Self {
+    pub(super) fn read(
+        scope: &mut Scope<'_>,
+        chain: &Chain<'_>,
+        seats: &[Seat<'_>],
+        unseated: &Unseated<'_>,
+    ) -> Self {
         let mut messages = Self { all: Vec::new(), index: FxHashMap::default() };
         let events = || seats.iter().flat_map(|seat| seat.events);
         events().for_each(|seen| messages.as_sent(scope, seen));
         events().for_each(|seen| messages.as_received(scope, seen));
         messages.all.sort_by_key(|message| message.epoch);
-        for (index, message) in messages.all.iter().enumerate() {
+        for (index, message) in messages.all.iter_mut().enumerate() {
+            message.due = unseated.due(message.sender, message.stamp.at);
             messages.index.insert((message.sender, message.stamp.n), index);
             if let (Some(pressed), Some(seat)) = (message.pressed, Seat::of(seats, message.sender))
             {
@@ -88,6 +97,7 @@ impl Messages {
             stamp,
             content,
             pressed: None,
+            due: stamp.at,
             outcome: Outcome::Unknown,
             epoch: None,
             first_seen: Time::NEVER,
@@ -197,6 +207,7 @@ impl Message {
             counts.acknowledged += u64::from(acked);
             counts.moot += u64::from(matches!(self.outcome, Outcome::Moot(_)));
             measures.lateness.record(Wait::between(at, pressed));
+            measures.hold(at, self.due);
         }
 
         let answered = match self.outcome {
@@ -210,7 +221,7 @@ impl Message {
             if (fault.at - Duration::from_secs(1)..next.unwrap_or(Time::NEVER)).contains(&at)
                 && scope.plan.online(self.sender, at, answered.min(scope.plan.limit()))
             {
-                *stall = Wait::between(at, answered).max(*stall);
+                *stall = Wait::between(self.due, answered).max(*stall);
             }
         }
     }

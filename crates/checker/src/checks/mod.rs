@@ -14,5 +14,6 @@ mod rosters;
 mod run;
 mod scope;
 mod seat;
+mod unseated;
 
 pub use run::check;

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::rosters::Rosters;
 use super::scope::Scope;
 use super::seat::Seat;
+use super::unseated::Unseated;
 use crate::event::Event;
 use crate::histogram::Wait;
 use crate::violation::Promise;
@@ -21,7 +22,12 @@ struct Story<'a> {
     ending: Option<(Time, Option<u64>)>,
 }
 
-pub(super) fn check(scope: &mut Scope<'_>, seats: &[Seat<'_>], rosters: Option<&Rosters>) {
+pub(super) fn check(
+    scope: &mut Scope<'_>,
+    seats: &[Seat<'_>],
+    rosters: Option<&Rosters>,
+    unseated: &Unseated<'_>,
+) {
     let stories = read(scope, seats);
     for &id in &scope.setting.requests[scope.id.index()] {
         let request = scope.plan.request(id);
@@ -58,8 +64,10 @@ pub(super) fn check(scope: &mut Scope<'_>, seats: &[Seat<'_>], rosters: Option<&
             let rotated = *change == Change::Rotate && matches!(story.ending, Some((_, Some(_))));
             measures.counts.rotations += u64::from(rotated);
             measures.lateness.record(Wait::between(at, story.asked));
+            let due = unseated.due(asker, at);
+            measures.hold(at, due);
             if let Some(done) = done.filter(|_| scope.plan.online(asker, at, at + Plan::STEADY)) {
-                measures.changes[change.kind() as usize].record(Wait::between(at, done));
+                measures.changes[change.kind() as usize].record(Wait::between(due, done));
             }
         }
     }

@@ -15,6 +15,7 @@ use super::poison::Poison;
 use super::rosters::Rosters;
 use super::scope::{Scope, Setting};
 use super::seat::Seat;
+use super::unseated::Unseated;
 use super::{books, deliveries, requests};
 use crate::error::Error;
 use crate::event::{Digest, Event};
@@ -138,9 +139,10 @@ fn one_group(scope: &mut Scope<'_>, events: &[Seen], exported: &mut Vec<Exported
     let is_whole = scope.setting.whole;
     let rosters =
         is_whole.then(|| Rosters::replay(scope, &chain, &seats, poison.as_ref())).flatten();
-    let messages = Messages::read(scope, &chain, &seats);
+    let unseated = Unseated::read(scope, &chain, &seats);
+    let messages = Messages::read(scope, &chain, &seats, &unseated);
     deliveries::check(scope, &chain, &seats, rosters.as_ref(), &messages);
-    requests::check(scope, &seats, rosters.as_ref());
+    requests::check(scope, &seats, rosters.as_ref(), &unseated);
     // A gap excuses deliveries that a sender in another part cannot know to leave out.
     if !scope.setting.whole && !scope.may_expire() {
         books::post(scope, &seats, &messages);

@@ -87,6 +87,15 @@ impl<'a> Seat<'a> {
         self.entry_at(t).is_some_and(|(entered, _)| entered > removed)
     }
 
+    /// If it had no seat at `t`, the epoch in which it next got one.
+    pub(super) fn next_seat(&self, t: Time) -> Option<u64> {
+        let next = self.entries.partition_point(|&(entered, _)| entered <= t);
+        let is_out = self.entry_at(t).is_none_or(|(_, entry)| {
+            self.removals.iter().any(|&(removed, epoch)| removed <= t && epoch > entry.epoch)
+        });
+        self.entries.get(next).filter(|_| is_out).map(|(_, entry)| entry.epoch)
+    }
+
     /// Whether it was told of a gap while it had the keys of this epoch.
     pub(super) fn lapsed_in(&self, epoch: u64) -> bool {
         self.gaps.iter().any(|gap| gap.start == epoch + 1)

@@ -29,6 +29,7 @@ pub(super) struct Figures {
     pub(super) changes: [(&'static str, Spread); 4],
     pub(super) catch_up: [(&'static str, Spread); 2],
     pub(super) lateness_p99_ms: f64,
+    pub(super) held: Spread,
     /// Each fault's stall, in milliseconds.
     stalls: Vec<f64>,
     pub(super) moments: Vec<Moment>,
@@ -111,6 +112,7 @@ impl Figures {
                 ("returning", measures.returning.spread()),
             ],
             lateness_p99_ms: measures.lateness.spread().p99,
+            held: measures.held.spread(),
             stalls: measures.stalls.iter().map(|stall| stall.ms()).collect(),
             moments: moments.collect(),
             growing: days::growing(&days),

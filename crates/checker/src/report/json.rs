@@ -76,6 +76,7 @@ pub(super) fn render(figures: &Figures) -> Value {
         "clients": {
             "cpu_s": observed.client_cpu_s,
             "lateness_p99_ms": figures.lateness_p99_ms,
+            "held_ms": figures.held,
             "frame_lag_p99_ms": observed.frame_lag_p99_ms,
             "independent_share": observed.independent_devices as f64 / f64::from(run.devices),
         },

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_checker::{Event, Struck, history};
-use hawser_workload::{Arrival, DeviceId, FaultKind, Part, Time};
+use hawser_workload::{Arrival, Change, DeviceId, FaultKind, Part, Time};
 use serde_json::Value;
 
 use crate::model::{self, Line};
@@ -96,6 +96,66 @@ fn change_and_catch_up_waits_are_those_of_the_format() {
         line.group == HALL && measured && matches!(line.event, Event::Committed(_))
     });
     assert_eq!(report["commits"]["hall"].as_array().unwrap().len(), commits.count());
+}
+
+/// A device that the plan adds twice sends in its first seat, but is seated only by the second
+/// request. Returns the report's longest hold and wait, and the time between that send and that request.
+fn added_only_the_second_time(is_first_moot: bool) -> [f64; 3] {
+    let churn = "churn.join=9000 churn.remove=9000 churn.online_s=0 population.devices=70 \
+        population.online=1.0 duration_s=30";
+    let mut run = Run::sound(&churn.split_whitespace().collect::<Vec<_>>());
+    let adding = |line: &Line| {
+        let Event::Done { request, .. } = line.event else { return None };
+        let Change::Join(joiners) = &run.plan.request(request).change else { return None };
+        Some((request, line.group, joiners[0]))
+    };
+    let additions = Vec::from_iter(run.lines.iter().filter_map(adding));
+    let at = |request| run.plan.request(request).at;
+    let scenes = additions.iter().enumerate().filter_map(|(index, &(first, group, device))| {
+        let is_same = |it: &&(_, _, _)| (it.1, it.2) == (group, device);
+        let second = additions[index + 1..].iter().find(is_same)?.0;
+        let sent = run.lines.iter().find_map(|line| match line.event {
+            Event::Sent { stamp, .. } if (line.group, line.device) == (group, device) => {
+                Some(stamp).filter(|it| (at(first).max(Time::ZERO)..at(second)).contains(&it.at))
+            }
+            _ => None,
+        })?;
+        let stays = run.plan.online(device, sent.at, at(second) + Duration::from_secs(1));
+        stays.then_some((first, at(second), group, device, sent))
+    });
+    let (first, again, group, device, sent) =
+        scenes.max_by_key(|(_, again, .., sent)| again.since(sent.at)).unwrap();
+    let (asked, answered) = (at(first), again + Duration::from_millis(500));
+    run.lines.retain_mut(|line| {
+        let is_its_own = (line.group, line.device) == (group, device);
+        match line.event {
+            Event::Done { request, .. } if request == first => {
+                line.event = Event::RequestMoot { request };
+                return is_first_moot;
+            }
+            Event::Acked { n, .. } if is_its_own && n == sent.n => line.t = answered,
+            Event::Entered(_) | Event::Removed { .. } if is_its_own => {
+                return !(asked..again).contains(&line.t);
+            }
+            _ => {}
+        }
+        true
+    });
+    run.lines.sort_by_key(|line| line.t);
+    let fault = Struck { at: Time::ZERO, until: None, kind: FaultKind::Kill, nodes: vec![] };
+    run.observations.faults.push(fault);
+    let report = run.whole().json();
+    let figure = |path| report.pointer(path).unwrap().as_f64().unwrap();
+    [figure("/clients/held_ms/max"), figure("/faults/0/stall_ms"), ms(sent.at, again)]
+}
+
+#[test]
+fn the_wait_of_a_device_with_no_seat_is_left_out_only_while_nobody_is_adding_it() {
+    let [held, stall, between] = added_only_the_second_time(true);
+    assert!(between > 2000.0 && (held - between).abs() < between / 100.0, "{held} of {between}");
+    assert!((499.0..=501.0).contains(&stall), "{stall}");
+    let [held, stall, between] = added_only_the_second_time(false);
+    assert!(held == 0.0 && stall > between, "{held} and {stall} of {between}");
 }
 
 #[test]
