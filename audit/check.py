@@ -10,11 +10,11 @@ send's `file` (its hash), and these events.
     unsure     n                        Its sender was revoked, and told that it may or may not have gone.
     abandoned  n                        Its sender's store was lost, so it may or may not have gone.
     saved      sender, n, file          A message's file was fetched, and had this hash.
-    change     epoch, added, removed    What a commit did.
+    change     epoch, added, removed, by    What a commit did, and who made it.
     confirmed  epoch                    A command returned this epoch.
     wish       verb, people, asked, epoch    A change was reported done, or with no epoch, unjustly not.
     absent     days, kept_from          The device was away for so long. Nothing since that instant has expired.
-    restored                            Its store was put back from a backup.
+    restored   rotating                 Its store was put back from a backup. The original may have proposed new keys.
     gap        record                   It was told that it has missed this record, and those after.
     rejoined   record                   It came back by this record.
     doubt      since                    From then until now, nobody that it knew had vouched for the group.
@@ -64,6 +64,8 @@ class Seat:
         # Each long absence or restore excuses one rejoin, and the lapses before it.
         self.excuses, self.lapses, self.lapse = 0, [], None
         self.restored, self.kept_from = False, -inf
+        # How many of its originals may have had their new keys committed by another member.
+        self.proposals = 0
         # From a gap until it rejoins. It may read on through commits meanwhile.
         self.rejoining = False
         # The epochs that a poisoned commit kept it out of, and by sender, the last in which it read from those.
@@ -92,7 +94,7 @@ class Seat:
 
 class Group:
     def __init__(self):
-        self.seats, self.epochs, self.changes = {}, {}, {}
+        self.seats, self.epochs, self.changes, self.committers = {}, {}, {}, {}
         self.messages, self.poisoned = defaultdict(Message), None
         self.known_at = defaultdict(lambda: inf)
         self.removals, self.wishes, self.requests = set(), [], []
@@ -228,6 +230,7 @@ class Checker:
 
     def on_change(self, group, seat, event):
         group.changes[event["epoch"]] = set(event["added"]), set(event["removed"])
+        group.committers[event["epoch"]] = event["by"]
 
     def on_wish(self, group, seat, event):
         group.wishes.append(event)
@@ -238,6 +241,7 @@ class Checker:
 
     def on_restored(self, group, seat, event):
         seat.excuses, seat.restored = seat.excuses + 1, True
+        seat.proposals += event["rotating"]
 
     def on_gap(self, group, seat, event):
         if not seat.lapse:
@@ -326,10 +330,12 @@ class Checker:
                 self.fail("P11", f"{device} never came back from its gap")
             elif seat.inside and seat.last_epoch() != latest and seat.revoked_at is None:
                 self.fail("P4", f"{device} ended in epoch {seat.tenures[-1][1]} of {latest}")
-            for lapse in seat.lapses if not seat.restored else ():
+            for lapse in seat.lapses:
                 added = (epoch for epoch, (added, _) in group.changes.items() if device in added)
                 first = lapse.after_epoch + 1 or min(added, default=0)
-                if first < lapse.before_epoch and group.known_at.get(first, inf) >= seat.kept_from:
+                if first >= lapse.before_epoch or group.known_at.get(first, inf) < seat.kept_from:
+                    continue
+                if not (seat.restored and self.needs_the_original(group, device, first)):
                     self.fail("P11", f"{device} never entered epoch {first}, whose commit had not expired")
         names = list(group.seats)
         for epoch, (added, removed) in group.changes.items():
@@ -337,6 +343,14 @@ class Checker:
             unsure = {name for name, seat in group.seats.items() if seat.blind(epoch - 1) or seat.blind(epoch)}
             if wrong := (after ^ (before - removed | added)) - unsure:
                 self.fail("P1", f"the commit for epoch {epoch} did not take effect for {wrong}")
+
+    def needs_the_original(self, group, device, epoch):
+        """Whether a commit gave a restored device a leaf whose key its backup may never have had."""
+        seat = group.seats[device]
+        if group.committers.get(epoch) == device or device in group.changes.get(epoch, [()])[0]:
+            return True
+        seat.proposals -= 1
+        return seat.proposals >= 0
 
     def check_removals(self, group):
         """Neither by a device's order nor by the clock does an older message follow a removal."""

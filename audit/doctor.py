@@ -119,6 +119,9 @@ def backups(it, history):
     stretches = [(e, next((b for b in history[n:] if b["event"] == "rejoined" and seat(b) == seat(e)), e)) for n, e in enumerate(history) if e["event"] == "gap"]
     meanwhile = it.find("decrypt", lambda e: any(seat(e) == seat(a) and a["record"] <= e["record"] < b["record"] for a, b in stretches))
     yield "a copy misses a message before it has rejoined", "P9", it.swap(meanwhile)
+    own = {(e["group"], e["epoch"]) for e in history if e["event"] == "change" and (e["by"], e["group"]) in restored}
+    others = [dict(e, by="") if e["event"] == "change" and (e["group"], e["epoch"]) in own else dict(e, rotating=False) for e in history]
+    yield "a copy skips the epoch of another's commit", "P11", others
     yield "a gap with no restore", "P11", it.without(lambda e: e["event"] == "restored" and seat(e) == seat(gap))
 
 

@@ -5,6 +5,7 @@ import random
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 from math import inf
@@ -34,6 +35,8 @@ class Person:
         self.sent, self.read, self.read_at, self.saved = {}, {}, {}, set()
         # Only a phone that is to be revoked may be left not knowing how a request ended.
         self.lost = False
+        # The groups in which it may be changing its keys, and how often it has asked to in each.
+        self.rotating, self.rotations = set(), Counter()
 
     def run(self, *words, lines="", kill_after=None, timeout="4s"):
         command = [*self.command, "--timeout", timeout, *words]
@@ -132,6 +135,9 @@ class Person:
         """With `answers_due`, it is not killed, and must exit with one of those codes within a minute."""
         asked, manner = time.monotonic(), dict(timeout="60s") if answers_due else dict(kill_after=self.risk())
         code, answers = self.run(verb, group, *people, **manner)
+        if verb == "rotate":
+            self.rotations[group] += 1
+            (self.rotating.discard if code == DONE else self.rotating.add)(group)
         wish = dict(verb=verb, people=people or [self.name], asked=asked)
         if code == DONE and answers[0]["epoch"] is not None:
             self.note(group, "confirmed", epoch=answers[0]["epoch"])
@@ -209,7 +215,7 @@ class Person:
                 self.note(group, "epoch", t, epoch=epoch, commit=entry["agreement"], secret=entry["agreement"])
                 if kind == "commit":
                     keys = {key: [self.names[it["device"]] for it in entry[key]] for key in ("added", "removed")}
-                    self.note(group, "change", t, epoch=epoch, **keys)
+                    self.note(group, "change", t, epoch=epoch, by=self.names[entry["committer"]["device"]], **keys)
             elif kind == "removed":
                 self.note(group, "removed", inf, epoch=epoch)
             elif kind == "failed" and entry["text"]:

@@ -14,13 +14,17 @@ def relive(person, groups):
         person.send(group, "--no-wait")
     shutil.copytree(person.home, backup)
     read, sent = {group: list(entries) for group, entries in person.read.items()}, dict(person.sent)
+    rotations, rotating = person.rotations.copy(), set(person.rotating)
+    # A copy changes its keys before it first sends.
+    last = {it["group"]: it["event"] for it in person.events if it["event"] in ("restored", "ack")}
 
     for _ in range(draw.choice([0, 1, 3, 6])):
         person.act(groups)
     for group in groups:
         for n in range(sent.get(group, 0) + 1, person.sent.get(group, 0) + 1):
             person.note(group, "abandoned", n=n)
-        person.note(group, "restored")
+        has_asked = group in rotating or person.rotations[group] > rotations[group]
+        person.note(group, "restored", rotating=has_asked or last.get(group) == "restored" and person.sent.get(group, 0) > 0)
 
     # Half of the time, the old bytes are written into the very files that were in use.
     if draw.random() < 0.5:
@@ -30,7 +34,7 @@ def relive(person, groups):
             path.unlink()
     shutil.copytree(backup, person.home, dirs_exist_ok=True)
     shutil.rmtree(backup)
-    person.read = read
+    person.read, person.rotating = read, rotating
     # What is new must not be taken for what was queued, even before the copy has seen the log.
     person.send(draw.choice(groups), *draw.choice([[], ["--no-wait"]]))
 
