@@ -36,7 +36,7 @@ use self::lanes::Lanes;
 pub use self::limits::Limits;
 use self::limits::Meter;
 pub use self::outbox::{FRAGMENT_BYTES, Fragment};
-use self::service::{Service, unavailable};
+use self::service::{Service, full, unavailable};
 use self::session::{Phase, Sessions};
 pub use self::stats::Stats;
 use crate::link::{Command, SessionId};
@@ -160,6 +160,8 @@ impl Gateway {
         let nonce = Bytes::copy_from_slice(&self.rng.random::<[u8; 32]>());
         let id = self.sessions.insert(self.settings.index, now.instant, nonce.clone()).id;
         match self.service == Service::Open {
+            // A device gives up the link that it has at a Challenge, so it must not get one in vain.
+            true if self.proven >= self.settings.connections => self.refuse(now, id, full()),
             true => self.tell(now, id, requests::challenge(&self.settings.node, nonce).into()),
             false => self.refuse(now, id, unavailable()),
         }

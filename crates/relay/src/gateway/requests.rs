@@ -17,6 +17,7 @@ use super::frame::next_request;
 use super::holdings::Holder;
 use super::limits::Meter;
 use super::seats::SeatLimit;
+use super::service::full;
 use super::session::Phase;
 use crate::link::{Command, SessionId};
 use crate::overload::{Overload, is_removal};
@@ -163,7 +164,7 @@ impl Gateway {
             return Err(Reason::UnsupportedVersion.because(detail));
         }
         if self.proven >= self.settings.connections {
-            return Err(Reason::Overloaded.because("this node is full; try another"));
+            return Err(full());
         }
         let certificate = self.settings.trust.verify(hello.certificate.clone())?;
         if !certificate.is_proved_by(challenge, &hello.proof) {

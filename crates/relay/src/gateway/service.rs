@@ -88,3 +88,7 @@ impl Gateway {
 pub(super) fn unavailable() -> Denial {
     Reason::Unavailable.because("this node is not serving; try another")
 }
+
+pub(super) fn full() -> Denial {
+    Reason::Overloaded.because("this node is full; try another")
+}

@@ -168,10 +168,22 @@ fn subscriptions_and_connections_are_limited() {
     assert_eq!(rig.refusals(first), [(Subject::Follow, TooLarge)]);
     let others = [rig.follow(&ana, 0, PLENTY), rig.follow(&ana, 0, PLENTY)];
     assert_dismissed(&mut rig, first, Subject::Connection, Overloaded);
+    let (fourth, challenge) = rig.open();
     greeted(&mut rig);
-    let fourth = rig.follow(&ana, 0, PLENTY);
+    rig.send(fourth, hello(&ana, &challenge));
     assert_dismissed(&mut rig, fourth, Subject::Hello, Overloaded);
     assert!(others.into_iter().all(|id| rig.refusals(id).is_empty()));
+}
+
+/// A device abroad keeps trying its own region, and leaves its relay at the first Challenge.
+#[test]
+fn a_full_node_refuses_a_dial_instead_of_challenging_it() {
+    let mut rig = Rig::new(Limits { connections: 1, ..Limits::default() }, 1);
+    let first = greeted(&mut rig).session;
+    let second = rig.gateway.open(rig.now);
+    assert_dismissed(&mut rig, second, Subject::Connection, Overloaded);
+    rig.gateway.close(first);
+    greeted(&mut rig);
 }
 
 #[test]
