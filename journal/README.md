@@ -354,3 +354,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N100: `call-off` ended a drain, and left a move to take effect later](n100-a-call-off-did-not-undo-everything.md)
 - [N107: A backup that was copied over the log brought back overwritten entries](n107-a-backup-brought-back-overwritten-entries.md)
 - [N109: Devices gave up a good relay every 30 s for a full one](n109-a-full-relay-lured-devices-home.md)
+- [N106: A surge on thin links put every relay out of touch](n106-a-surge-put-every-relay-out-of-touch.md)

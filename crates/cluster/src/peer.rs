@@ -101,6 +101,11 @@ impl Peer {
         self.round_trips.iter().min().copied()
     }
 
+    /// The latest round trip to it, with queues.
+    pub(crate) fn round_trip(&self) -> Option<Duration> {
+        self.round_trips.front().copied()
+    }
+
     /// How long ago its latest beacon came.
     pub(crate) fn held(&self, now: Instant) -> Duration {
         self.beacon.map_or(Duration::ZERO, |(at, _)| now - at)

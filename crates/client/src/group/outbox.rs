@@ -24,7 +24,8 @@ use crate::wish::WishId;
 const LETTERS: usize = 65_536;
 const FLIGHT_LETTERS: usize = 128;
 const FLIGHT_BYTES: usize = 512 << 10;
-/// The most in flight just after a relay has said that it is overloaded. Each record adds one.
+/// The most in flight just after a relay has said that it is overloaded. That halves with each
+/// try that is refused too, and each record adds one.
 const CAUTIOUS_LETTERS: usize = 16;
 /// After this many tries in a halted group, which take about a second, only one letter is repeated.
 const HALTED_TRIES: u8 = 4;
@@ -330,7 +331,9 @@ impl Outbox {
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             Reason::Overloaded => {
-                self.restraint = FLIGHT_LETTERS - CAUTIOUS_LETTERS;
+                let most =
+                    CAUTIOUS_LETTERS >> self.repeat.tries().min(CAUTIOUS_LETTERS.ilog2() as u8);
+                self.restraint = self.restraint.max(FLIGHT_LETTERS - most);
                 cx.device.put_off(refusal, &mut self.repeat);
             }
             _ => cx.device.put_off(refusal, &mut self.repeat),

@@ -359,3 +359,20 @@ fn a_backlog_comes_back_to_an_overloaded_relay_a_little_at_a_time() {
     world.run(4000);
     assert_eq!(world.phones[1].heard(group).len(), 300);
 }
+
+#[test]
+fn a_backlog_that_is_refused_again_and_again_comes_down_to_one_message_a_try() {
+    let (mut world, group) = World::with_group(2);
+    world.intercept = Box::new(|request| {
+        let refusal = request.about().refusal(Reason::Overloaded.because("later"));
+        (refusal.number > 0).then(|| vec![Refusal { retry_after_ms: 2000, ..refusal }.into()])
+    });
+    (0..300).for_each(|_| _ = world.send(0, group, "more"));
+    world.run(16_000);
+    let before = posts(&world, 0).len();
+    world.run(10_000);
+    assert!((3..=5).contains(&(posts(&world, 0).len() - before)));
+    world.intercept = Box::new(|_| None);
+    world.run(6000);
+    assert_eq!(world.phones[1].heard(group).len(), 300);
+}

@@ -78,9 +78,19 @@ impl Cluster {
         let middle = (echoes.len() - 1) / 2;
         let echo = *echoes.select_nth_unstable(middle).1;
         context.config.timing.election_timeout = self.strain.observe(woke_late, echo);
+        let since = context.now.checked_sub(FORSAKEN);
+        let heard = context.peers.values().filter(|peer| peer.was_heard_after(since));
+        let mut trips: Vec<_> = heard.filter_map(Peer::round_trip).collect();
+        trips.sort_unstable();
+        self.round_trip = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let since = context.now.checked_sub(3 * context.config.timing.heartbeat);
         let fresh = context.peers.values().filter(|peer| peer.live && peer.was_heard_after(since));
         self.egress.observe(fresh.map(Peer::queued).collect(), context.now);
+    }
+
+    /// The median of the latest round trips of beacons, which wait behind this node's logs.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// How much longer this region's commits usually take than the round trip to a majority. It is

@@ -51,6 +51,7 @@ pub struct Cluster {
     others_stalled_at: Instant,
     strain: Strain,
     egress: Egress,
+    round_trip: Duration,
     next_beat: Instant,
     next_write: Instant,
     /// When the one write in flight began, on the context's waking clock.
@@ -105,6 +106,7 @@ impl Cluster {
             shards: shards.collect::<Result<_, _>>()?,
             strain: Strain::new(context.config.timing.election_timeout),
             egress: Egress::default(),
+            round_trip: Duration::ZERO,
             context,
             current: false,
             stalled_since: None,

@@ -58,6 +58,9 @@ impl Node {
 
     fn apply_batch(&mut self, shard: u16, index: u64, mut batch: Bytes) -> Result<(), NodeError> {
         let state = &mut self.shards[usize::from(shard)];
+        if state.leading {
+            state.traffic.congestion.note_committed(self.now.instant, batch.len());
+        }
         if let Some(at) = state.appended_at.pop_front().filter(|_| state.leading) {
             self.record_latency(Stage::Quorum, self.now.instant - at);
         }

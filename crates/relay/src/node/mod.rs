@@ -3,6 +3,7 @@
 mod balance;
 mod capture;
 mod clock;
+mod congestion;
 pub(crate) mod datagram;
 mod deferred;
 mod error;

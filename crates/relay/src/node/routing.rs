@@ -12,6 +12,7 @@ use hawser_protocol::wire::{Notice, Reason, Request, Retry, Subject, request::Ki
 use hawser_sequencer::{Origin, Route};
 
 use super::Node;
+use super::congestion::Congestion;
 use super::datagram::Datagram;
 use crate::link::{Caller, SessionId, Update};
 use crate::overload::{Overload, is_removal};
@@ -35,6 +36,7 @@ pub(super) struct Traffic {
     recent: VecDeque<(Instant, Caller)>,
     /// Since when the log has had more uncommitted than it should.
     strained_since: Option<Instant>,
+    pub(super) congestion: Congestion,
 }
 
 impl Traffic {
@@ -114,6 +116,15 @@ impl Node {
         if shard.is_some_and(|shard| self.is_backed_up(shard, slack)) {
             return self.turn_away(origin, request.about(), Overload::UncommittedLog);
         }
+        if let Some(shard) = shard.filter(|_| is_post) {
+            let (uncommitted, round_trip) = (self.uncommitted(shard), self.cluster.round_trip());
+            let congestion = &mut self.shards[usize::from(shard)].traffic.congestion;
+            if let Err(patience) =
+                congestion.admit(self.now.instant, round_trip, uncommitted, footprint(&request))
+            {
+                return self.put_off(origin, request.about(), Overload::UncommittedLog, patience);
+            }
+        }
         if !is_post && self.stats.sequencing_jobs >= (slack * JOBS) as u64 {
             return self.turn_away(origin, request.about(), Overload::Workers);
         }
@@ -132,11 +143,14 @@ impl Node {
         }
     }
 
+    fn uncommitted(&self, shard: u16) -> usize {
+        let state = &self.shards[usize::from(shard)];
+        self.cluster.uncommitted_bytes(ShardId(shard)) + state.batch.len() + state.fenced.bytes()
+    }
+
     fn is_backed_up(&mut self, shard: u16, slack: usize) -> bool {
         let (limit, now) = (self.settings.uncommitted_bytes, self.now.instant);
-        let bytes = self.cluster.uncommitted_bytes(ShardId(shard))
-            + self.shards[usize::from(shard)].batch.len()
-            + self.shards[usize::from(shard)].fenced.bytes();
+        let bytes = self.uncommitted(shard);
         let since = &mut self.shards[usize::from(shard)].traffic.strained_since;
         *since = (bytes > limit).then(|| since.unwrap_or(now));
         let lasting = since.is_some_and(|since| since + PATIENCE <= now);
@@ -150,9 +164,13 @@ impl Node {
     }
 
     pub(super) fn turn_away(&mut self, origin: Origin, about: About, why: Overload) {
+        self.put_off(origin, about, why, 1.0);
+    }
+
+    fn put_off(&mut self, origin: Origin, about: About, why: Overload, patience: f64) {
         self.stats.overloads += 1;
         // Each device has its own wait, so that they do not all come back together.
-        let wait = Duration::from_millis(250 + origin.device.low % 750);
+        let wait = Duration::from_millis(250 + origin.device.low % 750).mul_f64(patience);
         let refusal = self.stats.refusals.refuse(about, why, wait);
         self.notify(origin, refusal.into());
     }
