@@ -8,7 +8,8 @@ A device that shows a gap may have missed messages for good reason: they had exp
 | `hawser-load` | Every epoch from the last that the device had keys for until it rejoined, that one included. | Messages of that epoch that have not expired. Epochs may be skipped only if the next commit has expired. |
 | `audit/check.py` | The same. | The same, by the instant from which the scene says that everything is kept. |
 
-`audit/check.py` still lets a restored device skip epochs, because the command line does not say whose keys a commit changed. It excuses no message of an epoch that such a device entered.
+`audit/check.py` lets a restored device skip epochs only from a commit that its original made, or that added it. The command line does not say whose keys a commit changed, so it also allows one gap at another member's commit
+for each original that may have proposed new keys. It excuses no message of an epoch that such a device entered. Five seeds of `backups` hold under that rule, and one more doctored history shows that it is enforced.
 
 **Refusals as overtaken.** The simulator knew only of commits, so it raised a false alarm when an addition yielded to a departure that was never committed. It also accepted
 a change that was logged after the refusal, the going of any one device of the same person, any later policy, and a removal that was asked for *before* the addition. It now replays the log's
