@@ -112,7 +112,7 @@ pub struct Footprint {
     pub log_bytes: u64,
     /// The files on all their disks.
     pub files: u64,
-    /// The descriptors of all nodes, but for sockets, whose number follows the devices that are online.
+    /// The descriptors of all nodes, but for devices' live connections and the logs' own files.
     pub open_files: u64,
 }
 

@@ -1,5 +1,7 @@
 //! Child processes that cannot outlive us, and what the operating system says that they use.
 
+use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::{LazyLock, mpsc};
@@ -72,18 +74,19 @@ impl Process {
         memory_bytes(self.child.id(), "VmRSS:")
     }
 
-    /// How many descriptors it has, apart from sockets and one for each file of its log.
-    pub(crate) fn open_files(&self) -> u64 {
-        let descriptors =
-            fs::read_dir(format!("/proc/{}/fd", self.child.id())).into_iter().flatten();
-        let targets = descriptors.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
-        // Each file of the log is open once, and they come and go with its size, which is judged apart.
-        let mut logs = std::collections::HashSet::new();
-        let counts = |target: &String| {
-            let is_log = target.ends_with(".raftlog") || target.ends_with(".rewrite");
-            !(target.starts_with("socket:") || is_log && logs.insert(target.clone()))
+    /// How many descriptors it has, apart from those that [`lasting`] leaves out.
+    pub(crate) fn open_files(&self, devices: SocketAddr) -> u64 {
+        let process = format!("/proc/{}", self.child.id());
+        let descriptors = || -> HashSet<_> {
+            let entries = fs::read_dir(format!("{process}/fd")).into_iter().flatten().flatten();
+            entries.filter_map(|it| Some((it.path(), fs::read_link(it.path()).ok()?))).collect()
         };
-        targets.map(|it| it.to_string_lossy().into_owned()).filter(counts).count() as u64
+        // Devices come and go while the table is read, so only what is open throughout counts.
+        let before = descriptors();
+        let table = fs::read_to_string(format!("{process}/net/tcp")).unwrap_or_default();
+        let after = descriptors();
+        let targets = before.intersection(&after).filter_map(|(_, target)| target.to_str());
+        lasting(targets, &table, devices.port())
     }
 
     pub(crate) fn usage(&self) -> Usage {
@@ -144,4 +147,41 @@ pub(crate) fn descriptor_allowance() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Counts the descriptors whose number ought to be steady. That leaves out one for each established
+/// connection to the devices' port in `table`, which is `/proc/net/tcp`, and one for each file of
+/// the logs, whose size is judged apart.
+fn lasting<'a>(targets: impl Iterator<Item = &'a str>, table: &str, devices: u16) -> u64 {
+    let port = format!(":{devices:04X}");
+    let device = |line: &str| match Vec::from_iter(line.split_whitespace().take(10))[..] {
+        [_, local, _, "01", .., inode] if local.ends_with(&port) => {
+            Some(format!("socket:[{inode}]"))
+        }
+        _ => None,
+    };
+    let connected: HashSet<_> = table.lines().filter_map(device).collect();
+    let mut seen = HashSet::new();
+    let counts = |target: &&'a str| {
+        let is_log = target.ends_with(".raftlog") || target.ends_with(".rewrite");
+        !((is_log || connected.contains(*target)) && seen.insert(*target))
+    };
+    targets.filter(counts).count() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_devices_that_are_connected_and_the_logs_own_files_go_uncounted() {
+        let table = "0: 0100007F:4E20 0100007F:9000 01 0:0 0:0 0 0 0 11 1\n\
+                     1: 0100007F:4E20 0100007F:9001 08 0:0 0:0 0 0 0 12 1\n\
+                     2: 0100007F:4E21 0100007F:9002 01 0:0 0:0 0 0 0 13 1\n";
+        let count = |targets: &[&str]| lasting(targets.iter().copied(), table, 20_000);
+        assert_eq!(count(&["socket:[11]", "/log/1.raftlog", "/log/1.rewrite"]), 0);
+        // Half closed, a peer's, and wholly closed.
+        assert_eq!(count(&["socket:[12]", "socket:[13]", "socket:[14]"]), 3);
+        assert_eq!(count(&["/log/1.raftlog", "/log/1.raftlog", "/log/2.raftlog (deleted)"]), 2);
+    }
 }

@@ -17,7 +17,7 @@ const RATE_SHARE_MAX: f64 = 0.25;
 /// or by no more than this share of itself.
 const NOISE_SHARE: f64 = 0.02;
 /// How much higher the last days' typical latency may be than that of days 6 to 10.
-const LATENCY_RATIO_MAX: f64 = 1.25;
+const LATENCY_RATIO_MAX: f64 = 1.2;
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Day {
@@ -32,10 +32,12 @@ pub(super) struct Day {
 
 type Cost = (&'static str, fn(&Footprint) -> u64);
 
+const LOGS: &str = "the logs on disk";
+
 const COSTS: [Cost; 5] = [
     ("memory", |it| it.rss_bytes),
     ("history on disk", |it| it.history_bytes),
-    ("the logs on disk", |it| it.log_bytes),
+    (LOGS, |it| it.log_bytes),
     ("the number of files", |it| it.files),
     ("the number of open files", |it| it.open_files),
 ];
@@ -60,7 +62,7 @@ pub(super) fn growing(days: &[Day]) -> Vec<String> {
         // The logs grow and are trimmed in turn, so a rise within their earlier range means nothing.
         let [earlier_peak, peak] =
             [filling, steady].map(|days| values(days).into_iter().fold(0.0, f64::max));
-        if peak > earlier_peak && after > noise.max(RATE_SHARE_MAX * before) {
+        if (name != LOGS || peak > earlier_peak) && after > noise.max(RATE_SHARE_MAX * before) {
             growing.push(format!(
                 "{name} still grows by {after:.0} a day, after {before:.0} a day in the first {FILLING_DAYS}"
             ));
@@ -133,10 +135,14 @@ mod tests {
             assert!(matches!(&verdict(change)[..], [only] if only.contains(name)), "{name}");
         };
         named(|it| it.footprint.rss_bytes += 50 * it.day as u64, "memory");
+        let hidden_by_a_peak = |it: &mut Day| {
+            it.footprint.rss_bytes += if it.day == 9 { 9000 } else { 50 * it.day as u64 }
+        };
+        named(hidden_by_a_peak, "memory");
         named(|it| it.footprint.history_bytes = 100 * it.day as u64, "history");
         named(|it| it.footprint.log_bytes += 200 * it.day as u64, "logs");
         named(|it| it.footprint.files = 100 * it.day as u64, "of files");
         named(|it| it.footprint.open_files += 5 * it.day as u64, "open files");
-        named(|it| it.wait_p99_ms += 2.0 * it.day as f64, "latency");
+        named(|it| it.wait_p99_ms += it.day as f64, "latency");
     }
 }

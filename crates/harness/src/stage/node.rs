@@ -32,6 +32,7 @@ pub(super) struct Node {
     pub(super) name: String,
     pub(super) region: Region,
     pub(super) admin: SocketAddr,
+    devices: SocketAddr,
     pub(super) disk: Disk,
     config: PathBuf,
     log: PathBuf,
@@ -60,7 +61,8 @@ impl Node {
         let (name, admin, log) =
             (plan.name.clone(), plan.listen_admin, config.with_file_name("log"));
         let disk = Disk::new(config.parent().expect("a file is in a directory"))?;
-        Ok(Self { name, region, admin, disk, config, log, launcher, life: Mutex::default() })
+        let (devices, life) = (plan.listen_devices, Mutex::default());
+        Ok(Self { name, region, admin, devices, disk, config, log, launcher, life })
     }
 
     pub(super) fn home(&self) -> &Path {
@@ -154,7 +156,7 @@ impl Node {
             history_bytes,
             log_bytes,
             files,
-            open_files: process.map_or(0, Process::open_files),
+            open_files: process.map_or(0, |it| it.open_files(self.devices)),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Ages Harborline's whole population by 31 days of its mean churn, through one node's sequencer.
 //!
-//! Every hour each shard is swept, and one is snapshotted. Every tenth day shard 1 is replaced by a
+//! Every hour each shard is swept, and one is snapshotted. Every tenth day one is replaced by a
 //! peer's snapshot, and on the last day all are. On the first and last days the node also leads
 //! every shard through a sweep, and snapshots them all while every group speaks. A new process then
 //! restores them from files. Each of those days prints a line:
@@ -74,7 +74,7 @@ fn main() {
             let (pause, what) = month.node.longest;
             eprintln!("day {day}: {} MB, longest pause {pause:.0?} {what}", month.resident_mb());
             if day % 10 == 0 {
-                month.install_from_peer(1);
+                month.install_from_peer(day as u16);
             }
             (24 * day..24 * (day + 1)).for_each(|hour| month.pass_hour(hour));
         }
