@@ -355,3 +355,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N107: A backup that was copied over the log brought back overwritten entries](n107-a-backup-brought-back-overwritten-entries.md)
 - [N109: Devices gave up a good relay every 30 s for a full one](n109-a-full-relay-lured-devices-home.md)
 - [N106: A surge on thin links put every relay out of touch](n106-a-surge-put-every-relay-out-of-touch.md)
+- [N112: A lying relay could still be rid of a queued revocation](n112-a-relay-could-still-end-a-revocation.md)

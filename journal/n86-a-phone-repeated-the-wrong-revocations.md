@@ -16,3 +16,5 @@ Bug: N86
 
 **Tests.** `a_relay_alone_cannot_have_an_honest_phone_revoked_by_saying_that_it_has_expired`, `the_owner_does_not_repeat_a_revocation_that_the_thief_has_made` and
 `a_revoked_phone_that_enrols_again_after_a_restore_of_the_relays_is_revoked_again`.
+
+**Attacked independently.** By reading, a relay alone cannot plant the memory of a revocation, which needs the signature of the authority or of one of the account's devices. With a dead credential whose end this device has not seen revoked, it can, as `SECURITY.md` says. The fix let a lying relay have a revocation repeated without pause, which is part of [N112](n112-a-relay-could-still-end-a-revocation.md).

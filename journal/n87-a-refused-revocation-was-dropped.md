@@ -12,3 +12,5 @@ The revocation of any other id still fails.
 **Cost.** Against a relay that keeps refusing, `hawser devices revoke` exits with 4 and not 3, and those messages wait.
 
 **Test.** `a_queued_revocation_is_not_given_up_with_nobody_there_to_be_told`.
+
+**Attacked independently.** By reading, no honest refusal lasts. A revocation has no allowance, an asker that has ended loses its connection, and one that signed over a lost list is given the new one. But a relay could first change the list, which is [N112](n112-a-relay-could-still-end-a-revocation.md).

@@ -57,13 +57,25 @@ pub(crate) struct OwnAccount {
     refresh: Option<(LookupId, bool)>,
     /// Revocations that have just been refused, until the groups are told.
     refused: Vec<(DeviceId, Denial)>,
+    /// The revocations that have been confirmed on this connection. To repeat them here would gain nothing.
+    confirmed: BTreeSet<DeviceId>,
     pub(crate) repeat: Repeat,
 }
 
 impl OwnAccount {
     pub(crate) fn new(id: AccountId) -> Self {
-        let (saved, sent, is_renewal_refused, refresh, refused, repeat) = Default::default();
-        Self { list: Account::new(id), saved, sent, is_renewal_refused, refresh, refused, repeat }
+        let (saved, sent, is_renewal_refused, refresh, refused, confirmed, repeat) =
+            Default::default();
+        Self {
+            list: Account::new(id),
+            saved,
+            sent,
+            is_renewal_refused,
+            refresh,
+            refused,
+            confirmed,
+            repeat,
+        }
     }
 
     pub(crate) fn save(&self) -> Vec<u8> {
@@ -149,6 +161,7 @@ impl OwnAccount {
         self.rewind();
         self.repeat.reset();
         self.is_renewal_refused = false;
+        self.confirmed.clear();
     }
 
     /// When the device should renew, by its own clock, if that is still to come.
@@ -255,12 +268,14 @@ impl OwnAccount {
     }
 
     /// Learns from the list from this position on. It revokes what a dead credential has provably
-    /// enrolled, and what an earlier list showed as revoked. An expiry is only the relay's word, and
-    /// a revocation by a dead credential only the thief's, so neither is made again.
+    /// enrolled, what an earlier list showed as revoked, and what its user has asked it to. An expiry is
+    /// only the relay's word, and a revocation by a dead credential only the thief's, so neither is made again.
     fn learn(&mut self, from: u64, cx: &mut Context) {
         let impostors = cx.revoked.learn_from(&self.list, from, &mut cx.outlet).proved;
-        let was_revoked = |id| cx.revoked.lists.has_revoked(self.list.id(), id);
-        let valid = self.list.valid_devices().map(|it| it.id).filter(|it| *it != cx.id);
+        let was_revoked =
+            |id| cx.revoked.lists.has_revoked(self.list.id(), id) || cx.revoked.was_asked_for(id);
+        let valid = self.list.valid_devices().map(|it| it.id);
+        let valid = valid.filter(|it| *it != cx.id && !self.confirmed.contains(it));
         for device in valid.filter(|it| impostors.contains(it) || was_revoked(*it)) {
             if self.saved.revocations.insert(device) {
                 cx.outlet.touch(Key::Account);
@@ -295,7 +310,12 @@ impl OwnAccount {
             cx.outlet.touch(Key::Account);
             if let Err(denial) = &result {
                 self.refused.push((device, denial.clone()));
+                // That the list lacks it is only the relay's word. An id ends as its account's does.
+                if device.partition() == self.list.id().partition() {
+                    cx.revoked.learn(device, None, &mut cx.outlet);
+                }
             } else {
+                self.confirmed.insert(device);
                 cx.revoked.learn(device, None, &mut cx.outlet);
                 if self.list.device(device).is_none_or(|it| it.ended.is_none()) {
                     self.doubt(cx);
@@ -309,7 +329,7 @@ impl OwnAccount {
         let denial = refusal.reason().because(&refusal.detail);
         // No honest relay refuses a valid device that, and whoever asked may no longer be listening.
         let is_due = matches!(self.sent, Some((Action::Revoke(device), number))
-            if number == refusal.number && self.list.valid_devices().any(|it| it.id == device));
+            if number == refusal.number && self.list.device(device).is_some());
         if is_due || !denial.reason.is_final() {
             return cx.put_off(refusal, &mut self.repeat);
         }

@@ -20,7 +20,7 @@ const KEPT: usize = 1024;
 struct Known {
     /// Counts them in the order in which they were learnt.
     number: u64,
-    /// Absent if this device revoked it, and the relay has confirmed that without proof.
+    /// Absent if this device asked for it, and the relay has answered without proof.
     evidence: Option<Revocation>,
 }
 
@@ -39,6 +39,11 @@ impl Revocations {
 
     pub(crate) fn devices(&self) -> impl Iterator<Item = DeviceId> {
         self.known.keys().copied()
+    }
+
+    /// Whether this device has asked for the revocation, and has been shown no evidence of it.
+    pub(crate) fn was_asked_for(&self, device: DeviceId) -> bool {
+        self.known.get(&device).is_some_and(|it| it.evidence.is_none())
     }
 
     /// What would convince another member.

@@ -150,8 +150,9 @@ impl Device {
 
     /// Ends one of this person's devices for good, and has it removed from all its groups. It
     /// ends in [`Revoked`](crate::Event::Revoked). Meanwhile messages to those groups are held, and
-    /// they fail if it is refused. It never is while the [device list](Self::device_list) shows that
-    /// device as valid: it is asked for again, whatever a relay says.
+    /// they fail if it is refused. It never is while the [device list](Self::device_list) has that
+    /// device: it is asked for again, whatever a relay says. Even if it is refused, nothing more is
+    /// encrypted to a device of this person's, which is revoked once the list shows it.
     pub fn revoke(&mut self, device: DeviceId, now_ms: u64) {
         self.set_time(now_ms);
         self.account.revoke(device, &mut self.cx);

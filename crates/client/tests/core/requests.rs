@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod ordering;
+mod revocations;
 
 use hawser_client::{
     CommandError, Failure, GroupEvent, Hold, Outcome, PolicyEdit, Status, Wish, WishId,
