@@ -12,3 +12,5 @@ That command said that it was not one of her devices, and exited with 2.
 **Cost.** None.
 
 **Test.** `the_owner_can_revoke_a_phone_that_the_thief_linked_after_a_restore`, on a real relay.
+
+**Attacked independently.** The command still failed for a list that a lookup leaves out whole, which is [N113](n113-no-device-could-be-revoked-after-a-restore.md).

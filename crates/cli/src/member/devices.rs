@@ -112,7 +112,13 @@ async fn own(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
 /// The same with those that a lookup leaves out as impostors, which only a revocation ends.
 async fn listed(me: &Peer, session: &Session) -> Result<Vec<Peer>> {
     let mut devices = own(me, session).await?;
-    devices.extend(session.client.inspect(Device::impostors).await?);
+    // A lookup leaves out the whole of a list that lacks a known revocation, as it does after a restore.
+    let is_left_out = devices.is_empty();
+    let rest = move |it: &Device| match is_left_out {
+        true => it.device_list().valid_devices().map(|it| it.certificate.clone().into()).collect(),
+        false => it.impostors(),
+    };
+    devices.extend(session.client.inspect(rest).await?);
     Ok(devices)
 }
 

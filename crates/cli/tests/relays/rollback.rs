@@ -182,3 +182,21 @@ fn the_owner_can_revoke_a_phone_that_the_thief_linked_after_a_restore() {
     ana.ok(&["devices", "revoke", &impostor_id]);
     impostor.fails(&["status"], 3, "revoked");
 }
+
+#[test]
+fn the_owner_can_revoke_a_phone_when_a_restore_has_lost_the_revocation_of_another() {
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    let phones = ["first", "second"].map(|it| Member::at(&fleet, it));
+    let ids = phones.each_ref().map(|new| {
+        let invitation = ana.ok(&["devices", "link", "--no-wait"]);
+        text(&new.ok(&["enrol", text(&invitation[0]["code"])])[0]["device"]).to_owned()
+    });
+    copy_folders(&mut fleet, &[0], "data", "backup");
+    ana.ok(&["devices", "revoke", &ids[0]]);
+    ana.ok(&["status"]);
+    copy_folders(&mut fleet, &[0], "backup", "data");
+
+    ana.ok(&["devices", "revoke", &ids[1]]);
+    phones[1].fails(&["status"], 3, "revoked");
+}
