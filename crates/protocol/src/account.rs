@@ -28,6 +28,8 @@ pub struct Account {
     is_closed: bool,
     /// Each is an encoded [`ListEntry`].
     entries: Vec<Bytes>,
+    /// Their total length.
+    bytes: usize,
     devices: Vec<ListedDevice>,
     invitations: Vec<ListedInvitation>,
     /// The time of the first entry, and of the last.
@@ -184,6 +186,7 @@ impl Account {
                 self.opened_ms = entry.time_ms;
             }
             self.changed_ms = entry.time_ms;
+            self.bytes += encoded.len();
             self.entries.push(encoded);
         }
         Ok(is_new)

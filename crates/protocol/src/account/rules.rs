@@ -5,7 +5,9 @@
 use bytes::Bytes;
 
 use super::{Account, Ending, ListedDevice, ListedInvitation};
-use crate::limits::{DAY_MS, DISPLAY_NAME_BYTES, FREE_LIST_ENTRIES, PERSON_DEVICES};
+use crate::limits::{
+    DAY_MS, DISPLAY_NAME_BYTES, FREE_LIST_ENTRIES, OPEN_LIST_BYTES, PERSON_DEVICES,
+};
 use crate::refusal::Denial;
 use crate::wire::amendment::Action;
 use crate::wire::list_entry::Event;
@@ -118,11 +120,12 @@ impl Account {
 
     /// A renewal counts only if its signer had seen the last, so each can be used once.
     fn renew(&mut self, id: DeviceId, seen: &ListHead, time_ms: u64) -> Result<bool, Denial> {
-        let renewed_at = self.length() + 1;
+        let (renewed_at, room) = (self.length() + 1, self.check_room());
         let device = self.devices.iter_mut().find(|it| it.id == id).expect("it is the signer");
         if seen.length < device.renewed_at {
             return Ok(false);
         }
+        room?;
         let term_ms = device.certificate.grant.term_ms;
         let valid_until_ms = time_ms.saturating_add(term_ms);
         if valid_until_ms.saturating_sub(device.valid_until_ms) <= term_ms / 4 {
@@ -205,7 +208,15 @@ impl Account {
         Ok(())
     }
 
+    fn check_room(&self) -> Result<(), Denial> {
+        match self.bytes < OPEN_LIST_BYTES {
+            true => Ok(()),
+            false => Err(Reason::TooLarge.because("this account's device list is full")),
+        }
+    }
+
     fn check_allowance(&self, time_ms: u64) -> Result<(), Denial> {
+        self.check_room()?;
         let days = time_ms.saturating_sub(self.opened_ms) / DAY_MS;
         match self.limited_entries < FREE_LIST_ENTRIES + days {
             true => Ok(()),
