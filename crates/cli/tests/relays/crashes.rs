@@ -149,3 +149,45 @@ fn killing_a_sender_while_it_queues_never_doubles_a_keyed_message() {
     assert_eq!(ada.ok(&["status"])[0]["queued"], 0);
     ada.expect("Quay", &expected);
 }
+
+/// A power cut may lose a name that is new in a folder, unless that folder has been synced.
+#[test]
+fn enrolling_syncs_each_folder_in_which_it_has_made_another() {
+    const SHIM: &str = r#"
+        #include <stdio.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fsync(int file) {
+            char link[32], path[4096] = {0};
+            sprintf(link, "/proc/self/fd/%d", file);
+            if (readlink(link, path, sizeof path - 1) > 0) dprintf(2, "synced %s\n", path);
+            return syscall(SYS_fsync, file);
+        }"#;
+    let fleet = Fleet::start(1, "");
+    let root = fleet.dir.path().canonicalize().unwrap();
+    let [source, shim] = ["syncs.c", "syncs.so"].map(|it| root.join(it));
+    std::fs::write(&source, SHIM).unwrap();
+    let mut compiler = std::process::Command::new("cc");
+    assert!(
+        compiler
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&shim, &source])
+            .status()
+            .unwrap()
+            .success()
+    );
+
+    let mut enrol =
+        Member::at(&fleet, "ana").command(&["enrol", &fleet.invite(&["ana"]).to_code()]);
+    enrol.env("LD_PRELOAD", shim).env("HAWSER_KEY_FILE", root.join("keys/ana/key"));
+    let output = enrol.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let said = String::from_utf8_lossy(&output.stderr);
+    let synced = Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("synced ")));
+    for folder in ["homes/ana", "keys/ana", "homes", "keys", ""].map(|it| root.join(it)) {
+        assert!(
+            synced.iter().any(|it| folder == std::path::Path::new(it)),
+            "{folder:?} is not synced"
+        );
+    }
+}

@@ -18,6 +18,13 @@ use crate::LoadError;
 const MEMORY_KIB: u32 = 64 << 10;
 const PASSES: u32 = 3;
 const LANES: u32 = 4;
+/// How syncing fails for a folder that is another user's, or on a file system that is never written.
+const FOREIGN: [ErrorKind; 4] = [
+    ErrorKind::PermissionDenied,
+    ErrorKind::InvalidInput,
+    ErrorKind::ReadOnlyFilesystem,
+    ErrorKind::Unsupported,
+];
 
 pub(super) type Seed = [u8; 32];
 
@@ -85,11 +92,20 @@ fn write_key(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Makes a folder and those above it, so that they outlast a loss of power.
 pub(super) fn create_private_dir(path: &Path) -> io::Result<()> {
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    builder.recursive(true).create(path)
+    builder.recursive(true).create(path)?;
+    // An earlier run may have made any of them and been killed.
+    for folder in path.canonicalize()?.ancestors().skip(1) {
+        match File::open(folder).and_then(|folder| folder.sync_all()) {
+            Err(error) if FOREIGN.contains(&error.kind()) => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn random<const N: usize>() -> [u8; N] {

@@ -1,0 +1,14 @@
+# A new home folder was not synced in its parent
+
+Bug: N115
+
+**How it showed.** A trace of `hawser enrol` showed syncs of the home folder and of the key file's, but of none above them, although it had just made some.
+POSIX then lets a power cut lose the whole device, or the key that opens it, after its invitation is used up. No such loss was seen on a real file system.
+
+**Cause.** Making a folder changes its parent, which nothing synced.
+
+**Fix.** Enrolling syncs every folder above those two, except one that it may not read or that cannot be synced.
+
+**Cost.** A few syncs, once.
+
+**Test.** `enrolling_syncs_each_folder_in_which_it_has_made_another`.
