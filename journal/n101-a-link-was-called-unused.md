@@ -11,3 +11,5 @@ Bug: N101
 **Cost.** One Lookup.
 
 **Test.** `a_sponsor_that_is_cut_off_does_not_call_its_invitation_unused`.
+
+**Attacked independently.** Reading the fix and the code round it found nothing.

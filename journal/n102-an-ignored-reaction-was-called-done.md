@@ -11,3 +11,5 @@ Bug: N102
 **Cost.** None.
 
 **Test.** `a_reaction_that_every_member_would_ignore_is_not_called_done`.
+
+**Attacked independently.** Reading the fix and the code round it found nothing.

@@ -12,3 +12,5 @@ When the last admin left, it expected the forger to succeed, and rejected the tr
 **Cost.** The agreement hash has a new definition, and so stores have a new format. The member on `mls-rs` in `an_mls_rs_member_joins_talks_commits_and_agrees` exports with the hash that it already computed, and its assertions are unchanged.
 
 **Test.** `the_agreement_code_shows_a_seniority_that_a_relay_and_a_member_have_forged`.
+
+**Attacked independently.** Honest members of different seniority have the same code after Welcomes, rejoins, reseats and restores (`requests_that_meet_a_reseat_are_carried_out_and_members_of_any_seniority_agree`). The changed `mls-rs` test is stricter than it was: its member works out seniority by itself, and must now agree on that too.

@@ -12,3 +12,5 @@ Open: If you queue several additions with messages between them, they are made o
 The simulator times a request from when it was made, and that check was not eased.
 
 **Test.** `three_additions_with_messages_between_them_are_made_within_five_seconds_on_a_slow_link` is expected to fail. It first shows that one addition alone is in time.
+
+**Attacked independently.** The argument holds, as each message must be in the log before the next commit, and encrypted after the last. The 5 s are the simulator's limit. No request starves.

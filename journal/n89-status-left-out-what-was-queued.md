@@ -11,3 +11,5 @@ Bug: N89
 **Cost.** None.
 
 **Tests.** `status_counts_a_queued_group_and_a_queued_display_name` and `a_queued_display_name_that_is_refused_is_reported`.
+
+**Attacked independently.** Reading the fix and the code round it found nothing.

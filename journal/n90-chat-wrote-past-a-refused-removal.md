@@ -11,3 +11,5 @@ Bug: N90
 **Cost.** None.
 
 **Test.** `a_line_that_is_typed_before_chat_has_shown_a_refused_removal_is_not_sent`, which runs the chat on a terminal under `script`.
+
+**Attacked independently.** Reading the fix and the code round it found nothing.

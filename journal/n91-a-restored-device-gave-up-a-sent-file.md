@@ -11,3 +11,5 @@ Bug: N91
 **Cost.** After a reboot a device cannot prove that it is not a backup. `hawser cancel` then needs a relay before it can answer, and exits with 4 if it has none.
 
 **Test.** `a_restored_device_does_not_say_that_it_has_given_up_a_file_which_its_original_sent`.
+
+**Attacked independently.** Reading the fix and the code round it found nothing.

@@ -11,3 +11,5 @@ Bug: N92
 **Cost.** None in groups that the apps make.
 
 **Test.** `an_admin_who_has_yet_to_be_added_is_not_said_to_be_demoted`.
+
+**Attacked independently.** Reading the fix found nothing. An admin who leaves or is removed is struck off in the same commit, so the refusal does not arise in groups that the apps make.

@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod ordering;
+mod reseats;
 mod revocations;
 
 use hawser_client::{
