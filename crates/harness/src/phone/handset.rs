@@ -173,9 +173,7 @@ impl Phone {
             self.around.counters.note(&event);
             match event {
                 // Its user accepts being added again by a stranger. A rejoin must need no user.
-                Event::Group(id, GroupEvent::Unconfirmed(doubt))
-                    if self.device.group(id).is_some_and(|group| group.keys().is_some()) =>
-                {
+                Event::Group(id, GroupEvent::Unconfirmed(doubt)) if self.is_added_again(id) => {
                     drop(self.device.confirm(id, doubt.number, self.around.clock.now_ms()));
                 }
                 Event::Group(id, GroupEvent::Ended { wish, .. })
@@ -231,6 +229,12 @@ impl Phone {
             }
             self.actions.push((Instant::now(), action));
         }
+    }
+
+    fn is_added_again(&self, id: hawser_protocol::GroupId) -> bool {
+        let group = self.around.names.group(id);
+        self.seats.iter().any(|seat| seat.group == group && seat.was_removed)
+            && self.device.group(id).is_some_and(|it| it.keys().is_some())
     }
 
     fn entered(&mut self, group: GroupId) {

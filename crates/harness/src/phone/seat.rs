@@ -32,6 +32,8 @@ pub(super) struct Seat {
     poisoned: Option<Instant>,
     /// Whether it has had any other gap since it last entered an epoch.
     lapsed: bool,
+    /// Whether it has ever lost its seat.
+    pub(super) was_removed: bool,
     /// Errands that wait for the phone to be a member, each with the least epoch it needs. The plan
     /// gives a seat at the instant of the request, which is before the device can know.
     held: VecDeque<(Errand, u64)>,
@@ -52,6 +54,7 @@ impl Seat {
             leaf: Digest::default(),
             poisoned: None,
             lapsed: false,
+            was_removed: false,
             held: VecDeque::new(),
             sends: VecDeque::new(),
             again: None,
@@ -231,7 +234,10 @@ impl Seat {
                 });
             }
             GroupEvent::Entered(entered) => self.entered(&entered, me, device, around, notes),
-            GroupEvent::Removed { epoch, .. } => self.note(notes, Event::Removed { epoch }),
+            GroupEvent::Removed { epoch, .. } => {
+                self.was_removed = true;
+                self.note(notes, Event::Removed { epoch });
+            }
             GroupEvent::Uploaded(upload) => {
                 let rotates = |(wish, request): &(WishId, RequestId)| {
                     upload.wishes.contains(wish)
