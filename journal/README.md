@@ -359,3 +359,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N113: `hawser devices` found no device in a list that lacked a revocation](n113-no-device-could-be-revoked-after-a-restore.md)
 - [N114: A device list could grow too long to be fetched](n114-a-device-list-could-outgrow-a-lookup.md)
 - [N115: A new home folder was not synced in its parent](n115-a-new-home-was-not-synced.md)
+- [N119: A device's own change to a delayed message counted for everybody else only](n119-a-devices-own-change-to-a-delayed-message.md)

@@ -12,3 +12,5 @@ read "I vote no". A deletion or a reaction worked in the same way. So a member c
 **Cost.** None.
 
 **Test.** `a_delayed_change_to_a_message_that_was_yet_to_be_sent_counts_for_nobody`.
+
+**Checked independently.** Its test fails without the fix, and so does the random test of [N119](n119-a-devices-own-change-to-a-delayed-message.md), which found no other way to this bug.

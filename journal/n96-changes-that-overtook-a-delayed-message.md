@@ -17,3 +17,6 @@ Bug: N96
 **Tests.** `a_delayed_change_to_a_message_that_is_delayed_for_longer_undoes_no_later_one`,
 `a_reaction_to_a_delayed_message_counts_as_it_does_for_others`,
 `a_delayed_message_has_the_reactions_of_a_crowd`.
+
+**Checked independently.** With the order of records taken out, the first test fails, and so does a random one. That found one more change that was not kept: [the device's own](n119-a-devices-own-change-to-a-delayed-message.md).
+Reactions count towards the room of the message's sender. By reading, hundreds of members who also fill all 128 MiB could so make an honest sender the one who has most. That was not tried.

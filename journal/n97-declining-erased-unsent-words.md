@@ -11,3 +11,5 @@ Bug: N97
 **Cost.** None.
 
 **Test.** `declining_keeps_the_words_that_an_earlier_removal_left_unsent`.
+
+**Checked independently.** Its test fails without the fix. By reading, a removal reports delayed messages before its notice and unsent words straight after it, so no words are left for a later decline to erase.

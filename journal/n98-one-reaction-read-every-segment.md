@@ -12,3 +12,5 @@ had all 500 segments read into memory together. A browser's segments have 128 Ki
 **Cost.** Each delayed message that is listed in a later segment than a higher record takes 8 bytes of memory for as long as it is kept. The browser's store has a new format, and an earlier one is refused.
 
 **Test.** `late_messages_in_many_segments_do_not_make_one_reaction_read_them_all`.
+
+**Checked independently.** Its test fails without the fix. In the random test of [N119](n119-a-devices-own-change-to-a-delayed-message.md), segments read as the whole conversation does, through restarts.

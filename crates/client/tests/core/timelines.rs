@@ -9,6 +9,8 @@ use hawser_protocol::wire::{Payload, Policy};
 use crate::rescue::{come_back, cut_off, spoiling};
 use crate::world::World;
 
+mod orders;
+
 /// The conversation that a phone would show if all that has happened to it came in one batch.
 fn conversation(world: &World, phone: usize, group: GroupId) -> Conversation {
     let phone = &world.phones[phone];
@@ -249,6 +251,18 @@ fn a_reaction_to_a_delayed_message_counts_as_it_does_for_others() {
     come_back(&mut world, [0]);
     for phone in [0, 2] {
         assert_eq!(shown(&world, phone, group, record).1, ["+"], "phone {phone}");
+    }
+}
+
+#[test]
+fn a_devices_own_change_to_a_message_that_it_has_yet_to_read_counts_there_too() {
+    let (mut world, group, record) = one_delayed_message();
+    say(&mut world, 3, group, Payload::reaction(record, "+"));
+    say(&mut world, 3, group, Payload::edit(record, "second"));
+    come_back(&mut world, [0]);
+    for phone in [0, 3] {
+        let expected = (Words::Text("second".into()), vec!["+".into()]);
+        assert_eq!(shown(&world, phone, group, record), expected, "phone {phone}");
     }
 }
 
