@@ -360,3 +360,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N114: A device list could grow too long to be fetched](n114-a-device-list-could-outgrow-a-lookup.md)
 - [N115: A new home folder was not synced in its parent](n115-a-new-home-was-not-synced.md)
 - [N119: A device's own change to a delayed message counted for everybody else only](n119-a-devices-own-change-to-a-delayed-message.md)
+- [N118: A relay could keep a message from disappearing](n118-a-relay-could-keep-a-message-from-disappearing.md)

@@ -31,7 +31,8 @@ pub type Position = u64;
 pub struct Entry {
     /// Where.
     pub group: GroupId,
-    /// The log's time, or the device's for what has no place in the log.
+    /// The log's time, or the device's for what has no place in the log. It is at most a day ahead
+    /// of the device's when it is written.
     pub time_ms: u64,
     /// What this device had asked for, if this is how that ended. Each errand ends once.
     pub ends: Option<Errand>,

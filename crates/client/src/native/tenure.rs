@@ -147,7 +147,8 @@ impl Tenure {
         self.device.reseed(random());
         self.listen();
         while let Some(mut batch) = self.device.poll_batch() {
-            let mut entries = self.scribe.write(&self.device, &batch.events, self.now_ms());
+            let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let mut entries = self.scribe.write(&self.device, &batch.events, wall_ms);
             entries.iter_mut().for_each(|entry| self.errands.explain(entry));
             if self.errands != self.saved_errands {
                 self.saved_errands.clone_from(&self.errands);

@@ -13,6 +13,10 @@ use crate::event::{
 use crate::group::GroupView;
 use crate::wish::Outcome;
 
+/// How far ahead of the device's clock an entry may be dated. A message disappears by that date, which
+/// is the relay's word. The margin is for a clock that is slow, and may yet be put right.
+const LEAD_MS: u64 = 24 * 60 * 60 * 1000;
+
 /// Writes a device's timeline.
 ///
 /// By the time that a batch is taken, the device may have forgotten who a removed member was, and
@@ -43,6 +47,7 @@ impl Scribe {
     }
 
     /// The entries for the [events of a batch](crate::Batch::events) that has just been taken.
+    /// The time is by the wall clock, which counts what the device has slept.
     pub fn write(&mut self, device: &Device, events: &[Event], now_ms: u64) -> Vec<Entry> {
         let mut entries = Vec::new();
         for event in events {
@@ -162,7 +167,7 @@ impl Scribe {
             | GroupEvent::Uploaded(_)
             | GroupEvent::CommitRefused { .. } => return None,
         };
-        Some(Entry { group, time_ms, ends, kind })
+        Some(Entry { group, time_ms: time_ms.min(now_ms.saturating_add(LEAD_MS)), ends, kind })
     }
 
     fn cause(&mut self, via: &Via, record: u64, device: &Device, group: GroupId) -> Cause {

@@ -4,10 +4,10 @@ use hawser_client::conversation::{Body, Conversation, Item, Said, Words};
 use hawser_client::timeline::{Kind, Scribe};
 use hawser_client::{Quota, Status, Wish};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Payload, Policy};
+use hawser_protocol::wire::{Payload, Policy, Text, notice};
 
 use crate::rescue::{come_back, cut_off, spoiling};
-use crate::world::World;
+use crate::world::{DAY_MS, World};
 
 mod orders;
 
@@ -113,6 +113,30 @@ fn declining_keeps_the_words_that_an_earlier_removal_left_unsent() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(unsent), [report]);
+}
+
+#[test]
+fn a_relay_that_dates_a_message_in_the_future_cannot_keep_it_from_disappearing() {
+    let (mut world, group) = World::with_group(2);
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(notice::Kind::Record(record)) = &mut notice.kind {
+            record.time_ms += 3650 * DAY_MS;
+        }
+        vec![notice]
+    });
+    let text = Text { body: "The gate code is 7291".into(), lifetime_s: 30, ..Text::default() };
+    let payload = Payload::from(text).to_bytes();
+    world.phones[0].device.send(group, payload, world.now_ms).unwrap();
+    let scribes = [0, 1].map(|phone| Scribe::new(&world.phones[phone].device));
+    world.settle();
+    for (phone, mut scribe) in world.phones.iter().zip(scribes) {
+        let mut conversation = Conversation::new(group);
+        let entries = scribe.write(&phone.device, &phone.history, world.now_ms);
+        (1..).zip(entries).for_each(|(position, entry)| _ = conversation.push(position, entry));
+        assert_eq!(conversation.search("7291").count(), 1);
+        conversation.expire(world.now_ms + DAY_MS + 30_000);
+        assert_eq!(conversation.search("7291").count(), 0);
+    }
 }
 
 /// Phone 2 is cut off, and only phones 0 and 1 can read the message of phone 1's, whose record this

@@ -1,0 +1,14 @@
+# A relay could keep a message from disappearing
+
+Bug: N118
+
+**How it showed.** A relay dated a record ten years ahead. The message in it was to last 30 seconds, and stayed on its sender's and its reader's devices for those ten years.
+
+**Cause.** A message disappears at its record's time plus its lifetime, and that time is only the relay's word.
+
+**Fix.** A timeline dates no entry more than a day ahead of the device's wall clock. The margin keeps a clock that is in the wrong time zone, and is then put right, from erasing messages early.
+
+**Cost.** A relay can still add a day. A device whose clock is more than a day slow shows earlier dates than the log's, and if that clock is put right, its disappearing messages go early.
+A relay can also date a message so early that it disappears unseen, which it could equally achieve by holding it back.
+
+**Test.** `a_relay_that_dates_a_message_in_the_future_cannot_keep_it_from_disappearing`.
