@@ -23,7 +23,9 @@ addEventListener("install", (event) => {
 
 addEventListener("activate", (event) => {
   const drop = (name) => name.startsWith("hawser-") && name !== CACHE && caches.delete(name);
-  event.waitUntil(caches.keys().then((names) => Promise.all(names.map(drop))));
+  // One of these may be a later build's, which will drop the others in its turn.
+  const isLatest = () => !registration.installing && !registration.waiting;
+  event.waitUntil(caches.keys().then((names) => isLatest() && Promise.all(names.map(drop))));
 });
 
 addEventListener("fetch", (event) => {
