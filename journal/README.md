@@ -362,3 +362,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N119: A device's own change to a delayed message counted for everybody else only](n119-a-devices-own-change-to-a-delayed-message.md)
 - [N118: A relay could keep a message from disappearing](n118-a-relay-could-keep-a-message-from-disappearing.md)
 - [N120: An update of the web app erased the next build's cache](n120-an-update-erased-the-next-builds-cache.md)
+- [N121: An open edit outlasted the deletion of its message](n121-an-edit-outlasted-a-deletion.md)

@@ -11,3 +11,5 @@ Bug: N105
 **Cost.** None.
 
 **Test.** "a queued name that is refused is reported, although the app was reloaded", in `web/tests/answers.spec.ts`.
+
+**Checked independently.** By reading, the note is saved in the same transaction as the refusal. A revocation, its sibling, is [not given up](n87-a-refused-revocation-was-dropped.md) when it is refused.

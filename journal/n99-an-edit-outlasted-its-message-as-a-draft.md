@@ -8,6 +8,8 @@ Bug: N99
 
 **Fix.** An edit of a disappearing message is held only in the page. If it ends unsent and was not cancelled, it is dropped and a toast says so. Leaving the page asks first.
 
-**Cost.** Such an edit is lost if the user goes to another screen, or the page is killed. An edit of a message that does not disappear is still kept as a draft, even if that message is then deleted from another device.
+**Cost.** Such an edit is lost if the user goes to another screen, or the page is killed.
 
 **Test.** "an edit that is being written goes when its message disappears", in `web/tests/traces.spec.ts`.
+
+**Checked independently.** Its test passes, and by reading no path saves such an edit. The same words stayed if the message was deleted instead, which is [N121](n121-an-edit-outlasted-a-deletion.md).

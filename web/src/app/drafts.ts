@@ -38,9 +38,9 @@ class Draft {
     this.saveSoon();
   }
 
-  /** The device has them now, or the user has given them up. */
-  release(held: Held) {
-    if (this.held.delete(held)) this.save();
+  /** The device has them now, or the user has given them up. Returns whether they were held. */
+  release(held: Held): boolean {
+    return this.held.delete(held) && (this.save(), true);
   }
 
   /** Puts them in the box, unless they have been released. Returns whether they were dropped instead. */

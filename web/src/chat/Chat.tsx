@@ -41,6 +41,7 @@ export function Chat({ me, group, at }: { me: Overview; group: Group; at: number
       const { rows } = await call("timeline", { group: group.id, around: position });
       if (rows.some((it) => it.position === position && it.kind === "message" && !it.deleted))
         return;
+      if (intent?.message.position === position) intent.isGone = true;
       setChosen((now) => (now?.position === position ? null : now));
       setIntent((now) => (now?.message.position === position ? null : now));
     };

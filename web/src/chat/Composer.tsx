@@ -15,6 +15,8 @@ import { attempt, toast } from "../parts/Toasts";
 export interface Intent {
   to: "reply" | "edit";
   message: Message;
+  /** Set just before the intent ends, if that is because its message has gone. */
+  isGone?: boolean;
 }
 
 interface Props {
@@ -26,6 +28,7 @@ interface Props {
 
 const MENTION = /(?<=^|\s)@(\S*)$/;
 const DROPPED = "Your edit of a disappearing message was not sent, and is not kept.";
+const DELETED = "Your edit was not sent, and is not kept, as its message was deleted.";
 let turn = Promise.resolve();
 
 export function Composer({ group, intent, onIntent, onSent }: Props) {
@@ -48,7 +51,11 @@ export function Composer({ group, intent, onIntent, onSent }: Props) {
   }, [text]);
   useEffect(() => {
     if (intent || hasKeyboard) box.current!.focus();
-    return () => giveBack(edit);
+    return () => {
+      // An edit begins as a copy of its message, so a draft of it would undo the deletion.
+      if (!intent?.isGone || fleeting) giveBack(edit);
+      else if (draft.release(edit)) toast(DELETED);
+    };
   }, [intent]);
   const cancel = () => (draft.release(edit), onIntent(null));
 
