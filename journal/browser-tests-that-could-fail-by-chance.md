@@ -23,3 +23,9 @@ which the next is for the removals alone. A device that hears nothing for about 
 The test now hides turns from the device until it has asked for one on that connection, and clears `removals_only` in the others. The relay takes such a commit, as it would one for the lapsed turn. There is no retry, and the assertions
 are the same. With one of the reconnecting device's first frames delayed by 3 s, the old test failed in both of two runs. The new one passed in all of nine, which delayed frames from the first to the ninth.
 The other specs were read for a commit that must combine two changes, and none has one.
+
+That change was checked independently. The assertions are as before, and with the defence taken out of the scribe the test fails, with "dana joined. dana left or was removed". It passed seven times in seven on a loaded machine.
+By reading, the device asks for a turn only once it has the key package, and the relay refuses an addition in a turn for removals only from a person who may not commit. The test no longer shows that a relay offers a turn for both, which is not its subject.
+`access.spec.ts` passed six times in six. It would miss "Today" if midnight came within about a second of its last message.
+
+Two tests in `traces.spec.ts` looked for "7291" in the whole vault, where a group's hexadecimal id has it about once in 2,000 runs. They now look for "is 7291", which every form of those words has.
