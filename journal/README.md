@@ -363,3 +363,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N118: A relay could keep a message from disappearing](n118-a-relay-could-keep-a-message-from-disappearing.md)
 - [N120: An update of the web app erased the next build's cache](n120-an-update-erased-the-next-builds-cache.md)
 - [N121: An open edit outlasted the deletion of its message](n121-an-edit-outlasted-a-deletion.md)
+- [N122: A removal gave a stolen phone masks that its disk had erased](n122-a-removal-gave-erased-masks.md)
+- [N123: Messages were lost although the removal had brought their keys](n123-a-removal-ended-the-seat-before-the-fetch.md)

@@ -13,3 +13,5 @@ ignored the rest. Had it read on, a long first gap could still have filled every
 **Cost.** None.
 
 **Test.** `a_gap_that_a_restored_phone_has_no_key_for_does_not_keep_it_from_filling_a_later_one`. Its first case failed before the fix, and its second with only the first half of it. The seed passes with the fix alone, though its trace has changed.
+
+**Checked independently,** and no fault was found. Seed 95752702676354 of `HAWSER_HARSH=poison,backups,days --hostile` was the same bug: on one build, it failed with this fix switched off and passed with it on.

@@ -15,3 +15,5 @@ It also forgot that epoch when a commit or its Welcome had expired unread.
 
 **Tests.** `a_message_gets_in_within_ten_seconds_while_an_attacker_keeps_committing` used to replay the seed, and now builds that scene.
 `a_device_that_has_lost_its_place_in_the_log_still_knows_when_its_seat_began` has the two gaps. Both fail without the fix. The seed passes, with the same checks.
+
+**Checked independently,** by reading each way into a seat and through a gap. No fault was found.

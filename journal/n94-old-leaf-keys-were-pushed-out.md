@@ -13,3 +13,5 @@ and dropped the oldest for each new one.
 **Cost.** Such a device is added by its last resort until some of those keys expire, within 90 days, as one with 1,000 unused packages already was.
 
 **Test.** `nor_does_one_that_has_been_made_to_use_thousands_of_packages_since`. It writes 3,800 of the keys straight to the store, and has the device really use the rest.
+
+**Checked independently,** by reading. No fault was found: the periodic restocking still erases expired keys while no packages are made, so the limit ends by itself.

@@ -63,7 +63,11 @@ SECURITY.md now also says that a waiting message is on the disk as plaintext, an
 The changes to existing tests were checked independently: two expected failures lost only their marks, and the others only follow new types.
 
 The fixes in that table were checked independently, by reading and by the hostile simulator with restored phones. No fault was found in them, but the check found two more losses nearby:
-[N94](n94-old-leaf-keys-were-pushed-out.md) and [N110](n110-one-gap-blocked-the-later-ones.md). The three changes that follow have not been checked independently.
+[N94](n94-old-leaf-keys-were-pushed-out.md) and [N110](n110-one-gap-blocked-the-later-ones.md). The three changes that follow were checked independently too. That found no fault in the first two, and two in the third:
+[N122](n122-a-removal-gave-erased-masks.md) and [N123](n123-a-removal-ended-the-seat-before-the-fetch.md).
+
+So were the four tests that they changed, and none was eased to pass. Each of the two that were replaced demanded a loss in the very scene in which an expected failure forbade it. Their bounds are kept for the scenes
+in which the loss remains, and the longer delay is recorded below as a cost. The two with longer gaps assert what they did, and the first one's old scene is still tested, for delivery.
 
 ## A sender that has lost its escrow
 
@@ -99,8 +103,8 @@ The hostile simulator, with every ciphertext left, found that one which waited b
 ## A victim that is removed
 
 A removed device may not post and is served no later record, and a removal may not wait for a supplier to connect. So the only way to reach it is the commit that removes it, and unasked.
-That commit now carries the masks of the epochs since the device's floor, sealed to its leaf ([`parting.rs`](../crates/client/src/group/parting.rs)). The device had that same leaf in all of them. So whoever can use a mask has
-the leaf's key and the epoch before, and could have followed the commit if it had been sound. A removed device thus reads what it would have read without poison, and no more. A revoked device is given nothing.
+That commit now carries the masks of the epochs since the device's floor, sealed to its leaf ([`parting.rs`](../crates/client/src/group/parting.rs)). The device had that same leaf in all of them.
+It carries only those that some other member has yet to show too, as the device's own disk [would have erased the rest](n122-a-removal-gave-erased-masks.md). A removed device thus reads what it would have read without poison, and no more. A device that the committer knows to be revoked is given nothing.
 
 **The cost.** A commit that removes a device which has not shown the current epoch is up to 800 bytes longer, which the relay's limit already allowed. That is 22 epochs for one device, and 4 each for four.
 SECURITY.md said that nothing is given to a device whose removal the supplier has asked for. That now holds of requests only: the thief of a victim that is removed, and not revoked, reads its gap, as he would have without poison.
@@ -130,15 +134,16 @@ Short of zero-knowledge proofs of path secrets, or of each sender encrypting to 
 
 In each of these, the device shows every message that it gives up as undecryptable.
 
-- A victim that is removed, or leaves, before it is answered has only what that commit brings. No fix can be complete, for the first two of these reasons:
+- A victim that is removed, or leaves, before it is answered has only what that commit brings. No fix can be complete, for the first three of these reasons:
   - The committer may be the poisoner, or a victim, or a newcomer. Only waiting for another member would help, and a removal must not wait.
   - After a spoilt Welcome, or once it has a new leaf, the victim needs a seal or an older mask. Nobody can tell it from a phone that read those epochs, erased their keys and was stolen.
     Giving them would open deleted messages to a thief at the moment that he is removed.
+  - The same holds of the masks themselves, once every other member has shown a later epoch. So a lone victim in a group where all others are active gets nothing.
   - The gap may have more epochs than fit. More room would help, but every member downloads it at every removal, poisoned or not, and a removal's size has to be bounded.
 - All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
   whose keys have been used and wiped. A ciphertext that was left with the relays is lost if it expires there first. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the gap has over 22 epochs, or the remover lacks them), if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, if more than 64 MiB of them wait for 30 days, or if the other limits on escrow are passed; each is then shown as undecryptable.
+Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the gap has over 22 epochs, every other member has been active since it began, or the remover lacks them), if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, if more than 64 MiB of them wait for 30 days, or if the other limits on escrow are passed; each is then shown as undecryptable.
 
 ## The cost
 
@@ -166,5 +171,5 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/rescue.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
-`a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`
-and `any_amount_can_wait_behind_a_delayed_message` are expected failures.
+`a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`,
+`a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` and `any_amount_can_wait_behind_a_delayed_message` are expected failures.

@@ -134,7 +134,7 @@ impl Escrow {
         }
         let rejoiner = verdict.is_rejoin.then_some(&change.committer);
         for device in change.reseated.iter().chain(rejoiner).filter(|it| **it != me) {
-            let floor = self.debts.get(device).map_or(0, |debt| debt.floor).max(since).min(epoch);
+            let floor = self.floor(*device).max(since).min(epoch);
             let is_kept = self.epochs.range(floor..epoch).next().is_some();
             let owed = &mut self.debt(*device, cx).owed;
             match owed.last_mut() {
@@ -176,15 +176,26 @@ impl Escrow {
         self.debts.get(&device).is_some_and(|debt| !debt.owed.is_empty())
     }
 
-    /// The masks of this epoch and of those before it, the latest first, back to a member's floor.
-    /// Every change of its leaf raises that.
+    /// The first epoch that two other members have yet to show, so that each keeps its mask for the other.
+    pub(super) fn kept_by_all(&self, roster: &Roster, me: DeviceId) -> Option<u64> {
+        let others = roster.public().members().map(|it| it.id().into()).filter(|it| *it != me);
+        let mut floors = Vec::from_iter(others.map(|it| self.floor(it)));
+        (floors.len() > 1).then(|| *floors.select_nth_unstable(1).1)
+    }
+
+    /// The masks of these epochs, the latest first, back to a member's floor. Every change of its
+    /// leaf raises that.
     pub(super) fn last_masks(
         &self,
         device: DeviceId,
-        epoch: u64,
+        (first, last): (u64, u64),
     ) -> impl Iterator<Item = [u8; 32]> {
-        let floor = self.debts.get(&device).map_or(0, |debt| debt.floor);
-        (floor..=epoch).rev().map_while(|epoch| self.epochs.get(&epoch)?.masked)
+        let epochs = first.max(self.floor(device))..=last;
+        epochs.rev().map_while(|epoch| self.epochs.get(&epoch)?.masked)
+    }
+
+    fn floor(&self, device: DeviceId) -> u64 {
+        self.debts.get(&device).map_or(0, |debt| debt.floor)
     }
 
     pub(super) fn hear_want(

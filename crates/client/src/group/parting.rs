@@ -1,8 +1,8 @@
 //! What a commit gives a device that it removes, which can no longer [ask](super::rescue) for anything.
 //!
 //! It gives only masks, of epochs in which that device had its present leaf, and seals them to that
-//! leaf. Whoever can use one has the leaf's key and the epoch before, and so could have followed
-//! the commit if it had been sound.
+//! leaf. The committer cannot tell a victim from a device that read those epochs and was then stolen. So
+//! it gives only masks that such a device would still have in its own [escrow](super::escrow).
 
 use hawser_mls::rescue;
 use hawser_protocol::DeviceId;
@@ -29,7 +29,11 @@ pub(super) fn give(
     roster: &Roster,
     cx: &mut Scope,
 ) -> Vec<u8> {
-    let masks = |device| escrow.last_masks(device, roster.epoch());
+    let mut going = going.peekable();
+    let Some(first) = going.peek().and_then(|_| escrow.kept_by_all(roster, cx.device.id)) else {
+        return Vec::new();
+    };
+    let masks = |device| escrow.last_masks(device, (first, roster.epoch()));
     let owed = Vec::from_iter(going.filter(|it| masks(*it).next().is_some()).take(DEVICES));
     let most = (BYTES / owed.len().max(1) - SEAL_BYTES) / 32;
     let seal = |device: DeviceId| {

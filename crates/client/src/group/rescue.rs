@@ -213,13 +213,17 @@ impl Group {
         self.release(self.delayed.senders(), false, cx);
     }
 
-    /// This commit removes the device, and may bring the keys that it can no longer ask for.
-    pub(super) fn take_parting(&mut self, verdict: &Verdict, cx: &mut Scope) {
-        let data = verdict.commit.authenticated_data();
-        let Some(sealed) = parting::find(data, cx.device.id) else { return };
+    /// A commit that removes the device may bring the keys that it can no longer ask for. Returns
+    /// whether the commit must be read again, after what was left with the relays has been fetched.
+    pub(super) fn take_parting(&mut self, verdict: &Verdict, cx: &mut Scope) -> bool {
+        let (data, me) = (verdict.commit.authenticated_data(), cx.device.id);
+        let place = verdict.change.removed.binary_search(&me).ok();
+        let Some(sealed) = place.and_then(|_| parting::find(data, me)) else { return false };
         for opened in self.delayed.take_parting(&sealed, verdict.commit.epoch().0, cx) {
             self.take_opened(opened, cx);
         }
+        self.release(self.delayed.senders(), false, cx);
+        self.delayed.first_due().is_some()
     }
 
     fn take_opened(&mut self, opened: Opened, cx: &mut Scope) {

@@ -3,7 +3,7 @@
 use hawser_client::{GroupEvent, Status, Wish};
 use hawser_mls::rescue::{self, Head};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::record::Body;
+use hawser_protocol::wire::{Subject, record::Body};
 
 use super::{a_week, come_back, cut_off, days, say, spoiling};
 use crate::wishes::strict;
@@ -102,4 +102,64 @@ fn a_revoked_device_is_given_nothing() {
         assert_eq!(world.view(0, group).members().len(), 2);
         assert_eq!(opened_by(&leaf, &world, group).is_empty(), is_revoked);
     }
+}
+
+#[test]
+fn nor_is_one_that_was_revoked_after_it_had_asked_to_leave() {
+    let (mut world, group) = World::with_group(3);
+    let stolen = world.enrol_sibling(1);
+    world.settle();
+    world.grant(1, group, Wish::Add(vec![world.id(stolen)]));
+    let (leaf, id) = (world.view(stolen, group).keys().unwrap().leaf_secret(), world.id(stolen));
+    world.go_offline(2);
+    world.grant(0, group, Wish::Rotate);
+    [0, 1].into_iter().for_each(|phone| world.go_offline(phone));
+    world.wish(stolen, group, Wish::Leave);
+    world.run(10_000);
+    // Its owner revokes it, and commits nothing.
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Commit).then(Vec::new));
+    world.phones[1].device.revoke(id, world.now_ms);
+    world.go_online(1);
+    world.run(5000);
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    world.go_online(0);
+    world.run(60_000);
+    assert_eq!(world.view(0, group).members().len(), 3);
+    assert!(opened_by(&leaf, &world, group).is_empty());
+}
+
+/// A removed member has the epoch before its removal, and later steals the disk of a phone that has
+/// read everything in silence. That phone is then removed too.
+#[test]
+fn a_removal_gives_no_mask_that_the_devices_own_disk_would_have_erased() {
+    let (mut world, group) = World::with_group(4);
+    let leaves = world.view(0, group).members();
+    let [spy, silent, neighbour] =
+        [1, 2, 3].map(|leaf| (0..4).find(|it| world.id(*it) == leaves[leaf].device).unwrap());
+    // The spy's removal is then encrypted to a parent's key, which the neighbour replaces.
+    world.grant(silent, group, Wish::Rotate);
+    let link = world.view(spy, group).keys().unwrap().link();
+    world.grant(0, group, Wish::Remove(vec![world.id(spy)]));
+    let head = Head::of(world.view(0, group).keys().unwrap().public());
+    say(&mut world, 0, group, "a message that disappears");
+    world.grant(neighbour, group, Wish::Rotate);
+    let mut stored = world.phones[silent].disk.values().flat_map(|it| it.array_windows());
+    assert!(stored.all(|it| head.unmask(&link, it).is_none()), "the control");
+    let leaf = world.view(silent, group).keys().unwrap().leaf_secret();
+    world.grant(0, group, Wish::Remove(vec![world.id(silent)]));
+    assert!(opened_by(&leaf, &world, group).iter().all(|it| head.unmask(&link, it).is_none()));
+}
+
+#[test]
+#[should_panic(expected = "it had no way to ask")]
+fn a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member() {
+    let (mut world, group) = World::with_group(3);
+    let victims = spoiling(&mut world);
+    world.go_offline(2);
+    cut_off(&mut world, &victims, 0, &[2], group);
+    say(&mut world, 1, group, "missed");
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    come_back(&mut world, [2]);
+    assert_eq!(world.phones[2].heard(group), ["missed"], "it had no way to ask");
 }

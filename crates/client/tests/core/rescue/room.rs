@@ -1,6 +1,6 @@
 //! What does not fit on a victim is left with the relays, and fetched again.
 
-use hawser_client::{GroupEvent, Wish};
+use hawser_client::{GroupEvent, Status, Wish};
 use hawser_mls::rescue::Head;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Subject, notice, record::Body};
@@ -15,9 +15,14 @@ fn flood(world: &mut World, group: GroupId, numbers: std::ops::Range<usize>) {
 
 /// Phone 2 is cut off and offline. Phone 0 sends a few words into the gap, and phone 1 66 MiB.
 fn a_flooded_gap() -> (World, GroupId) {
-    let (mut world, group) = World::with_group(3);
+    a_flooded_gap_for(3)
+}
+
+/// Any further members are offline too.
+fn a_flooded_gap_for(members: usize) -> (World, GroupId) {
+    let (mut world, group) = World::with_group(members);
     let victims = spoiling(&mut world);
-    world.go_offline(2);
+    (2..members).for_each(|phone| world.go_offline(phone));
     cut_off(&mut world, &victims, 0, &[2], group);
     say(&mut world, 0, group, "words");
     flood(&mut world, group, 0..660);
@@ -83,6 +88,23 @@ fn what_is_left_with_the_relays_takes_no_room_and_comes_once_through_crashes_and
     assert!(!world.phones[2].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
     let mut stored = world.phones[2].disk.values().flat_map(|it| it.array_windows::<32>());
     assert!(stored.all(|it| head.confirm(it).is_none()));
+}
+
+#[test]
+fn what_was_left_is_fetched_before_the_removal_that_brings_its_keys_ends_the_seat() {
+    let (mut world, group) = a_flooded_gap_for(4);
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    world.phones[2].config.credit_bytes = 256 << 10;
+    world.crash(2);
+    world.go_online(2);
+    while world.phones[2].heard(group).is_empty() {
+        world.run(100);
+    }
+    world.crash(2);
+    world.settle();
+    assert_eq!(heard_of_the_flood(&world, group), [1, 660]);
+    assert_eq!(world.view(2, group).status(), Status::Removed);
+    assert!(!world.phones[2].events(group).any(|it| matches!(it, GroupEvent::Alarm { .. })));
 }
 
 #[test]
