@@ -29,3 +29,6 @@ By reading, the device asks for a turn only once it has the key package, and the
 `access.spec.ts` passed six times in six. It would miss "Today" if midnight came within about a second of its last message.
 
 Two tests in `traces.spec.ts` looked for "7291" in the whole vault, where a group's hexadecimal id has it about once in 2,000 runs. They now look for "is 7291", which every form of those words has.
+
+The tests of a change of key after each start, and of what a notification names, were checked independently too. The first fails if the browser trusts its store, and the second if a notification has another title.
+A notification's tag is the group's random id. It is never shown, and [SECURITY.md](../SECURITY.md#the-web-app) says that a profile does not hide such ids.
