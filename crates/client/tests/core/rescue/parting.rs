@@ -50,6 +50,23 @@ fn a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_w
     assert_eq!(world.phones[victim].heard(group), days(), "it had no way to ask");
 }
 
+/// One victim that is online is enough for a reseat, which gives those that are not a new leaf too.
+#[test]
+#[should_panic(expected = "it had no way to ask")]
+fn a_victim_that_is_reseated_and_then_removed_reads_what_was_sent_while_it_was_a_member() {
+    let (mut world, group, victims) = a_week(strict(), None);
+    let leaf = |world: &World| {
+        let members = world.view(0, group).keys().unwrap().public().clone();
+        Vec::from_iter(members.members().map(|it| it.encryption_key().to_vec()))
+    };
+    let before = leaf(&world);
+    come_back(&mut world, victims[1..].to_vec());
+    assert!(leaf(&world).iter().all(|it| !before.contains(it)), "all were reseated");
+    world.grant(0, group, Wish::Remove(vec![world.id(victims[0])]));
+    come_back(&mut world, [victims[0]]);
+    assert_eq!(world.phones[victims[0]].heard(group), days(), "it had no way to ask");
+}
+
 /// All that a leaf's key opens in the last commit.
 fn opened_by(leaf: &[u8], world: &World, group: GroupId) -> Vec<[u8; 32]> {
     let commit = |body| if let Some(Body::Commit(it)) = body { Some(it.commit) } else { None };
