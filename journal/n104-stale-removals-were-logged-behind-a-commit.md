@@ -14,3 +14,6 @@ could log them behind a commit that was still on its way. So could a failure to 
 **Cost.** None.
 
 **Tests.** `a_removal_whose_asker_the_last_commit_removes_does_not_halt_the_group` and `a_person_is_removed_with_the_device_that_the_last_commit_adds` each fail without the fix.
+
+Checked independently: both tests fail without the fix. By reading, the only other departures are revocations and the restated end of a group, and both are judged at the tip. An addition is handed out only
+between commits, and its holder judges it again. No other path was found.

@@ -13,3 +13,5 @@ to each peer and one for each file of the log. It takes a limit that is below th
 **Cost.** A relay whose descriptors limit its connections takes up to 384 fewer devices.
 
 **Test.** `strangers_on_all_three_ports_leave_a_relay_descriptors_for_its_peers_and_its_log` fails without the fix.
+
+Checked independently: without the fix the test saw 977 of 1,024 descriptors open, and with it the test passes. Nothing else was found.

@@ -12,3 +12,5 @@ Bug: N111
 **Cost.** One more copy of each page, and an allocation for each record, once for all its readers.
 
 **Test.** `unread_records_of_history_keep_no_whole_page_alive` fails without the fix, with 800 pages alive.
+
+Checked independently: the test fails without the fix. By reading, a page of one record and a live record each have a buffer of their own already.

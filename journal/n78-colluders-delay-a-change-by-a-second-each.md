@@ -2,7 +2,7 @@
 
 Bug: N78
 
-Open: Several hostile members who act together can delay another member's addition, key change or rejoin by about a second each, and so by over 10 s, though they cannot delay a removal in that way.
+Open: Several hostile members who act together can delay another member's addition or key change by about a second each, or a rejoin by about three, and so by over 10 s, though they cannot delay a removal in that way.
 
 **How it showed.** In seed 97000796 of `HAWSER_HARSH=gang --hostile`, an admin's addition waited for over 10 s while hostile devices rejoined one after another.
 
@@ -20,6 +20,12 @@ The remedy is to remove them.
 
 The same goes for the queue of rejoins, in which a relay cannot tell a false one from a true one. In seed 274899420417484 of `HAWSER_HARSH=gang,poison,people,churn,strict --hostile`, a person's second phone waited over 10 s to rejoin,
 as it went behind the colluders again once the first had had its turn. That seed fails with or without the fix.
+Each false rejoin also puts [eight other turns](h9-rejoins-on-ordinary-turns-starved-real-ones.md) ahead of the next, and two colluders who use most of each lease make those last about 3 s.
+Letting fewer go between would only move the delay to those who wait for an ordinary turn.
 
 **Tests.** `colluders_who_rejoin_on_ordinary_turns_delay_a_change_by_under_ten_seconds` and `a_turn_that_could_carry_only_removals_does_not_cost_its_holder_its_place` each fail without their half of the fix. The seed passes, though its trace has changed.
-`colluders_who_remove_devices_of_their_own_delay_a_change_by_under_ten_seconds` shows what is left, and is an expected failure.
+`colluders_who_remove_devices_of_their_own_delay_a_change_by_under_ten_seconds` and `six_colluders_who_rejoin_and_dawdle_delay_a_rejoin_by_under_ten_seconds` show what is left, and are expected failures.
+
+Checked independently: both tests fail without their halves, and the trace of seed 274899420417484 shows four colluders' turns ahead of the second phone, and no refusal by the new rule. The old expected failure is kept unchanged as a passing
+test, and its successor has the same crowd and bound. No honest device was locked out: `a_rejoin_is_done_within_five_seconds_whenever_the_leader_changes`. The attackers of `rejoins_do_not_starve_a_sender` now have
+their invited rejoins refused, which weakens it, so `rejoins_on_turns_that_were_given_for_them_do_not_starve_a_sender` holds those that are taken to the same bounds, a removal's included.

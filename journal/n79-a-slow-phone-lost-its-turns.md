@@ -14,3 +14,6 @@ and a turn with removals ends both too.
 
 **Tests.** `a_slow_phone_that_loses_its_turns_is_answered_in_five_seconds` used to replay the seed, and now builds that scene. It fails without the fix.
 `a_persons_refused_commit_ends_the_turns_of_both_their_phones` shows the limit. The seed passes, with the same checks.
+
+Checked independently: both tests fail without the fix, and the seed passes. By reading, the second turn lets nobody hold a removal up for longer, as a refusal or a slow validation ends both.
+The replaced test has no clock, whatever its name says. It requires instead that the late commit wins, with no turn lost, and the simulator still holds every hostile seed to the 5 s.

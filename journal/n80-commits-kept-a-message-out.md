@@ -17,3 +17,5 @@ It also forgot that epoch when a commit or its Welcome had expired unread.
 `a_device_that_has_lost_its_place_in_the_log_still_knows_when_its_seat_began` has the two gaps. Both fail without the fix. The seed passes, with the same checks.
 
 **Checked independently,** by reading each way into a seat and through a gap. No fault was found.
+
+A second check found that both tests fail without the fix, and the seed passes. The replaced test still allows the message only 10 s of commits, though an honest member now makes them.

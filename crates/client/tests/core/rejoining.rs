@@ -438,3 +438,22 @@ fn a_device_learns_that_its_seat_is_forgotten_although_its_idea_of_the_time_is_w
         assert_eq!(world.view(phone, group).status(), Status::Removed, "phone {phone}");
     }
 }
+
+/// The new leader knows neither the Ask nor the turn, and may give the device an ordinary one.
+#[test]
+fn a_rejoin_is_done_within_five_seconds_whenever_the_leader_changes() {
+    for (busy, at_ms) in (0..60).map(|step| (step % 2 == 1, step / 2 * 20)) {
+        let (mut world, group) = absence(70, |_, _| ());
+        world.go_online(1);
+        world.run(at_ms);
+        world.relay.fail_over();
+        for step in 0..50 {
+            if busy && step % 3 == 0 {
+                world.wish(step % 2 * 2, group, Wish::Rotate);
+            }
+            world.run(100);
+        }
+        assert_eq!(world.view(1, group).status(), Status::Member, "{busy}, at {at_ms} ms");
+        assert_whole(&mut world, group);
+    }
+}

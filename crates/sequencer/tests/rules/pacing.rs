@@ -101,6 +101,22 @@ fn changes_of_policy_do_not_starve_a_sender() {
 }
 
 #[test]
+fn rejoins_on_turns_that_were_given_for_them_do_not_starve_a_sender() {
+    for people in [1, 8] {
+        let (mut dock, attackers) = with_attackers(people);
+        attackers.clone().for_each(|phone| dock.phones[phone].group = None);
+        assert_harmless(dock, attackers, |dock, phone, turn| {
+            if turn.is_some() {
+                let entry = dock.public_entry(phone);
+                let commit = external_commit(dock, phone, &entry);
+                dock.node.request(dock.id(phone), commit);
+            }
+            dock.ask(phone, Need::Rejoin);
+        });
+    }
+}
+
+#[test]
 fn rejoins_do_not_starve_a_sender() {
     for people in [1, 8] {
         let (mut dock, attackers) = with_attackers(people);
@@ -428,6 +444,36 @@ fn colluders_who_rejoin_on_ordinary_turns_delay_a_change_by_under_ten_seconds() 
             dock.node.request(dock.id(phone), commit);
         }
         dock.node.wait(STEP);
+    }
+    panic!("no turn in 10 s");
+}
+
+/// Bug N78. Eight other turns go after each rejoin, and the colluders use nearly all of each lease.
+#[test]
+#[should_panic(expected = "no turn in 10 s")]
+fn six_colluders_who_rejoin_and_dawdle_delay_a_rejoin_by_under_ten_seconds() {
+    let mut dock = Dock::open(7);
+    (3..7).for_each(|phone| dock.phones[phone].group = None);
+    (3..7).chain([0]).for_each(|phone| dock.ask(phone, Need::Rejoin));
+    let end = dock.node.host.now.instant + Duration::from_secs(10);
+    while dock.node.host.now.instant < end {
+        let Some((phone, turn)) = dock.turns().pop() else {
+            dock.node.wait(STEP);
+            continue;
+        };
+        if phone == 0 {
+            return;
+        } else if turn.group_info.is_empty() {
+            dock.node.wait(7 * STEP);
+            commit(&mut dock, phone, vec![], Some(turn));
+        } else {
+            let entry = dock.public_entry(phone);
+            let commit = external_commit(&mut dock, phone, &entry);
+            [1, 2].into_iter().for_each(|phone| dock.ask(phone, Need::Turn));
+            dock.node.request(dock.id(phone), commit);
+        }
+        dock.follow();
+        [1, 2].into_iter().for_each(|phone| dock.ask(phone, Need::Turn));
     }
     panic!("no turn in 10 s");
 }
