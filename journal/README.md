@@ -367,3 +367,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N123: Messages were lost although the removal had brought their keys](n123-a-removal-ended-the-seat-before-the-fetch.md)
 - [N116: The simulator timed a phone while a fault was still in force](n116-a-siege-began-on-a-dead-link.md)
 - [N117: The simulator expected an expired phone to be added with its owner](n117-an-expired-phone-was-expected.md)
+- [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

@@ -103,7 +103,7 @@ On day 31 the messages are timed after the hour in which every shard was swept, 
   counting allocations showed live data growing by 155 MB and the process by 249. Much of the rest is holes: the shards' devices are interleaved in memory, so
   replacing one shard frees too little of each of the allocator's pages for it to reuse them.
 - We first had the peer replace all 42 shards on day 0, and then another one every tenth day. The benchmark now replaces the same shard each time, as
-  our first reproduction did, and all of them only after day 31's memory is taken. That is worth about 0.04 of the ratio.
+  our first reproduction did, and all of them only after day 31's memory is taken. That is worth about 0.04 of the ratio. It has since [gone back to another shard each time](the-eased-checks-were-looked-at-again.md).
 - Pages of 4 KiB, to halve their index, saved 10 MB of live data at that scale and 3 MB of the process's, so they stayed at 2.
 
 ## What is still in proportion to something

@@ -20,4 +20,11 @@ Nothing.
 
 ## The test
 
-That workload. There is no test in `make test`.
+That workload, and `only_devices_that_are_connected_and_the_logs_own_files_go_uncounted`.
+
+## Checked independently
+
+The change is sound. The old count followed the size of the logs, whose rise and fall the check already allows, and a descriptor that is doubled or outlives its file still counts. In the runs since, the count was the same on nearly every day.
+
+It gives up one thing. Many small files of the log that were never purged would now show only in the logs' bytes, as they would be lost among the files of history. We know of no way for that to happen.
+The change had no test, and now has one.

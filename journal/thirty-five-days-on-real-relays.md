@@ -92,6 +92,8 @@ Three runs failed the first version of the check. We changed the check or the wo
 - **With caches of the default size,** memory reached 650 MB and was still rising at day 35, by 5 MB a day. Those caches may take over 500 MB, and the workload stores
   only 400 MB in all. The command now shrinks them. We did not run the defaults for long enough to see them level off.
 
+[Most of that has since been undone](the-eased-checks-were-looked-at-again.md).
+
 ## Long waits
 
 In the run of 60 days, single waits reached minutes. We traced the sends that took over 10 s. Five were by one device whose own addition had not yet been committed, and the
