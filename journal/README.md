@@ -368,3 +368,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N116: The simulator timed a phone while a fault was still in force](n116-a-siege-began-on-a-dead-link.md)
 - [N117: The simulator expected an expired phone to be added with its owner](n117-an-expired-phone-was-expected.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
+- [N128: A victim that had been reseated got nothing from its removal](n128-a-reseated-victim-got-nothing.md)

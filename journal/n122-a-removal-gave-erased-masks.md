@@ -9,7 +9,7 @@ Its disk was then stolen, and it was removed without being revoked. With its lea
 and the epoch before would have been enough to follow each commit. They are not: most path secrets are encrypted to parents' keys, which the device has since erased.
 So this attacker read more than [SECURITY.md](../SECURITY.md#delayed-messages-and-forward-secrecy) says, which is what the stolen disk still has in escrow.
 
-**Fix.** The commit gives only the masks of epochs that another member, besides the committer, has yet to show. A device that was not cut off still has those on its disk, so its thief learns nothing new.
+**Fix.** The commit gives only the masks of epochs that another member, besides the committer, has yet to show or is still owed. A device that was not cut off still has those on its disk, so its thief learns nothing new.
 A committer cannot tell a victim from such a device, so no rule that gives more can keep that promise.
 
 **Cost.** A victim that is removed before it can ask gets nothing if every other member has shown an epoch of its gap. That is part of what is open in X3.

@@ -104,9 +104,10 @@ The hostile simulator, with every ciphertext left, found that one which waited b
 
 A removed device may not post and is served no later record, and a removal may not wait for a supplier to connect. So the only way to reach it is the commit that removes it, and unasked.
 That commit now carries the masks of the epochs since the device's floor, sealed to its leaf ([`parting.rs`](../crates/client/src/group/parting.rs)). The device had that same leaf in all of them.
-It carries only those that some other member has yet to show too, as the device's own disk [would have erased the rest](n122-a-removal-gave-erased-masks.md). A removed device thus reads what it would have read without poison, and no more. A device that the committer knows to be revoked is given nothing.
+It [does the same](n128-a-reseated-victim-got-nothing.md) for the leaf that a reseat or rejoin last took from the device.
+It carries only those that some other member may come to ask for too, as the device's own disk [would have erased the rest](n122-a-removal-gave-erased-masks.md). A removed device thus reads what it would have read without poison, and no more. A device that the committer knows to be revoked is given nothing.
 
-**The cost.** A commit that removes a device which has not shown the current epoch is up to 800 bytes longer, which the relay's limit already allowed. That is 22 epochs for one device, and 4 each for four.
+**The cost.** A commit that removes a device which has not shown the current epoch is up to 800 bytes longer, which the relay's limit already allowed. That is 22 epochs for one leaf, and 15 between four.
 SECURITY.md said that nothing is given to a device whose removal the supplier has asked for. That now holds of requests only: the thief of a victim that is removed, and not revoked, reads its gap, as he would have without poison.
 
 `a_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` was the expected failure. Two tests used such a removal to see how a loss is shown:
@@ -136,16 +137,15 @@ In each of these, the device shows every message that it gives up as undecryptab
 
 - A victim that is removed, or leaves, before it is answered has only what that commit brings. No fix can be complete, for the first three of these reasons:
   - The committer may be the poisoner, or a victim, or a newcomer. Only waiting for another member would help, and a removal must not wait.
-  - After a spoilt Welcome, or once it has a new leaf, the victim needs a seal or an older mask. Nobody can tell it from a phone that read those epochs, erased their keys and was stolen.
+  - After a spoilt Welcome, or where the committer has no mask, the victim needs a seal. Nobody can tell it from a phone that read those epochs, erased their keys and was stolen.
     Giving them would open deleted messages to a thief at the moment that he is removed.
-    **This is the usual case.** One victim that is online has everybody reseated within seconds, which gives the offline victims a new leaf too. On real relays
-    ([`removed_victim.sh`](../audit/promises/removed_victim.sh)), those that were removed before they returned lost the messages from the poison to the reseat.
   - The same holds of the masks themselves, once every other member has shown a later epoch. So a lone victim in a group where all others are active gets nothing.
-  - The gap may have more epochs than fit. More room would help, but every member downloads it at every removal, poisoned or not, and a removal's size has to be bounded.
+  - The gap may have more epochs than fit, the commit may remove over four devices that have been silent, or the victim may have lost two leaves since.
+    More room would help, but every member downloads it at every removal, poisoned or not, and a removal's size has to be bounded.
 - All that waits in a group is limited to 128 MiB. Beyond that, the person who has most loses their oldest. That takes over 200,000 delayed messages, or 64 MiB or more of later ones that wait behind a delayed one,
   whose keys have been used and wiped. A ciphertext that was left with the relays is lost if it expires there first. Without a limit, one member could fill the device's memory and stop its other groups. The other [limits](../SECURITY.md#limits) on escrow can lose messages too.
 
-Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the group has been reseated meanwhile, which is usual if another victim is online, the gap has over 22 epochs, every other member has been active since it began, or the remover lacks them), if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, if more than 64 MiB of them wait for 30 days, or if the other limits on escrow are passed; each is then shown as undecryptable.
+Open: Messages that a faulty or hostile member's key change has delayed are lost if their reader is removed before another member can give it the keys and the removal cannot bring them (as when the remover was cut off too or lacks them for another reason, the gap has over 22 epochs, many are removed at once, the group has been reseated twice, or every other member has been active since the gap began), if over 200,000 of them, or 64 MiB of their senders' later messages, pile up before it gets them, if more than 64 MiB of them wait for 30 days, or if the other limits on escrow are passed; each is then shown as undecryptable.
 
 ## The cost
 
@@ -173,5 +173,5 @@ overtakes one is kept with it, and applied again when it comes.
 
 `a_member_cannot_make_those_who_are_offline_miss_acknowledged_messages` first showed the bug. [`rescue.rs`](../crates/client/tests/core/rescue.rs) tests delivery, among others by
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
-`a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`, `a_victim_that_is_reseated_and_then_removed_reads_what_was_sent_while_it_was_a_member`,
+`a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`,
 `a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` and `any_amount_can_wait_behind_a_delayed_message` are expected failures.

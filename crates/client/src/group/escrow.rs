@@ -56,6 +56,15 @@ struct Debt {
     owed: Vec<Range<u64>>,
     /// Epochs' secrets, each sealed to the leaf that it had then.
     seals: Vec<(u64, Vec<u8>)>,
+    /// The leaf that it had in the last of those ranges, for [its removal](super::parting).
+    former: Option<Leaf>,
+}
+
+/// A leaf's public key, and epochs in which its member had it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Leaf {
+    pub(super) key: [u8; 32],
+    pub(super) epochs: Range<u64>,
 }
 
 /// A request that nobody has answered.
@@ -133,10 +142,16 @@ impl Escrow {
             self.end_request(*device, cx);
         }
         let rejoiner = verdict.is_rejoin.then_some(&change.committer);
+        let gone = verdict.commit.removed().iter().map(|it| &it.member);
+        let keys =
+            BTreeMap::from_iter(gone.map(|it| (DeviceId::from(it.id()), it.encryption_key())));
         for device in change.reseated.iter().chain(rejoiner).filter(|it| **it != me) {
             let floor = self.floor(*device).max(since).min(epoch);
             let is_kept = self.epochs.range(floor..epoch).next().is_some();
-            let owed = &mut self.debt(*device, cx).owed;
+            let Debt { owed, former, .. } = self.debt(*device, cx);
+            if is_kept && let Some(key) = keys.get(device).and_then(|it| (*it).try_into().ok()) {
+                *former = Some(Leaf { key, epochs: floor..epoch });
+            }
             match owed.last_mut() {
                 Some(last) if last.end == floor => last.end = epoch,
                 _ => owed.extend(is_kept.then_some(floor..epoch)),
@@ -176,22 +191,23 @@ impl Escrow {
         self.debts.get(&device).is_some_and(|debt| !debt.owed.is_empty())
     }
 
-    /// The first epoch that two other members have yet to show, so that each keeps its mask for the other.
-    pub(super) fn kept_by_all(&self, roster: &Roster, me: DeviceId) -> Option<u64> {
-        let others = roster.public().members().map(|it| it.id().into()).filter(|it| *it != me);
-        let mut floors = Vec::from_iter(others.map(|it| self.floor(it)));
-        (floors.len() > 1).then(|| *floors.select_nth_unstable(1).1)
+    /// The leaf that a member last lost to a rejoin or reseat, and its present one, each with the
+    /// epochs in which it had that leaf and may have been cut off. Every change of leaf raises its floor.
+    pub(super) fn leaves(&self, device: DeviceId, roster: &Roster) -> impl Iterator<Item = Leaf> {
+        let key = roster.member(device).and_then(|it| it.encryption_key().try_into().ok());
+        let present = key.map(|key| Leaf { key, epochs: self.floor(device)..roster.epoch() + 1 });
+        self.debts.get(&device).and_then(|debt| debt.former.clone()).into_iter().chain(present)
     }
 
-    /// The masks of these epochs, the latest first, back to a member's floor. Every change of its
-    /// leaf raises that.
-    pub(super) fn last_masks(
-        &self,
-        device: DeviceId,
-        (first, last): (u64, u64),
-    ) -> impl Iterator<Item = [u8; 32]> {
-        let epochs = first.max(self.floor(device))..=last;
-        epochs.rev().map_while(|epoch| self.epochs.get(&epoch)?.masked)
+    /// The masks of these epochs, the latest first, for as long as they have no break.
+    pub(super) fn masks(&self, epochs: Range<u64>) -> impl Iterator<Item = (u64, [u8; 32])> {
+        epochs.rev().map_while(|epoch| Some((epoch, self.epochs.get(&epoch)?.masked?)))
+    }
+
+    /// Whether a member may come to ask for this epoch, so that all the others keep its mask.
+    pub(super) fn is_kept_for(&self, device: DeviceId, epoch: u64) -> bool {
+        let is_owed = |debt: &Debt| debt.owed.iter().any(|it| it.contains(&epoch));
+        self.debts.get(&device).is_none_or(|debt| debt.floor <= epoch || is_owed(debt))
     }
 
     fn floor(&self, device: DeviceId) -> u64 {
@@ -411,7 +427,8 @@ impl Escrow {
 
 impl Debt {
     fn drop_needless_seals(&mut self) {
-        let Self { floor, owed, seals } = self;
+        let Self { floor, owed, seals, former } = self;
+        former.take_if(|leaf| owed.iter().all(|it| it.end < leaf.epochs.end));
         seals.retain(|(epoch, _)| epoch >= floor || owed.iter().any(|it| it.contains(epoch)));
     }
 }

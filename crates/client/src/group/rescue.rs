@@ -216,11 +216,13 @@ impl Group {
     /// A commit that removes the device may bring the keys that it can no longer ask for. Returns
     /// whether the commit must be read again, after what was left with the relays has been fetched.
     pub(super) fn take_parting(&mut self, verdict: &Verdict, cx: &mut Scope) -> bool {
-        let (data, me) = (verdict.commit.authenticated_data(), cx.device.id);
-        let place = verdict.change.removed.binary_search(&me).ok();
-        let Some(sealed) = place.and_then(|_| parting::find(data, me)) else { return false };
-        for opened in self.delayed.take_parting(&sealed, verdict.commit.epoch().0, cx) {
-            self.take_opened(opened, cx);
+        if verdict.change.removed.binary_search(&cx.device.id).is_err() {
+            return false;
+        }
+        for (last, sealed) in parting::find(verdict.commit.authenticated_data(), cx.device.id) {
+            for opened in self.delayed.take_parting(&sealed, last, cx) {
+                self.take_opened(opened, cx);
+            }
         }
         self.release(self.delayed.senders(), false, cx);
         self.delayed.first_due().is_some()

@@ -76,14 +76,14 @@ impl Delayed {
         if epochs.is_empty() { Vec::new() } else { self.open_messages(epochs, cx) }
     }
 
-    /// Opens what the commit that ends the seat after this epoch has sealed to the device's leaf.
+    /// Opens the masks, up to this epoch, that the commit which ends the seat has sealed to a leaf.
     pub(in crate::group) fn take_parting(
         &mut self,
         sealed: &[u8],
         last: u64,
         cx: &mut Scope,
     ) -> Vec<Opened> {
-        let leaf = self.missed.get(&last).and_then(|missed| missed.leaf.as_ref());
+        let leaf = self.missed.range(..=last).next_back().and_then(|(_, it)| it.leaf.as_ref());
         let Some(masks) = leaf.and_then(|(_, key)| rescue::open_answer(&key.0, sealed)) else {
             return Vec::new();
         };

@@ -52,7 +52,6 @@ fn a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_w
 
 /// One victim that is online is enough for a reseat, which gives those that are not a new leaf too.
 #[test]
-#[should_panic(expected = "it had no way to ask")]
 fn a_victim_that_is_reseated_and_then_removed_reads_what_was_sent_while_it_was_a_member() {
     let (mut world, group, victims) = a_week(strict(), None);
     let leaf = |world: &World| {
@@ -179,4 +178,43 @@ fn a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_
     world.grant(0, group, Wish::Remove(vec![world.id(2)]));
     come_back(&mut world, [2]);
     assert_eq!(world.phones[2].heard(group), ["missed"], "it had no way to ask");
+}
+
+/// Phones 2 and 3 are cut off and offline, and phone 1 is cut off and has everybody reseated.
+#[test]
+fn a_reseated_victim_gets_its_gap_under_its_old_leaf_which_opens_nothing_from_the_reseat_on() {
+    let (mut world, group) = World::with_group(4);
+    let victims = spoiling(&mut world);
+    (1..4).for_each(|phone| world.go_offline(phone));
+    let old = world.view(2, group).keys().unwrap().leaf_secret();
+    cut_off(&mut world, &victims, 0, &[1, 2, 3], group);
+    say(&mut world, 0, group, "missed");
+    come_back(&mut world, [1]);
+    // The addition, the poison and the rejoin came before the reseat.
+    let reseated = world.view(0, group).epoch().unwrap();
+    world.grant(0, group, Wish::Rotate);
+    say(&mut world, 0, group, "later");
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    assert_eq!((reseated, opened_by(&old, &world, group).len()), (4, 3));
+    come_back(&mut world, [2]);
+    assert_eq!(world.phones[2].heard(group), ["missed", "later"]);
+}
+
+#[test]
+fn a_victim_that_has_rejoined_and_is_removed_before_anybody_answers_gets_its_gap_too() {
+    let (mut world, group) = World::with_group(4);
+    let victims = spoiling(&mut world);
+    // This uses up the hour's reseat.
+    cut_off(&mut world, &victims, 0, &[3], group);
+    // A member has no mask for the epoch in which it first changes a package's key.
+    world.grant(0, group, Wish::Rotate);
+    (1..4).for_each(|phone| world.go_offline(phone));
+    cut_off(&mut world, &victims, 0, &[2], group);
+    say(&mut world, 0, group, "missed");
+    world.go_offline(0);
+    come_back(&mut world, [2]);
+    world.wish(0, group, Wish::Remove(vec![world.id(2)]));
+    come_back(&mut world, [0]);
+    assert_eq!(world.view(2, group).status(), Status::Removed);
+    assert_eq!(world.phones[2].heard(group), ["missed"]);
 }
