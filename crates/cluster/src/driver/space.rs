@@ -16,6 +16,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 type Handle = <DefaultFileSystem as FileSystem>::Handle;
 
+#[cfg(test)]
+thread_local! {
+    /// What to do just before this thread's next write to a file.
+    pub(super) static BEFORE_WRITE: std::cell::Cell<Option<Box<dyn FnOnce()>>> = None.into();
+}
+
 /// Whether an error means that the disk, or this user's quota of it, is full.
 pub(super) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
@@ -101,6 +107,8 @@ pub(super) struct RetryingWriter {
 impl Write for RetryingWriter {
     /// A write that fails does not move the offset, so a repeat overwrites any part that it left.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        #[cfg(test)]
+        BEFORE_WRITE.take().into_iter().for_each(|interlude| interlude());
         self.files.retry(|| self.file.write(bytes))
     }
 
