@@ -8,7 +8,7 @@ So a removed node was added again, a node that had been added again was removed,
 **Cause.** A node asks for a change until the list shows it, and it judged that only by the newest list. That looks the same whether the change was never made or has been made and undone.
 
 **Fix.** The list now says, for each node, which version recorded the last order about its standing, and which the last about its addresses. A node drops a request on learning that another such order has been recorded since
-its own last list. A declaration of death is never dropped. A withdrawn order is undone only if it was recorded in the very next version, which is the only one that a leader could have made of it.
+its own last list. A declaration of death is never dropped. A withdrawn order is undone only if it was recorded in the very next version, which is the only one that a leader could have made of it, and at this node's request.
 
 **Cost.** About four more bytes in the list for each node that has had an order, so the log's format and the peers' protocol have changed. An order that crosses another about the same node is dropped, and is given again only if its command is still running.
 

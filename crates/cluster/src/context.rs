@@ -232,15 +232,17 @@ impl Context {
                 let (meant, listed) =
                     (self.known_nodes().find(|it| it.id == id), roster.nodes.get(&id));
                 // The operator may have had a later word, through another node. No word undoes a death.
-                let stands = roster.last_ordered(change) <= known
-                    || matches!(change, Change::DeclareDead(_));
+                let stands =
+                    roster.last_ordered(change).is_none_or(|(version, _)| version <= known)
+                        || matches!(change, Change::DeclareDead(_));
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
                     && stands
                     && matches!(roster.after(change), Ok(Some(_)))
             });
             // A leader takes a request only as the version after the one under which it was sent.
-            let recorded =
-                self.withdrawn.drain(..).filter(|it| roster.last_ordered(it) == known + 1);
+            // If another node asked, the operator may have given the order again.
+            let own = Some((known + 1, self.config.id));
+            let recorded = self.withdrawn.drain(..).filter(|it| roster.last_ordered(it) == own);
             requests.extend(recorded.filter_map(|change| roster.undoing(&change, &self.roster)));
             self.requests = requests;
             self.roster = roster.clone();

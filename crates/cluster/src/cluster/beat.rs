@@ -149,7 +149,7 @@ impl Cluster {
         for change in context.requests.clone() {
             match first.leader().and_then(|leader| context.outbox(leader, Lane::Log)) {
                 Some(outbox) => outbox.push(&Item::Request(version, change)),
-                None => first.change_roster(version, &change, context),
+                None => first.change_roster(context.config.id, version, &change, context),
             }
         }
     }

@@ -65,7 +65,7 @@ impl Cluster {
                 Item::Roster(roster) => context.learn(&roster),
                 Item::Leavers(nodes) => context.leavers.extend(nodes),
                 Item::Request(version, change) => {
-                    self.shards[0].change_roster(version, &change, context);
+                    self.shards[0].change_roster(from, version, &change, context);
                 }
                 // Raft allows any message to be lost. Taking these would only fill memory.
                 Item::Shard(..) if context.disk_is_full => {}

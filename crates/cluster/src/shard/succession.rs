@@ -17,8 +17,14 @@ use crate::roster::{Change, Roster};
 
 impl Shard {
     /// Makes a change to the list of nodes, if that is still at `version`. For shard 0 only.
-    pub(crate) fn change_roster(&mut self, version: u64, change: &Change, context: &mut Context) {
-        self.replace_roster(version, |roster| roster.after(change).ok().flatten(), context);
+    pub(crate) fn change_roster(
+        &mut self,
+        asker: NodeId,
+        version: u64,
+        change: &Change,
+        context: &mut Context,
+    ) {
+        self.replace_roster(version, |roster| roster.granting(change, asker), context);
     }
 
     /// Completes the changes that the list now shows. For shard 0 only.

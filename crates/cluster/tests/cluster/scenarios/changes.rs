@@ -229,6 +229,25 @@ fn an_order_that_was_withdrawn_on_a_cut_off_node_does_not_call_off_a_later_one()
     assert_eq!(entries.map(|it| it.0), [Standing::Leaving; 2]);
 }
 
+/// The operator has had second thoughts twice. The last order is recorded in the very version that
+/// a leader would have made of the first.
+#[test]
+fn an_order_that_was_withdrawn_on_one_node_is_not_undone_if_it_is_given_again_on_another() {
+    let moved = Change::Move(Node { address: "new".into(), ..node(1) });
+    for (change, standing, address) in [
+        (moved, Standing::Active, "new"),
+        (Change::Drain(NodeId(1)), Standing::Draining, ""),
+        (Change::Remove(NodeId(1)), Standing::Leaving, ""),
+    ] {
+        let give = |cluster: &mut Cluster| {
+            cluster.change_nodes(change.clone()).unwrap();
+            assert_eq!(cluster.withdraw_changes(), 1);
+        };
+        let entries = return_with_an_old_order(1, give, std::slice::from_ref(&change), true);
+        assert_eq!(entries, [(); 2].map(|()| (standing, address.into())), "after {change:?}");
+    }
+}
+
 /// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied, and started with this configuration.
 fn empty_the_last_founder(configured: [u16; 3]) {
     let mut world = World::serving(30, 3, 1);
