@@ -20,6 +20,8 @@ const MOST_PATIENCE: f64 = 5.0;
 #[derive(Default)]
 pub(super) struct Congestion {
     limited_until: Option<Instant>,
+    /// When heartbeats last took half of [`LATE`].
+    queued: Option<Instant>,
     /// The bytes of about the last [`SPAN`], as of `aged`.
     committed: f64,
     refused: f64,
@@ -41,6 +43,9 @@ impl Congestion {
         uncommitted: usize,
         bytes: usize,
     ) -> Result<(), f64> {
+        if round_trip >= LATE / 2 {
+            self.queued = Some(now);
+        }
         if round_trip >= LATE {
             self.limited_until = Some(now + HOLD);
         }
@@ -48,7 +53,10 @@ impl Congestion {
             return Ok(());
         }
         self.age(now);
-        let window = self.committed.max(LEAST_BYTES);
+        // Commits may take more than `SPAN` for another reason, and refusals would then never end.
+        // So the window widens for as long as the link shows no queue.
+        let quiet = self.queued.map_or(Duration::ZERO, |at| now.saturating_duration_since(at));
+        let window = self.committed.max(LEAST_BYTES) * quiet.div_duration_f64(HOLD).max(1.0);
         if uncommitted as f64 <= window {
             return Ok(());
         }
