@@ -44,6 +44,24 @@ fn a_person_whom_an_operator_has_suspended_has_nothing_committed_by_others() {
     assert_eq!(world.phones[0].outcome(group, wish), None);
 }
 
+/// The first order's command has given up waiting for it to be saved.
+#[test]
+fn a_suspension_that_is_not_saved_yet_is_lifted_too() {
+    let (mut world, group) = World::with_group(4);
+    let device = world.id(0);
+    let suspend = |world: &mut World, until_ms| {
+        let host = &mut world.relay.host;
+        host.sequencer.suspend(host.now, group, device, until_ms).unwrap()
+    };
+    assert!(!suspend(&mut world, u64::MAX));
+    while !suspend(&mut world, 0) {
+        world.run(200);
+    }
+    let wish = world.wish(0, group, Wish::Rotate);
+    world.run(30_000);
+    assert!(world.phones[0].outcome(group, wish).is_some(), "the person is still suspended");
+}
+
 /// Bug H18. Only an admin's own commit can change the policy.
 #[test]
 #[should_panic(expected = "the honest admin is still suspended")]

@@ -13,6 +13,7 @@ use crate::desk::Desk;
 use crate::entry::Action;
 use crate::origin::Now;
 use crate::owner::Owner;
+use crate::reseats::Reseats;
 
 /// A halt that is younger than this blocks nobody yet: a commit is probably on its way.
 const SETTLING_MS: u64 = 3000;
@@ -127,17 +128,20 @@ impl Sequencer {
     ) -> Result<bool, Denial> {
         self.now = now;
         let unknown = || Reason::Invalid.because("there is no such group");
-        let saved = self.state.group(group).ok_or_else(unknown)?.reseats().suspended;
+        let saved = self.state.group(group).ok_or_else(unknown)?.reseats();
         let owner = Owner::of(&self.state, device);
-        let own = saved.iter().filter(|(other, _)| Owner::of(&self.state, **other) == owner);
-        let saved_ms = own.map(|(_, until_ms)| *until_ms).max().unwrap_or(0);
         let Ok((desk, state)) = self.desk_and_state(group) else { return Ok(false) };
+        let is_as_ordered = |Reseats { suspended, .. }| {
+            let own = suspended.into_iter().filter(|(other, _)| Owner::of(state, *other) == owner);
+            own.map(|(_, end_ms)| end_ms).fold(now.wall_ms, u64::max) == until_ms.max(now.wall_ms)
+        };
         let earlier = desk.recovery.suspended(now.wall_ms);
         let lifted = Vec::from_iter(earlier.filter(|other| Owner::of(state, *other) == owner));
         if desk.tip.seat(device).is_err() && until_ms > now.wall_ms {
             return Err(Reason::Invalid.because("the device is not a member of that group"));
         }
-        if saved_ms.max(now.wall_ms) == until_ms.max(now.wall_ms) {
+        // An earlier order may be on its way into the log.
+        if is_as_ordered(saved) && is_as_ordered(desk.tip.reseats()) {
             return Ok(true);
         }
         let changes = lifted.into_iter().map(|other| (other, 0)).chain([(device, until_ms)]);
