@@ -31,3 +31,5 @@ for a minute and a half. They keep their devices, go on logging, and recover by 
 
 `a_surge_on_thin_links_waits_on_the_phones_and_leaves_the_nodes_in_touch`, in which some node was out of touch for 54 s without the fix, and
 `a_backlog_that_is_refused_again_and_again_comes_down_to_one_message_a_try`.
+
+**Independent check.** The limit [could stick](n126-one-burst-throttled-slow-disks-for-good.md). By reading, a message's size does not count against it, one slow peer of several does not move the median, and a removal never waits for its asker's messages.

@@ -26,3 +26,5 @@ A connection that is opened while the gateway is full is refused, even if a plac
 ## The test
 
 `a_full_node_refuses_a_dial_instead_of_challenging_it`. In `subscriptions_and_connections_are_limited`, the connection that is one too many is now opened before the last place is taken, so that the refusal of its Hello is still tested.
+
+**Independent check.** Nothing was found by reading. The changed test is as strict as before.

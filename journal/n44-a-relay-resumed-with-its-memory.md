@@ -34,3 +34,5 @@ With an older device, so does one that is migrated live. The systemd unit makes 
 **Nothing was run under a hypervisor, on the real device or under systemd,** and no running process was really put back. What the hypervisors and the kernel do is taken from their sources.
 
 `a_machine_that_is_put_back_with_its_memory_does_not_vote` has no such device, and is an expected failure. `a_machine_that_is_put_back_with_its_memory_gives_up_its_ids_on_hearing_its_leader` passes.
+
+**Independent check.** The offsets and the flag agree with the device's published layout, and `systemd-analyze verify` finds no fault in the unit's settings. The kernel fails a read that an update holds up for too long, and the node then restarts without its votes, which is safe.

@@ -12,3 +12,5 @@ datagram on that lane arrived in 90 s. Snapshots, the archive's messages, files 
 **Cost.** One small frame to each peer every 1.2 s. The peers' protocol has a new version.
 
 **Test.** `a_bulk_lane_that_dies_silently_beside_a_sound_log_lane_is_dialled_again` fails without the fix.
+
+**Independent check.** By reading, a busy bulk lane stays open while one TLS record arrives in each 9.6 s, and on a link that is slower than that the log lane closes first. Nothing was found.

@@ -14,3 +14,5 @@ its own last list. A declaration of death is never dropped. A withdrawn order is
 
 **Tests.** `an_order_that_waited_on_a_cut_off_node_does_not_undo_a_later_one` and `an_order_that_was_withdrawn_on_a_cut_off_node_does_not_call_off_a_later_one` fail without the fix.
 `another_nodes_directory_is_refused_and_left_alone` expects the new number of the format.
+
+**Independent check.** By reading, a command reports success only from the list, and repeats an order that was dropped. But [a withdrawn order undid its repetition](n125-a-withdrawn-order-undid-its-repetition.md). The changed test is as strict as before.

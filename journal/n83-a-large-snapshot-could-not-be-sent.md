@@ -12,3 +12,5 @@ So a node that was new, emptied or far behind would never have caught up with th
 **Cost.** Growing that buffer may copy it, on the thread that applies the logs. A peer can make a node hold as much as it really sends, where it could make it hold 1 GiB on each lane.
 
 **Test.** `a_snapshot_of_over_a_gibibyte_arrives` fails without the fix. It tries the lane alone: no whole cluster has been run with so large a shard.
+
+**Independent check.** By reading, no other limit on a snapshot's size was found in the lane or the snapshot files.

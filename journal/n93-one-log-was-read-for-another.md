@@ -12,3 +12,5 @@ A relay has one log, so this could only fail tests and other programs that run s
 **Cost.** None for a relay.
 
 **Tests.** `one_thread_can_read_two_logs_whose_records_lie_alike` fails without the fix. `entries_can_be_read_while_a_purge_moves_them` now runs each of its cases on a thread of its own, since it sets off the purge from the reading thread. Its assertions are the same.
+
+**Independent check.** Nothing was found by reading. The changed test is as strict as before: it still asserts that each purge has happened, and a thread's panic still fails it.
