@@ -373,3 +373,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A withdrawn order undid its own repetition](n125-a-withdrawn-order-undid-its-repetition.md)
 - [One burst throttled a cluster with slow disks for good](n126-one-burst-throttled-slow-disks-for-good.md)
 - [A suspension that was not saved yet was not lifted](n127-a-suspension-in-flight-was-not-lifted.md)
+- [N124: A purge that met a write which replaced entries stopped the node](n124-a-purge-met-a-write-that-replaced-entries.md)
+- [N125: A withdrawn order undid its own repetition](n125-a-withdrawn-order-undid-its-repetition.md)
+- [N126: One burst throttled a cluster with slow disks for good](n126-one-burst-throttled-slow-disks-for-good.md)
+- [N127: A suspension that was not saved yet was not lifted](n127-a-suspension-in-flight-was-not-lifted.md)

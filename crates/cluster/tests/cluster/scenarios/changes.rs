@@ -248,6 +248,25 @@ fn an_order_that_was_withdrawn_on_one_node_is_not_undone_if_it_is_given_again_on
     }
 }
 
+/// Bug N125. The list shows the drain already, so its repetition leaves no trace.
+#[test]
+#[should_panic(expected = "the repeated order has been undone")]
+fn an_order_that_was_recorded_and_withdrawn_is_not_undone_if_it_is_given_again() {
+    let mut world = World::serving(26, 3, 1);
+    world.partition(&[NodeId(0)], false, true);
+    world.cluster(NodeId(0)).change_nodes(Change::Drain(NodeId(2))).unwrap();
+    world.run(secs(5));
+    assert_eq!(world.cluster(NodeId(0)).withdraw_changes(), 1);
+    world.cluster(NodeId(1)).change_nodes(Change::Drain(NodeId(2))).unwrap();
+    let drained = [(); 2].map(|()| {
+        world.run(secs(5));
+        world.hardware.heal();
+        world.cluster(NodeId(1)).standing(NodeId(2)) == Some(Standing::Draining)
+    });
+    assert!(drained[0]);
+    assert!(drained[1], "the repeated order has been undone");
+}
+
 /// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied, and started with this configuration.
 fn empty_the_last_founder(configured: [u16; 3]) {
     let mut world = World::serving(30, 3, 1);
