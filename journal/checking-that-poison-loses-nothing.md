@@ -38,3 +38,17 @@ We take that to be why the run fell behind, but have not seen it finish on an id
 | `group-info` | 22.4 s | 21 s |
 
 The changes to both checkers and their tests were checked independently, by reading. They are stricter about loss, as no gap excuses a message. They are looser in one place: a victim's own order says nothing of P7 for a sender whose late messages it has read, until it enters another epoch. The clock and the other readers still check those messages.
+
+## With restored phones
+
+About 3,100 fresh `--hostile` seeds were run with `HAWSER_HARSH=poison,backups` and the further names below. In 600 of them every delayed ciphertext was left with the relays. Four seeds failed. Each was traced,
+and the checker was left as it is. The seeds replay only on builds of that time.
+
+| Further names | Seed | What happened |
+|---|---|---|
+| `churn,people` | 205424088380921 | P9. A restored phone lacked the package by which its original had been reseated. A sender's later messages were still waiting behind that gap when the run ended, as they may for a day or more. The checker excuses such a wait only behind a poisoned commit. |
+| `gang,strict` | 42599085791951 | P9. A phone read its gap, said so, and was then put back to a backup from inside the gap. Nobody gives an epoch again once the phone has said that its gap is over, as they cannot tell the backup from a thief. The checker has no excuse for that. |
+| `churn,people` | 205424088380992 | P16. A person had used up their rate of changes, and their other phone took the next turn, so a rejoin waited for over 10 s. |
+| `days,people,churn,strict` | 77636897939117 | P16. An attacker had asked for the removal of every honest member, and then would not commit it. Nobody else was left to commit an honest member's removal. |
+
+`audit/promises/poison.sh` held in all six of its scenes.
