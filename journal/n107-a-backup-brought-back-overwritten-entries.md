@@ -13,4 +13,4 @@ with the old entry followed by the new leader's. Raft compares only the ends of 
 
 **Tests.** `a_backup_that_is_copied_over_the_log_does_not_bring_back_overwritten_entries` fails without the fix. `a_log_that_is_cut_again_and_again_is_not_taken_for_damaged` passes.
 
-**Independent check.** 116 seeds of random cuts, installs, trims, purges and torn writes reopened a log 60 times each. It was never taken for damaged, and always had the right entries and state. That found [another bug](n124-a-purge-met-a-write-that-replaced-entries.md).
+**Independent check.** 116 seeds of random cuts, installs, trims, purges and torn writes reopened a log 60 times each. It was never taken for damaged, and always had the right entries and state. Such runs found [two](n124-a-purge-met-a-write-that-replaced-entries.md) [other](n129-overwritten-entries-came-back-beyond-a-gap.md) bugs.
