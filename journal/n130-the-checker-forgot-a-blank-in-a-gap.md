@@ -1,0 +1,13 @@
+# The simulator misplaced the messages that followed a refused file in a gap
+
+Bug: N130
+
+**How it showed.** With `HAWSER_HARSH=replace,io,days,edge` and `--small-disks`, seeds 56155812918302 and 56155812919263 failed P3: a reader had a message one record later than its sender was said to have it.
+
+**Cause.** The sender's records had expired before it saw them, so it named no record, and the check counted them out from the log. One was the blank in place of a file for which the relays had no room, and the check did not count that. The devices were right.
+
+**Fix.** The check counts that blank. It still compares every message's record and epoch.
+
+**Cost.** None.
+
+**Test.** Both seeds fail without the fix and pass with it. They are not pinned, as any change to a core disturbs them.
