@@ -49,6 +49,15 @@ any change to the traces can move that seed beyond the 2,000 that `make mutants`
 The traces had changed by `d29d7f2`, and none of the eight seeds that we replayed still caught its patch. In short runs from seed 0 there, `unchecked-proposals` was
 caught by seed 24 and `unpaced-commits` by seed 223. We did not search again for `padded-removals` or `unbounded-strangers`.
 
+On `02aa977`, `make mutants` passed. None of seeds 0 to 1,999 failed without a patch.
+
+| Patch | First seed | Seeds that catch it |
+|---|---|---|
+| `padded-removals` | 333 | 1 |
+| `unchecked-proposals` | 254 | 12 |
+| `unbounded-strangers` | 9 | 154 |
+| `unpaced-commits` | 582 | 5 |
+
 ## New faults
 
 | Found by | What happened | Outcome |

@@ -41,3 +41,20 @@ The medians of overall excess and of the relays' CPU are within the earlier comm
 over 1,000, the excess p99 was 20.1 to 33.8 ms, against 17.3 to 23.4 ms before. The clients' median CPU is 11% higher, and the ranges do not overlap.
 Each commit again ran its own load generator, so we cannot say how much of that is the device's. The workload has no node failures and no poisoned commits,
 so it does not show what the fixes cost during those.
+
+## After the second search for bugs
+
+The same again, on release builds of `48cb672` and `51231dd`, which has [the limit on a leader's log](n106-a-surge-put-every-relay-out-of-touch.md) and the copy of each page of history. *Waited* is the
+CPU-seconds for which the VM waited for its host. Fixes after `51231dd` were not measured.
+
+| Run | Commit | Waited | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Clients' CPU |
+|---|---|---|---|---|---|---|---|
+| 1 | `48cb672` | 988 | 9.0 ms | 540 ms | 265.4 s | 31,360 | 409 s |
+| 2 | `51231dd` | 1,829 | 190 ms | 1,740 ms | 221.1 s | 37,840 | 447 s |
+| 3 | `48cb672` | 22 | 7.8 ms | 16.5 ms | 256.1 s | 32,692 | 383 s |
+| 4 | `51231dd` | 18 | 8.0 ms | 17.3 ms | 263.9 s | 31,730 | 428 s |
+| 5 | `48cb672` | 120 | 8.6 ms | 73.1 ms | 286.0 s | 29,272 | 422 s |
+| 6 | `51231dd` | 12 | 8.1 ms | 20.3 ms | 267.7 s | 31,271 | 435 s |
+
+Every promise held in all six runs. The three in which the VM waited most missed the goal of 40 ms, so only runs 3 and 4 can be compared closely.
+There the fixes add 0.8 ms at p99, 3% to the relays' CPU and 12% to the clients'.
