@@ -12,3 +12,5 @@ It had nothing to send, so it would have found out at its next ping, [up to 20 s
 **Cost.** None.
 
 **Test.** `a_siege_is_not_timed_while_an_idle_phone_is_on_a_dead_link` has both faults, and fails without the fix. At `02aa977` the seed fails without it, and passes with it, as the siege then begins at 43.1 s.
+
+**Checked independently.** It is no easing, as no bound applies while a fault is in force. Only a fault marks a link as dead, so no attacker can put the siege off, and a phone that never gave one up would now fail the run. Its test fails with the new condition taken out.
