@@ -32,3 +32,7 @@ Two tests in `traces.spec.ts` looked for "7291" in the whole vault, where a grou
 
 The tests of a change of key after each start, and of what a notification names, were checked independently too. The first fails if the browser trusts its store, and the second if a notification has another title.
 A notification's tag is the group's random id. It is never shown, and [SECURITY.md](../SECURITY.md#the-web-app) says that a profile does not hide such ids.
+
+"is 7291" was checked independently, by reading. The message and its edit both have it, the vault's values are searched as whole strings, and the second test first shows that the same search finds the edit. It is as strict.
+
+`access.spec.ts` now runs in the time zone in which it is about noon, so midnight is eleven hours away. Its assertions are the same. In Chromium, the zone that it picks gave 12 o'clock for each of the 24 hours.

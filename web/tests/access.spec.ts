@@ -11,7 +11,10 @@ for (const [size, viewport] of [
 ] as const) {
   test(`every screen passes axe and fits a ${size}, light and dark`, async ({ harbor, phone }) => {
     const chidi = await harbor.member("chidi");
-    const ada = await phone({ viewport });
+    // It is about noon there, so "Today" cannot end during the test. The sign of these zones is reversed.
+    const hoursBehind = new Date().getUTCHours() - 12;
+    const timezoneId = `Etc/GMT${hoursBehind < 0 ? "" : "+"}${hoursBehind}`;
+    const ada = await phone({ viewport, timezoneId });
     const link = await harbor.invite("ada");
     const check = async (shown: string | RegExp) => {
       await ada.sees(shown);
