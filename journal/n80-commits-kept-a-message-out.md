@@ -19,3 +19,5 @@ It also forgot that epoch when a commit or its Welcome had expired unread.
 **Checked independently,** by reading each way into a seat and through a gap. No fault was found.
 
 A second check found that both tests fail without the fix, and the seed passes. The replaced test still allows the message only 10 s of commits, though an honest member now makes them.
+
+The helper `with_misled_joiner` was split for these tests. By an independent reading, it makes the same three changes and asserts the same of each.

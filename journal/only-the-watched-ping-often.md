@@ -31,4 +31,4 @@ power. The library's default stays at 20 s, for a phone in a pocket, and `hawser
 
 **A user who is waiting can say so.** In `failover.toml` with seed 491802180, a joiner's first send waited 5.1 s. We infer that it sat idle on a dead node
 until its ping, as a message for a group that a device has not heard of cannot be queued, and so did not hurry it. `Device::expect_news` does. The web app
-calls it when its page is shown, and `hawser-load` when it holds such a message. That seed then stalled for 2.2 s. Each command of the command line dials afresh.
+calls it when its page is shown. `hawser-load` did when it held such a message, and that seed then stalled for 2.2 s. That hid the wait, so it [no longer does](the-eased-checks-were-looked-at-again.md). Each command of the command line dials afresh.

@@ -4,7 +4,7 @@ Nineteen checks were eased after they had failed. This is where each stands. The
 
 | Commit | Check | State |
 |---|---|---|
-| `d6edc86` | `make month`: sockets, the baseline and the planted drift | **Restored, but for the baseline.** Sockets count again, apart from devices' live connections. The limit on p99 is 1.2 times, not 1.25, so the first planted drift is caught again. The baseline stays at days 6 to 10, as days 1 and 2 have had no fault. |
+| `d6edc86` | `make month`: sockets, the baseline and the planted drift | **Restored.** Sockets count again, apart from devices' live connections. p99 may be 1.25 times that of days 1 to 5, as at first, and 1.2 times that of days 6 to 10. The first planted drift is caught again. [The first limit is barely met](#the-independent-check). |
 | `5c1e3d2`, `716896c` | `make month`: rises within the earlier range, and shrunk caches | **Partly restored.** Only the logs may rise within their range. The command still shrinks the caches. The defaults levelled off in one run of 60 days, below. Some devices are still away all along, which only adds work. |
 | `95ae29b` | The `month` benchmark | **Restored.** Another shard is replaced each tenth day. Memory went from 3,796 to 5,444 MB, which is 1.43 times against 1.5. At a load of 60 to 190 its longest pause was 352 ms, against 50, which we did not trace. |
 | `865dd77` | `losses.rs` | **Restored** by `341602e`. The log is trimmed throughout. |
@@ -15,7 +15,7 @@ Nineteen checks were eased after they had failed. This is where each stands. The
 | `2141037` | `hawser-checker`'s excuse for a poisoned gap | **Restored** for messages. Only the epochs may be skipped. |
 | `8a6a161` | `disks.rs`, revoking on full disks | **Restored** with [N49](n49-a-leave-waited-for-a-long-visit.md). |
 | `2f012bd` | The drain in shifts | **Restored** likewise. |
-| `2bb84ee` | The generator tells a joiner's device that its user waits | **Not restored.** No app can press send in a group that its device has not heard of, so the generator does what the web app does when it is shown. An idle device that is not told waits for its next ping, as [the guide](../docs/reliability.md#under-load-on-one-machine) says. |
+| `2bb84ee` | The generator tells a joiner's device that its user waits | **Restored.** It no longer does. An idle joiner on a dead node waits for its next ping, as [the guide](../docs/reliability.md#under-load-on-one-machine) says, and that counts in a fault's stall again. No stall has been measured since. |
 | `159ed38` | `overload.toml` | **Restored** to 4,000 devices and 1,000 groups. In one run, at a load of 40, every promise held and no dial lacked a descriptor. Removals took 1.4 s at p99. The backlog was gone about 20 s after the surge, which [still misses](../SECURITY.md#limits) the goal of 10. |
 | `335d6c4`, `09df671` | The shifts of the run with faults on forty machines | **Not run again,** as we have no such machines. No limit changed, but larger shifts do make the drain easier to finish. [`flood-tide.toml`](../docs/reliability.md#forty-relays-on-thin-links) has forty relays and no shifts, at a far smaller size. |
 | `b634c5c` | The generator's users confirm groups | **Narrowed.** They confirm only a group that they were removed from and added to again, where the protocol may need that. Any other question fails the run. |
@@ -52,8 +52,26 @@ The goal of 1 s was set for planned changes, but 3.9 s also misses the 3 s for a
 ## Waits of devices that have no seat
 
 The plan may have a device act that has no seat and that nobody is adding. The generator holds that errand until the plan happens to add the device again, which used to show as a wait of minutes.
-The checker now [reports that time apart](../workloads/FORMAT.md#measuring). A wait still runs from any request that could have given the seat, so a slow or lost addition counts in full.
+The checker now [reports that time apart](../workloads/FORMAT.md#measuring). A wait still runs from any request that could have given the seat, so a slow or lost addition counts in full. So does the time for which one that came to nothing went unanswered.
 `the_wait_of_a_device_with_no_seat_is_left_out_only_while_nobody_is_adding_it` shows both sides.
 
 It errs towards counting. In `steady-month` it set 19 errands apart, and left waits of 65 and 91 s. Both devices had no seat for nearly all of that time, and were answered within 0.9 s of getting one.
 The second's errand was queued behind its own leave, and so waited for a second seat.
+
+## The independent check
+
+| Change | Verdict |
+|---|---|
+| Waits leave out the time with no seat | **It hid one kind of wait, and was narrowed.** An addition that was slow and then ended as moot was left out of its joiner's wait, and a moot request has no wait of its own. That time now counts (`an_addition_that_is_slow_to_come_to_nothing_counts_in_its_joiners_wait`, which fails without the change). What is still left out is time in which the system had been asked for nothing. No promise is judged by it. |
+| `audit/check.py` on restored devices | Stricter, by reading. It used to excuse every epoch that such a device skipped. |
+| `overload.toml` | It is byte for byte what it was before `159ed38`. That includes 30 removals, where the smaller version had 80. |
+| Open files, the peak and the ratio in `days.rs` | Each only adds ways to fail. The baseline of days 1 to 5 was not forced out by the promise, which is that day 30 costs what day 1 does, so it is judged again. |
+| The generator's confirmations | Stricter, by reading: it confirms in some of the cases in which it did, and in no other. |
+| `963ab9e` | It stays. The pace was lowered on purpose by `00d89b5`, and no promise names it. |
+| `d05500b` | It stays, by reading. The operations had no limit of their own, and the change only keeps the load and the checker going until they end. |
+
+**The month was not run again.** By their recorded days, the one run above that passed would still pass, but barely: 754 ms against 606 is 1.24 times. [The run at `25c4218`](thirty-five-days-on-real-relays.md#by-day) would fail, with 836 ms against 549.
+In both, p99 rises with the first restart and stays up on days that have no fault. That rise has not been traced.
+
+**The loss in the run of 60 days is [M2](m2-one-expired-record-cost-all-the-rest.md),** whose description has been widened. The device missed messages that had not expired, behind commits that had, so the checker was right to report it.
+That run's p99 shows no drift: it went from 664 ms on day 22 to 56 s on day 25, and was 786 ms on day 60. It says nothing for or against the promise.

@@ -3,7 +3,10 @@
 //! The plan gives and takes seats whatever the system answers, so it may have a device act that has
 //! no seat and that nobody is adding: its adder had lost a seat too, say. The load generator holds
 //! such an errand until the plan happens to add the device again. That time is reported apart. The
-//! time from any request that could still have given it the seat is the system's, however long.
+//! time from any request that could still have given it the seat is the system's, however long, and
+//! so is the time for which an earlier request went unanswered.
+
+use std::time::Duration;
 
 use hawser_workload::{Change, DeviceId, Request, Time};
 use rustc_hash::FxHashMap;
@@ -65,6 +68,11 @@ impl<'a> Unseated<'a> {
             due.unwrap_or(it.at)
         };
         let first = additions.iter().filter(may_have_added).map(asked).min()?;
-        Some(first.max(at)).filter(|_| first <= added)
+        // One that came to nothing was still the system's to answer, for as long as it took.
+        let answering = |it: &Addition<'_>| {
+            it.1.map_or(Duration::ZERO, |(ended, _)| ended.min(first).since(asked(it).max(at)))
+        };
+        let in_vain: Duration = additions.iter().map(answering).sum();
+        Some((first - in_vain).max(at)).filter(|_| first <= added)
     }
 }

@@ -16,8 +16,8 @@ const STEADY_DAYS_MIN: usize = 5;
 const RATE_SHARE_MAX: f64 = 0.25;
 /// or by no more than this share of itself.
 const NOISE_SHARE: f64 = 0.02;
-/// How much higher the last days' typical latency may be than that of days 6 to 10.
-const LATENCY_RATIO_MAX: f64 = 1.2;
+/// How much higher the last days' typical latency may be than that of days 1 to 5, and of 6 to 10.
+const LATENCY_RATIOS_MAX: [f64; 2] = [1.25, 1.2];
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Day {
@@ -68,12 +68,11 @@ pub(super) fn growing(days: &[Day]) -> Vec<String> {
             ));
         }
     }
-    // A day with a fault has a high percentile of its own, so medians are compared. The very first
-    // days are left out, since no fault has yet moved devices away from their nearest relays.
-    let [first, last] =
-        [&days[STEADY_DAYS_MIN..2 * STEADY_DAYS_MIN], &days[days.len() - STEADY_DAYS_MIN..]]
-            .map(|days| median(days.iter().map(|it| it.wait_p99_ms).collect()));
-    if last > LATENCY_RATIO_MAX * first {
+    // A day with a fault has a high percentile of its own, so medians are compared.
+    let typical = |days: &[Day]| median(days.iter().map(|it| it.wait_p99_ms).collect());
+    let last = typical(&days[days.len() - STEADY_DAYS_MIN..]);
+    let mut baselines = days.chunks(STEADY_DAYS_MIN).map(typical).zip(LATENCY_RATIOS_MAX);
+    if let Some((first, _)) = baselines.find(|(first, ratio)| last > ratio * first) {
         growing.push(format!("p99 latency has risen from {} to {}", wait(first), wait(last)));
     }
     growing
@@ -144,5 +143,7 @@ mod tests {
         named(|it| it.footprint.files = 100 * it.day as u64, "of files");
         named(|it| it.footprint.open_files += 5 * it.day as u64, "open files");
         named(|it| it.wait_p99_ms += it.day as f64, "latency");
+        named(|it| it.wait_p99_ms += if it.day > 5 { 26.0 } else { 0.0 }, "latency");
+        named(|it| it.wait_p99_ms += if it.day > 10 { 21.0 } else { 0.0 }, "latency");
     }
 }

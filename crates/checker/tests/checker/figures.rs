@@ -98,9 +98,16 @@ fn change_and_catch_up_waits_are_those_of_the_format() {
     assert_eq!(report["commits"]["hall"].as_array().unwrap().len(), commits.count());
 }
 
+#[derive(PartialEq)]
+enum Ending {
+    AtOnce,
+    HalfwayToTheSecond,
+    Never,
+}
+
 /// A device that the plan adds twice sends in its first seat, but is seated only by the second
 /// request. Returns the report's longest hold and wait, and the time between that send and that request.
-fn added_only_the_second_time(is_first_moot: bool) -> [f64; 3] {
+fn added_only_the_second_time(first_ends: Ending) -> [f64; 3] {
     let churn = "churn.join=9000 churn.remove=9000 churn.online_s=0 population.devices=70 \
         population.online=1.0 duration_s=30";
     let mut run = Run::sound(&churn.split_whitespace().collect::<Vec<_>>());
@@ -131,7 +138,10 @@ fn added_only_the_second_time(is_first_moot: bool) -> [f64; 3] {
         match line.event {
             Event::Done { request, .. } if request == first => {
                 line.event = Event::RequestMoot { request };
-                return is_first_moot;
+                if first_ends == Ending::HalfwayToTheSecond {
+                    line.t = sent.at + again.since(sent.at) / 2;
+                }
+                return first_ends != Ending::Never;
             }
             Event::Acked { n, .. } if is_its_own && n == sent.n => line.t = answered,
             Event::Entered(_) | Event::Removed { .. } if is_its_own => {
@@ -151,11 +161,18 @@ fn added_only_the_second_time(is_first_moot: bool) -> [f64; 3] {
 
 #[test]
 fn the_wait_of_a_device_with_no_seat_is_left_out_only_while_nobody_is_adding_it() {
-    let [held, stall, between] = added_only_the_second_time(true);
+    let [held, stall, between] = added_only_the_second_time(Ending::AtOnce);
     assert!(between > 2000.0 && (held - between).abs() < between / 100.0, "{held} of {between}");
     assert!((499.0..=501.0).contains(&stall), "{stall}");
-    let [held, stall, between] = added_only_the_second_time(false);
+    let [held, stall, between] = added_only_the_second_time(Ending::Never);
     assert!(held == 0.0 && stall > between, "{held} and {stall} of {between}");
+}
+
+#[test]
+fn an_addition_that_is_slow_to_come_to_nothing_counts_in_its_joiners_wait() {
+    let [held, stall, between] = added_only_the_second_time(Ending::HalfwayToTheSecond);
+    let is_half = |ms: f64| (ms - between / 2.0).abs() < between / 100.0;
+    assert!(is_half(held) && is_half(stall - 500.0), "{held} and {stall} of {between}");
 }
 
 #[test]

@@ -107,10 +107,6 @@ impl Phone {
                     let seat = seat_in(&mut self.seats, group, &self.around);
                     seat.hold(errand, epoch, self.number, &self.around, &mut self.notes);
                     self.run_errands(group);
-                    // The device cannot be given the errand yet, but it can know that its user waits.
-                    if seat_in(&mut self.seats, group, &self.around).is_holding() {
-                        self.device.expect_news(now);
-                    }
                 }
                 Input::Frame(link, frame, arrived) => {
                     if self.around.measured.get().is_some_and(|span| span.contains(&arrived)) {

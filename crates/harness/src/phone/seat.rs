@@ -145,7 +145,7 @@ impl Seat {
         true
     }
 
-    pub(super) fn is_holding(&self) -> bool {
+    fn is_holding(&self) -> bool {
         !self.held.is_empty()
     }
 
