@@ -8,7 +8,7 @@ Open: When several relays come back after an outage and the links between relays
 logged as few as 63 records a second, of the 280 that its links carry. That run had a surge too, and its cores were nearly full.
 
 The simulator shows it with neither. Nine nodes have links of 500 KB a second, and 20 messages a second would take half of the leader's. With three nodes down for a minute, writes keep pace. When those come back, writes fell to
-under an eighth of what was offered in each of 22 seeds, and stopped altogether in 21, often for 30 s or more. Of the first eight seeds, seven had cleared the backlog within five minutes of the end of traffic. Seed 8 had not.
+under an eighth of what was offered in each of 23 seeds, and stopped altogether in 22, often for 30 s or more. Of the first eight seeds, seven had cleared the backlog within five minutes of the end of traffic. Seed 8 had not.
 
 So more work means less useful work, and a minority's return does what its absence did not. That breaks P17 of [the promises](../audit/promise-list.md).
 
