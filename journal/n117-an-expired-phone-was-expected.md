@@ -13,3 +13,5 @@ Bug: N117
 **Test.** `an_addition_may_leave_out_a_phone_only_if_it_named_the_owner_and_the_phone_has_ended` fails without the fix. At `02aa977` the seed makes the same wish, and passes with the fix.
 
 **Checked independently, and narrowed.** At first it excused a phone that expired at any time in the run, even weeks after the wish. The test now has that case too.
+
+Narrowed so, 941 seeds of `HAWSER_HARSH=terms,days` from 76069001641000 passed.

@@ -11,3 +11,5 @@ Bug: N130
 **Cost.** None.
 
 **Test.** Both seeds fail without the fix and pass with it. They are not pinned, as any change to a core disturbs them.
+
+**Checked independently,** by reading. It excuses nothing. If it counted a blank that was not there, a later message would be placed wrongly, and the run would fail.
