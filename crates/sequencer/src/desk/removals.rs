@@ -217,6 +217,32 @@ pub(crate) fn find_siblings(removal: &mut Removal, group: &Group, state: &State)
     removal.siblings = newcomers.filter_map(sibling).take(SIBLINGS).collect();
 }
 
+/// Refuses a removal whose siblings this node cannot tell, as it has yet to apply an enrolment.
+/// Only a new leader can be in that position, since a leader adds no device that it does not know.
+pub(crate) fn check_siblings(
+    removal: &Removal,
+    group: &Group,
+    state: &State,
+) -> Result<(), Denial> {
+    let mut newcomers = group.siblings_added_after(removal.epoch).peekable();
+    if !removal.whole_accounts || newcomers.peek().is_none() {
+        return Ok(());
+    }
+    // An id ends as its account's does, so devices of other partitions do not matter.
+    let is_unknown = |device| state.person(device).is_none();
+    let mut lacks_target = BTreeMap::<_, bool>::new();
+    for target in &removal.targets {
+        *lacks_target.entry(target.partition()).or_default() |= is_unknown(*target);
+    }
+    let is_in_doubt = |device: DeviceId| {
+        lacks_target.get(&device.partition()).is_some_and(|lacks| *lacks || is_unknown(device))
+    };
+    match newcomers.any(is_in_doubt) {
+        true => Err(Reason::Unavailable.because("the leader's directory is behind")),
+        false => Ok(()),
+    }
+}
+
 /// Refuses a removal that names devices which its asker cannot have seen as members.
 pub(crate) fn check_targets(removal: &Removal, group: &Group) -> Result<(), Denial> {
     let has_strangers = || removal.targets.iter().any(|device| group.seat(*device).is_err());

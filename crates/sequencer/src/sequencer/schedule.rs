@@ -10,7 +10,7 @@ use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use super::Sequencer;
 use super::loading::Errand;
-use crate::desk::{Move, Task, check_removal, check_targets, find_siblings, split};
+use crate::desk::{Move, Task, check_removal, check_siblings, check_targets, find_siblings, split};
 use crate::origin::{Now, Origin};
 use crate::output::Output;
 use crate::owner::Candidate;
@@ -153,6 +153,7 @@ impl Sequencer {
         if desk.removals.is_going(asker, &desk.tip) {
             return Ok(());
         }
+        check_siblings(&removal, &desk.tip, state)?;
         if desk.removals.covers(&removal, &desk.tip) {
             if removal.asker != asker || check_removal(&removal, &desk.tip, state).is_err() {
                 return Ok(());

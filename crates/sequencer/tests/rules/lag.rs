@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use hawser_protocol::DeviceId;
-use hawser_protocol::wire::{Create, Reason, Request, notice::Kind};
+use hawser_protocol::wire::{Ask, Create, Reason, Request, notice::Kind};
 use hawser_sequencer::{DirectoryKeys, Layout, Now, Origin, Output, Route, Sequencer, Stream};
 
 use crate::dock::Dock;
@@ -84,6 +84,13 @@ impl Cluster {
 
     fn has_confirmed(&self) -> bool {
         self.notices.iter().any(|it| matches!(it, Kind::Revoked(_)))
+    }
+
+    /// Whom the turn that has just been given must remove.
+    fn turn(&self) -> Option<&[DeviceId]> {
+        self.notices
+            .iter()
+            .find_map(|it| if let Kind::Turn(it) = it { Some(&it.remove[..]) } else { None })
     }
 
     fn refusal(&self) -> Option<Reason> {
@@ -171,4 +178,54 @@ fn a_revocation_is_not_confirmed_before_an_addition_that_follows_it_in_the_same_
         assert!(dock.node.commit_one());
     }
     assert_eq!(dock.post(1, 1), Some(Reason::Halted));
+}
+
+/// Phone 0 signs the removal of a person, who then adds a tablet and perhaps drops her phone. The
+/// request reaches a new leader that has not heard of the tablet's enrolment.
+fn remove_a_person_at_a_lagging_leader(drops_phone: bool) {
+    let (mut dock, mut cluster, phone) = cluster();
+    let commit = |dock: &mut Dock, cluster: &mut Cluster, proposal| {
+        let commit = dock.build(0, vec![proposal]);
+        cluster.request(dock.id(0), commit.clone());
+        assert_eq!(cluster.refusal(), None);
+        dock.node.request(dock.id(0), commit);
+        dock.follow();
+    };
+    let add = dock.add(phone);
+    commit(&mut dock, &mut cluster, add);
+    let epoch = dock.phones[0].mls().epoch().0;
+    let removals =
+        vec![dock.phones[0].identity.removal_of_owners(GROUP, epoch, vec![dock.id(phone)])];
+    let ask = Ask { group: GROUP, removals, ..Ask::default() };
+
+    cluster.lagging.push((2, LAYOUT.device_shard(dock.id(phone))));
+    let tablet = dock.sponsor(phone);
+    cluster.request(dock.id(tablet), dock.hello(tablet));
+    let add = dock.add(tablet);
+    commit(&mut dock, &mut cluster, add);
+    let mut going = vec![dock.id(tablet)];
+    if drops_phone {
+        let remove = dock.phones[0].remove(dock.id(phone));
+        commit(&mut dock, &mut cluster, remove);
+    } else {
+        going.push(dock.id(phone));
+    }
+    going.sort_unstable();
+
+    cluster.lead(2, LAYOUT.group_shard(GROUP));
+    cluster.request(dock.id(0), ask.clone());
+    assert_eq!((cluster.turn(), cluster.refusal()), (None, Some(Reason::Unavailable)));
+    cluster.catch_up();
+    cluster.request(dock.id(0), ask);
+    assert_eq!(cluster.turn(), Some(&going[..]));
+}
+
+#[test]
+fn a_new_leader_that_lags_behind_an_enrolment_does_not_remove_a_person_in_part() {
+    remove_a_person_at_a_lagging_leader(false);
+}
+
+#[test]
+fn a_new_leader_that_lags_behind_an_enrolment_does_not_take_a_swapped_person_for_gone() {
+    remove_a_person_at_a_lagging_leader(true);
 }
