@@ -17,3 +17,7 @@ It repeats no revocation that has been confirmed on the same connection.
 **Cost.** A program that asks to revoke another person's device is refused, as before. If the two accounts share a partition, which one pair in 65,536 does, its device also refuses to add that person.
 
 **Tests.** The four in `requests::revocations`, of which the first two are `a_relay_cannot_end_a_queued_revocation_by_saying_that_the_phone_has_expired` and `a_relay_cannot_end_a_queued_revocation_by_cutting_the_phone_from_the_list`.
+
+**Attacked independently.** The fix was incomplete. The device took a revocation for one that it had asked for only while it had no evidence of it. So a relay could pretend to make it, and show evidence to another member, who told the group.
+The device then never asked an honest relay, and the stolen phone stayed valid in the list. It now remembers that it has asked, whatever evidence comes, which changed the store's format to 21.
+The test is `a_pretended_revocation_is_made_at_the_next_relay_although_another_member_has_told_of_it`. By reading, that memory is still among the latest 1,024 revocations that a device keeps, as SECURITY.md says.

@@ -22,6 +22,8 @@ struct Known {
     number: u64,
     /// Absent if this device asked for it, and the relay has answered without proof.
     evidence: Option<Revocation>,
+    /// Whether this device has asked for it. Evidence does not show that a list has taken it.
+    was_asked_for: bool,
 }
 
 #[derive(Debug, Default)]
@@ -41,9 +43,9 @@ impl Revocations {
         self.known.keys().copied()
     }
 
-    /// Whether this device has asked for the revocation, and has been shown no evidence of it.
+    /// Whether this device has asked for the revocation, and has been answered.
     pub(crate) fn was_asked_for(&self, device: DeviceId) -> bool {
-        self.known.get(&device).is_some_and(|it| it.evidence.is_none())
+        self.known.get(&device).is_some_and(|it| it.was_asked_for)
     }
 
     /// What would convince another member.
@@ -56,18 +58,25 @@ impl Revocations {
         self.latest + self.lists.latest()
     }
 
-    /// Notes a revocation. Its evidence, if any, must have been checked.
+    /// Notes a revocation. Its evidence must have been checked. Without any, it is one that this
+    /// device has asked for.
     pub(crate) fn learn(
         &mut self,
         device: DeviceId,
         evidence: Option<Revocation>,
         outlet: &mut Outlet,
     ) {
-        if self.known.get(&device).is_some_and(|it| it.evidence.is_some() || evidence.is_none()) {
+        let was_asked_for = evidence.is_none() || self.was_asked_for(device);
+        if let Some(known) = self.known.get_mut(&device)
+            && (known.evidence.is_some() || evidence.is_none())
+        {
+            if std::mem::replace(&mut known.was_asked_for, was_asked_for) != was_asked_for {
+                outlet.touch(Key::Revocation(device));
+            }
             return;
         }
         self.latest += 1;
-        self.known.insert(device, Known { number: self.latest, evidence });
+        self.known.insert(device, Known { number: self.latest, evidence, was_asked_for });
         outlet.touch(Key::Revocation(device));
         if self.known.len() > KEPT
             && let Some((&oldest, _)) = self.known.iter().min_by_key(|(_, it)| it.number)

@@ -1,6 +1,7 @@
 //! A relay that tries to be rid of a queued revocation.
 
 use hawser_client::Wish;
+use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{DeviceList, ListEntry, Reason, Revoked, Subject, list_entry, notice};
 use hawser_protocol::{Account, GroupId};
 
@@ -113,4 +114,32 @@ fn a_revocation_that_a_relay_confirms_and_leaves_out_of_the_list_is_not_repeated
     let before = world.requests.len();
     world.run(60_000);
     assert!(world.requests.len() - before < 300, "{}", world.requests.len() - before);
+}
+
+/// Phone 1 then has evidence of the revocation, which no list of its own has shown.
+#[test]
+fn a_pretended_revocation_is_made_at_the_next_relay_although_another_member_has_told_of_it() {
+    let (mut world, group, _) = scene();
+    let mut list = world.phones[1].device.device_list().clone();
+    let amendment = world.authority.amend(list.id(), Action::Revoke(world.id(STOLEN)));
+    let event = Some(list_entry::Event::Amended(amendment));
+    list.append(ListEntry { event, ..ListEntry::default() }, world.now_ms).unwrap();
+    let shown = DeviceList { account: list.id(), from: 0, entries: list.entries().to_vec() };
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (0, Some(notice::Kind::Found(found))) = (phone, &mut notice.kind) {
+            found.lists = vec![shown.clone()];
+        }
+        vec![notice]
+    });
+    let device = world.id(STOLEN);
+    world.intercept = Box::new(move |request| match request.about().subject {
+        Subject::Amend => Some(vec![Revoked { device }.into()]),
+        Subject::Ask | Subject::Commit => Some(Vec::new()),
+        _ => None,
+    });
+    world.go_online(1);
+    world.phones[0].device.lookup("p1", false, world.now_ms);
+    world.run(60_000);
+    world.send(1, group, "not for the thief");
+    assert_is_revoked_in_the_end(&mut world, group);
 }
