@@ -2,13 +2,22 @@
 
 Bug: N114
 
+Open: A device cannot renew once its account's list has 3.75 MiB, so it expires although it is in use. That takes thousands of linked devices, and then hundreds of renewals.
+
 **How it showed.** An account that linked and revoked a phone every day for twelve years had a list of over 5 MB, and a relay refuses the Lookup of one over 4 MiB.
 A member that has seen a revocation in an account [writes nothing](a25-a-captured-relay-can-revive-a-revoked-phone.md) to a new device of it until it has the list. So, by reading, that account could hold its messages for as long as the device was a member.
 
 **Cause.** The list's allowance limited how fast it grew, and nothing limited its size.
 
-**Fix.** Once a list has 3.75 MiB, its devices may only revoke. They cannot link, renew or set the display name. The rest is room for all their endings, and for the authority's entries.
+**Fix.** Once a list has 3.5 MiB, its devices cannot link or set the display name. From 3.75 MiB they cannot renew either, and may only revoke. The rest is room for all their endings, and for the authority's entries.
 
 **Cost.** It is a new rule of the protocol. A full account's devices expire at the end of their terms. With the default term, to fill one takes over eight years of changing phones daily, and such an account could already not be added by its handle.
 
 **Test.** `a_list_that_has_grown_as_fast_as_it_may_for_years_can_be_served_and_its_devices_revoked`.
+
+**Attacked independently.** Nobody can stop a revocation by it, and only an account's own devices and the authority can lengthen its list. But at first links and renewals stopped at the same size, and unused allowance adds up.
+So a thief could fill a fifteen-year-old account's list at once, and the owner's phone could never renew again, although she had revoked his. Links now stop 256 KiB sooner
+(`a_thief_who_fills_a_list_with_links_leaves_its_owner_room_to_renew_for_a_century`). After such a theft, her new phones need the authority's invitations.
+
+**What is left.** Promise D36 says that a device in use never runs out, and in a full list it does. Renewals without a bound would bring back the list that cannot be fetched, so this needs lists that can be fetched in parts, or cut short. That has not been tried.
+The expected failure is `a_device_in_use_can_renew_however_long_its_list_has_grown`.

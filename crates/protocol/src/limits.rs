@@ -60,7 +60,7 @@ pub const TREE_BYTES: usize = 14 << 20;
 pub const PERSON_DEVICES: usize = 64;
 
 /// An account's devices may link devices and change its display name this many times in all, and
-/// once more for each day of the account's age. So its list grows slowly, up to [`OPEN_LIST_BYTES`].
+/// once more for each day of the account's age. So its list grows slowly, up to [`LINKING_LIST_BYTES`].
 pub const FREE_LIST_ENTRIES: u64 = 256;
 
 /// The most bytes in a request to change a device list. A linked device's enrolment has about 700.
@@ -72,6 +72,10 @@ pub const LIST_BYTES: usize = 4 << 20;
 /// Once a list is this long, its devices can only revoke. The rest is room for their endings and for
 /// the authority's entries, as others write nothing to a device whose list they cannot fetch.
 pub const OPEN_LIST_BYTES: usize = LIST_BYTES - (256 << 10);
+
+/// Links and display names stop sooner. A thief can use years of their allowance at once, and must
+/// leave the owner room to renew.
+pub const LINKING_LIST_BYTES: usize = OPEN_LIST_BYTES - (256 << 10);
 
 /// A person who is in this many groups of their own making, or was within retention, can make no more.
 pub const PERSON_GROUPS: usize = 4096;

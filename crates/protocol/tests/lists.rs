@@ -6,7 +6,7 @@ use hawser_protocol::limits::{LIST_BYTES, PERSON_DEVICES};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{Federation, ListEntry, Renew};
-use hawser_protocol::{Account, AccountId, Authority, Identity, Terms};
+use hawser_protocol::{Account, AccountId, Authority, Denial, Identity, Terms};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -62,4 +62,58 @@ fn a_list_that_has_grown_as_fast_as_it_may_for_years_can_be_served_and_its_devic
     }
     let bytes: usize = list.entries().iter().map(|entry| entry.len()).sum();
     assert!(bytes <= LIST_BYTES, "a relay refuses every Lookup of {bytes} bytes");
+}
+
+/// A list that had only renewals for fifteen years, and its owner's phone. A thief has then linked and
+/// revoked phones for as long as the relay let him, which the unused allowance permits all at once.
+fn flooded_list() -> (Account, Identity) {
+    let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(2);
+    let authority = Authority::new(SigningKey::generate(rng));
+    let (id, key) =
+        (AccountId::from_seed("ana", &[]), authority.endorse(SigningKey::generate(rng)));
+    let invitation =
+        authority.invite(Federation::default(), Terms::new(id, "ana", 0), rng).unwrap();
+    let owner = Identity::enrol_unchecked(&invitation, SigningKey::generate(rng)).unwrap();
+    let mut list = Account::new(id);
+    let enrol = |list: &mut Account, phone: &Identity, time_ms| {
+        let event = Some(Event::Enrolled(phone.enrolment().clone()));
+        list.append(ListEntry { event, ..ListEntry::default() }, time_ms) == Ok(true)
+    };
+    assert!(enrol(&mut list, &owner, 0));
+    let mut now_ms = 0;
+    while now_ms < 15 * 365 * DAY_MS {
+        now_ms = renew(&mut list, &owner).unwrap();
+    }
+    loop {
+        let link = owner.sponsor(Federation::default(), now_ms, list.head(), rng);
+        let new = Identity::enrol_unchecked(&link, SigningKey::generate(rng)).unwrap();
+        if !enrol(&mut list, &new, now_ms) {
+            return (list, owner);
+        }
+        let revocation = new.amend(Action::Revoke(new.device()), list.head());
+        let countersignature = Some(key.countersign(&revocation));
+        let event = Some(Event::Amended(revocation));
+        list.append(ListEntry { event, countersignature, ..ListEntry::default() }, now_ms).unwrap();
+    }
+}
+
+/// Renews a phone when that is due, and returns when that was.
+fn renew(list: &mut Account, phone: &Identity) -> Result<u64, Denial> {
+    let due_ms = list.device(phone.device()).unwrap().renew_from_ms();
+    let event = Some(Event::Amended(phone.amend(Action::Renew(Renew {}), list.head())));
+    list.append(ListEntry { event, ..ListEntry::default() }, due_ms).map(|_| due_ms)
+}
+
+#[test]
+fn a_thief_who_fills_a_list_with_links_leaves_its_owner_room_to_renew_for_a_century() {
+    let (mut list, owner) = flooded_list();
+    while renew(&mut list, &owner).unwrap() < 115 * 365 * DAY_MS {}
+}
+
+#[test]
+#[should_panic(expected = "a device in use has run out")]
+fn a_device_in_use_can_renew_however_long_its_list_has_grown() {
+    let (mut list, owner) = flooded_list();
+    let renews = (0..5000).all(|_| renew(&mut list, &owner).is_ok());
+    assert!(renews, "a device in use has run out");
 }

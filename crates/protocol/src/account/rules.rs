@@ -6,7 +6,8 @@ use bytes::Bytes;
 
 use super::{Account, Ending, ListedDevice, ListedInvitation};
 use crate::limits::{
-    DAY_MS, DISPLAY_NAME_BYTES, FREE_LIST_ENTRIES, OPEN_LIST_BYTES, PERSON_DEVICES,
+    DAY_MS, DISPLAY_NAME_BYTES, FREE_LIST_ENTRIES, LINKING_LIST_BYTES, OPEN_LIST_BYTES,
+    PERSON_DEVICES,
 };
 use crate::refusal::Denial;
 use crate::wire::amendment::Action;
@@ -120,7 +121,7 @@ impl Account {
 
     /// A renewal counts only if its signer had seen the last, so each can be used once.
     fn renew(&mut self, id: DeviceId, seen: &ListHead, time_ms: u64) -> Result<bool, Denial> {
-        let (renewed_at, room) = (self.length() + 1, self.check_room());
+        let (renewed_at, room) = (self.length() + 1, self.check_room(OPEN_LIST_BYTES));
         let device = self.devices.iter_mut().find(|it| it.id == id).expect("it is the signer");
         if seen.length < device.renewed_at {
             return Ok(false);
@@ -208,15 +209,15 @@ impl Account {
         Ok(())
     }
 
-    fn check_room(&self) -> Result<(), Denial> {
-        match self.bytes < OPEN_LIST_BYTES {
+    fn check_room(&self, limit: usize) -> Result<(), Denial> {
+        match self.bytes < limit {
             true => Ok(()),
             false => Err(Reason::TooLarge.because("this account's device list is full")),
         }
     }
 
     fn check_allowance(&self, time_ms: u64) -> Result<(), Denial> {
-        self.check_room()?;
+        self.check_room(LINKING_LIST_BYTES)?;
         let days = time_ms.saturating_sub(self.opened_ms) / DAY_MS;
         match self.limited_entries < FREE_LIST_ENTRIES + days {
             true => Ok(()),
