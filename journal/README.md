@@ -381,3 +381,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N130: The simulator misplaced the messages that followed a refused file in a gap](n130-the-checker-forgot-a-blank-in-a-gap.md)
 - [N131: Relays that catch up on thin links hold up everybody's writes](n131-catching-up-stopped-the-others-writes.md)
 - [N132: A new leader that lagged behind the directory removed a person in part](n132-a-lagging-leader-removed-a-person-in-part.md)
+- [N133: A relay's new data folder was not synced in its parent](n133-a-new-data-folder-was-not-synced-in-its-parent.md)

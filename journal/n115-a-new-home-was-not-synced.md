@@ -12,3 +12,5 @@ POSIX then lets a power cut lose the whole device, or the key that opens it, aft
 **Cost.** A few syncs, once.
 
 **Test.** `enrolling_syncs_each_folder_in_which_it_has_made_another`.
+
+**Attacked independently.** By reading, the fix holds. A relay and `hawser init` had the same fault, which is [N133](n133-a-new-data-folder-was-not-synced-in-its-parent.md).

@@ -1,6 +1,7 @@
 //! The command line from end to end, while relays and clients are killed.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -150,9 +151,8 @@ fn killing_a_sender_while_it_queues_never_doubles_a_keyed_message() {
     ada.expect("Quay", &expected);
 }
 
-/// A power cut may lose a name that is new in a folder, unless that folder has been synced.
-#[test]
-fn enrolling_syncs_each_folder_in_which_it_has_made_another() {
+/// Builds a library that makes a process say what it syncs.
+fn sync_tracer(root: &Path) -> PathBuf {
     const SHIM: &str = r#"
         #include <stdio.h>
         #include <sys/syscall.h>
@@ -163,8 +163,6 @@ fn enrolling_syncs_each_folder_in_which_it_has_made_another() {
             if (readlink(link, path, sizeof path - 1) > 0) dprintf(2, "synced %s\n", path);
             return syscall(SYS_fsync, file);
         }"#;
-    let fleet = Fleet::start(1, "");
-    let root = fleet.dir.path().canonicalize().unwrap();
     let [source, shim] = ["syncs.c", "syncs.so"].map(|it| root.join(it));
     std::fs::write(&source, SHIM).unwrap();
     let mut compiler = std::process::Command::new("cc");
@@ -176,18 +174,52 @@ fn enrolling_syncs_each_folder_in_which_it_has_made_another() {
             .unwrap()
             .success()
     );
+    shim
+}
 
+fn assert_synced(said: &str, root: &Path, folders: &[&str]) {
+    let synced = Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("synced ")));
+    for folder in folders.iter().map(|it| root.join(it)) {
+        assert!(synced.iter().any(|it| folder == Path::new(it)), "{folder:?} is not synced");
+    }
+}
+
+/// A power cut may lose a name that is new in a folder, unless that folder has been synced.
+#[test]
+fn enrolling_syncs_each_folder_in_which_it_has_made_another() {
+    let fleet = Fleet::start(1, "");
+    let root = fleet.dir.path().canonicalize().unwrap();
+    let shim = sync_tracer(&root);
     let mut enrol =
         Member::at(&fleet, "ana").command(&["enrol", &fleet.invite(&["ana"]).to_code()]);
     enrol.env("LD_PRELOAD", shim).env("HAWSER_KEY_FILE", root.join("keys/ana/key"));
     let output = enrol.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let said = String::from_utf8_lossy(&output.stderr);
-    let synced = Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("synced ")));
-    for folder in ["homes/ana", "keys/ana", "homes", "keys", ""].map(|it| root.join(it)) {
-        assert!(
-            synced.iter().any(|it| folder == std::path::Path::new(it)),
-            "{folder:?} is not synced"
-        );
-    }
+    assert_synced(&said, &root, &["homes/ana", "keys/ana", "homes", "keys", ""]);
+}
+
+#[test]
+fn a_relay_syncs_each_folder_in_which_it_has_made_another() {
+    let mut fleet = Fleet::init(1, "");
+    let (root, config) = (fleet.path(0, "").canonicalize().unwrap(), fleet.path(0, "relay.toml"));
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text.replace(r#"data_dir = "data""#, r#"data_dir = "srv/hawser/data""#))
+        .unwrap();
+    fleet.launch_after(0, &format!("export LD_PRELOAD={:?}", sync_tracer(&root)));
+    fleet.await_ready(0);
+    assert_synced(&fleet.log(0), &root, &["srv/hawser/data", "srv/hawser", "srv", ""]);
+}
+
+/// The authority's key cannot be made again.
+#[test]
+fn init_syncs_each_folder_in_which_it_has_made_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().canonicalize().unwrap();
+    let mut init = std::process::Command::new(env!("CARGO_BIN_EXE_hawser"));
+    init.env("LD_PRELOAD", sync_tracer(&root)).current_dir(&root);
+    let output = init.args(["init", "new/port"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_synced(&said, &root, &["new/port/nodes", "new/port", "new", ""]);
 }

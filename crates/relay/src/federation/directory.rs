@@ -179,6 +179,7 @@ pub(super) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryE
     let (folder, draft) = (path.parent().unwrap_or(path), path.with_added_extension("new"));
     let attempt = || {
         DirBuilder::new().recursive(true).mode(0o755).create(folder)?;
+        file::sync_above(folder)?;
         // One left by an interrupted run could have another mode.
         drop(fs::remove_file(&draft));
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;

@@ -96,6 +96,7 @@ impl Relay {
         };
         let (driver, cluster) = Driver::open(config.cluster(), site)?;
         let mut disk = FileDisk::open(data_dir.join("archive"))
+            .and_then(|disk| crate::file::sync_above(data_dir).map(|()| disk))
             .map_err(|error| RelayError::Data(data_dir.clone(), error))?;
         if config.file.disk.reserve_mib > 0 {
             disk.set_reserve(u64::from(config.file.disk.reserve_mib) << 20);
