@@ -11,3 +11,5 @@ Bug: N113
 **Cost.** None.
 
 **Test.** `the_owner_can_revoke_a_phone_when_a_restore_has_lost_the_revocation_of_another`, on a real relay.
+
+**Attacked independently.** By reading, nothing was found. The own list is checked entry by entry, and the command revokes only a device that its user names.

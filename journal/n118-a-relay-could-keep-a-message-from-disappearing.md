@@ -12,3 +12,6 @@ Bug: N118
 A relay can also date a message so early that it disappears unseen, which it could equally achieve by holding it back.
 
 **Test.** `a_relay_that_dates_a_message_in_the_future_cannot_keep_it_from_disappearing`.
+
+**Attacked independently.** By reading, only a disappearing message depends on an entry's date, so a slow clock loses and hides no other. The cap only lowers a date, so backdating gains nothing.
+The native client and the browser both give the cap a clock that counts sleep. The cost above is real: putting right a clock that was over a day slow takes the excess from those messages' lifetimes, even if they are unread.

@@ -11,3 +11,5 @@ Bug: N120
 **Cost.** If that later build fails to install, an old cache stays until the next update.
 
 **Test.** "a build that takes over does not erase the next one as that is being fetched", in `web/tests/updates.spec.ts`.
+
+**Attacked independently.** By reading, nothing was found. A worker answers only from its own cache, so one that is left over is never served.

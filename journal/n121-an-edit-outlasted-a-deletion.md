@@ -11,3 +11,5 @@ Bug: N121
 **Cost.** What she had typed in that edit goes too. An edit that has already become a draft, by a reload or a change of screen, is like any other draft: it is in the box until she sends or clears it.
 
 **Test.** "an edit that is being written goes when another device deletes its message", in `web/tests/traces.spec.ts`.
+
+**Attacked independently.** By reading, nothing was found. An edit is dropped only if the timeline, asked for that very position, no longer has the message.
