@@ -139,6 +139,44 @@ fn a_relay_that_dates_a_message_in_the_future_cannot_keep_it_from_disappearing()
     }
 }
 
+/// Phone 1's conversation, when it has been sent a message that is to last an hour and the relay
+/// has moved that record's date by so much.
+fn misdated(shift_ms: i64) -> (World, Conversation) {
+    let (mut world, group) = World::with_group(2);
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (1, Some(notice::Kind::Record(record))) = (phone, &mut notice.kind) {
+            record.time_ms = record.time_ms.saturating_add_signed(shift_ms);
+        }
+        vec![notice]
+    });
+    let text = Text { body: "The gate code is 7291".into(), lifetime_s: 3600, ..Text::default() };
+    say(&mut world, 0, group, text.into());
+    let conversation = conversation(&world, 1, group);
+    assert_eq!(conversation.search("7291").count(), 1);
+    (world, conversation)
+}
+
+#[test]
+#[should_panic(expected = "it has outlasted its hour")]
+fn a_relay_cannot_add_hours_to_a_disappearing_message() {
+    let (world, mut conversation) = misdated(DAY_MS as i64);
+    conversation.expire(world.now_ms + DAY_MS / 2);
+    assert_eq!(conversation.search("7291").count(), 0, "it has outlasted its hour");
+}
+
+#[test]
+#[should_panic(expected = "it has gone without a trace")]
+fn a_relay_cannot_have_a_disappearing_message_go_unseen_without_a_trace() {
+    let (world, mut conversation) = misdated(-(DAY_MS as i64));
+    let items = conversation.items().len();
+    conversation.expire(world.now_ms);
+    let is_noticed = conversation
+        .items()
+        .iter()
+        .any(|it| matches!(it.body, Body::Notice(Kind::Alarm { .. } | Kind::Gap { .. })));
+    assert!(is_noticed || conversation.items().len() == items, "it has gone without a trace");
+}
+
 /// Phone 2 is cut off, and only phones 0 and 1 can read the message of phone 1's, whose record this
 /// returns. Phone 3 is another of that person's, and is cut off too.
 fn one_delayed_message() -> (World, GroupId, u64) {
