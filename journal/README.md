@@ -382,3 +382,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N131: Relays that catch up on thin links hold up everybody's writes](n131-catching-up-stopped-the-others-writes.md)
 - [N132: A new leader that lagged behind the directory removed a person in part](n132-a-lagging-leader-removed-a-person-in-part.md)
 - [N133: A relay's new data folder was not synced in its parent](n133-a-new-data-folder-was-not-synced-in-its-parent.md)
+- [N134: A removal gave a device the mask of the epoch that added it](n134-a-removal-gave-the-mask-of-the-addition.md)
+- [N135: A restored victim of poison cannot get its gap again](n135-a-restored-victim-cannot-ask-again.md)
+- [N136: Rejoins after a spoilt Welcome used up their victims' rate of changes](n136-spoilt-welcomes-used-up-their-victims-rate.md)
+- [N139: Two reseated devices took all the room in a removal](n139-two-devices-took-a-removals-room.md)

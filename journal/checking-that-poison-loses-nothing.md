@@ -51,4 +51,8 @@ and the checker was left as it is. The seeds replay only on builds of that time.
 | `churn,people` | 205424088380992 | P16. A person had used up their rate of changes, and their other phone took the next turn, so a rejoin waited for over 10 s. |
 | `days,people,churn,strict` | 77636897939117 | P16. An attacker had asked for the removal of every honest member, and then would not commit it. Nobody else was left to commit an honest member's removal. |
 
+All four were replayed independently. The two of P9 are [N135](n135-a-restored-victim-cannot-ask-again.md), which is open. The third is [N136](n136-spoilt-welcomes-used-up-their-victims-rate.md): spoilt Welcomes had helped to use up that rate.
+The fourth breaks no promise. The group's policy let the attacker remove those members, and the group took no message from their departure on, so they missed nothing. It is [the stated wait](../docs/reliability.md#hostile-members-in-simulation)
+of a departing device for somebody to commit its removal. The check excuses that only while every honest phone knows of its own departure, and one had been restored and had lost that record to expiry.
+
 `audit/promises/poison.sh` held in all six of its scenes.

@@ -2,6 +2,8 @@
 
 Bug: N122
 
+Open: Someone who has an old secret of a group and also steals a member's phone can read up to 22 past epochs whose keys that phone had erased, if it is removed without being revoked, and either a lying relay hid messages from its remover or the phone had not changed its key since it was added or reseated.
+
 **How it showed.** A member was removed, and kept the secrets of its last epoch. Another phone read the next epochs in silence. Every other member showed a later epoch, so that phone erased their masks.
 Its disk was then stolen, and it was removed without being revoked. With its leaf's key and that commit, the first member opened the epoch of its own removal, and so any message in it that had disappeared.
 
@@ -16,3 +18,13 @@ A committer cannot tell a victim from such a device, so no rule that gives more 
 If any other victim is still offline, or any member is silent, it gets what it did.
 
 **Test.** `a_removal_gives_no_mask_that_the_devices_own_disk_would_have_erased`.
+
+**What is left.** An independent check found three ways in which the commit still gave what the stolen disk did not have. [One](n134-a-removal-gave-the-mask-of-the-addition.md) is fixed. Each of the others also needs an old secret of the group,
+and reaches only epochs of which the device was a member, since it last spoke.
+
+- A lying relay can hide another member's messages from the committer, which then takes that member to be silent. It sees just what it would if that were true, and then a victim is owed those masks.
+- The masks stay in the log for 30 days, and the key of a package's leaf stays on the disk for longer, although the device wipes its escrow when it is removed. Erasing that key would lose the messages of a device that a member
+  adds again by the same package, and a last resort's key cannot be erased at all.
+
+Giving no masks would close both, but every victim of poison that is removed before it can ask would then lose its gap. That takes one faulty member, where these take two thefts, so the masks stay.
+`a_relay_that_hides_a_message_from_the_committer_gets_no_erased_mask_into_a_removal` and `a_disk_that_is_stolen_after_its_removal_opens_no_mask_in_that_commit` are expected failures.

@@ -12,3 +12,5 @@ The victim read 653, and showed the rest as undecryptable.
 **Cost.** Such a device is told of its removal only after that. It sends nothing meanwhile.
 
 **Test.** `what_was_left_is_fetched_before_the_removal_that_brings_its_keys_ends_the_seat`, which has a crash on the way.
+
+Checked independently, by reading, against a hostile field, a lying relay and reading the record twice. No fault was found.

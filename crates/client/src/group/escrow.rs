@@ -193,10 +193,17 @@ impl Escrow {
 
     /// The leaf that a member last lost to a rejoin or reseat, and its present one, each with the
     /// epochs in which it had that leaf and may have been cut off. Every change of leaf raises its floor.
+    /// They begin after any that is sealed to it: a member never has the mask of the epoch that added it.
     pub(super) fn leaves(&self, device: DeviceId, roster: &Roster) -> impl Iterator<Item = Leaf> {
         let key = roster.member(device).and_then(|it| it.encryption_key().try_into().ok());
         let present = key.map(|key| Leaf { key, epochs: self.floor(device)..roster.epoch() + 1 });
-        self.debts.get(&device).and_then(|debt| debt.former.clone()).into_iter().chain(present)
+        let debt = self.debts.get(&device);
+        let leaves = debt.and_then(|debt| debt.former.clone()).into_iter().chain(present);
+        leaves.map(move |Leaf { key, epochs }| {
+            let sealed = debt.into_iter().flat_map(|debt| &debt.seals).map(|(epoch, _)| *epoch);
+            let last = sealed.filter(|it| epochs.contains(it)).max();
+            Leaf { key, epochs: last.map_or(epochs.start, |it| it + 1)..epochs.end }
+        })
     }
 
     /// The masks of these epochs, the latest first, for as long as they have no break.

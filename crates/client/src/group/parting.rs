@@ -35,9 +35,13 @@ pub(super) fn give(
     cx: &mut Scope,
 ) -> Vec<u8> {
     let me = cx.device.id;
-    let leaves = going.flat_map(|device| escrow.leaves(device, roster).map(move |it| (device, it)));
-    let leaves = leaves.filter(|(_, leaf)| escrow.masks(leaf.epochs.clone()).next().is_some());
-    let with_masks = |(device, leaf): (DeviceId, Leaf)| {
+    let has_mask = |leaf: &Leaf| escrow.masks(leaf.epochs.clone()).next().is_some();
+    let mut leaves = Vec::from_iter(going.flat_map(|device| {
+        escrow.leaves(device, roster).filter(has_mask).enumerate().map(move |it| (device, it))
+    }));
+    // Each device has a place for its earlier leaf before any has a second.
+    leaves.sort_by_key(|(_, (place, _))| *place);
+    let with_masks = |(device, (_, leaf)): (DeviceId, (usize, Leaf))| {
         let is_on_its_disk = |(epoch, _): &(u64, _)| {
             let mut members = roster.public().members().map(|it| DeviceId::from(it.id()));
             members.any(|it| it != device && it != me && escrow.is_kept_for(it, *epoch))
@@ -46,7 +50,7 @@ pub(super) fn give(
         let masks = Vec::from_iter(masks.map(|(_, mask)| mask));
         (!masks.is_empty()).then_some((device, leaf, masks))
     };
-    let mut owed = Vec::from_iter(leaves.take(LEAVES).filter_map(with_masks));
+    let mut owed = Vec::from_iter(leaves.into_iter().take(LEAVES).filter_map(with_masks));
     // What a short run leaves of its share goes to the longer ones.
     owed.sort_by_key(|(_, _, masks)| std::cmp::Reverse(masks.len()));
     let (mut room, mut seals) = ((BYTES - owed.len() * SEAL_BYTES) / 32, Vec::<Seal>::new());

@@ -49,6 +49,8 @@ struct Author {
     rejoin: bool,
     /// The devices that have been excused a rejoin by reporting it, by person.
     victims: BTreeMap<AccountId, Vec<DeviceId>>,
+    /// Likewise those that it added, and that have been excused one with no report.
+    newcomers: BTreeMap<AccountId, Vec<DeviceId>>,
 }
 
 /// A device has to rejoin because of another person's commit, by its own report.
@@ -104,6 +106,19 @@ impl Recovery {
                 victims.push(member.device());
                 let suspect = (!author.rejoin).then_some(author.owner);
                 self.excused.insert(member.device(), Excuse { suspect });
+            }
+        }
+    }
+
+    /// A member whose seat began in this epoch asks to rejoin, and reports nothing. So does one whose
+    /// Welcome was spoilt, as that is no ground for a reseat. It is excused likewise, and blames nobody.
+    pub(crate) fn excuse_newcomer(&mut self, member: Candidate, person: AccountId, seated: u64) {
+        let by_another = |it: &&mut Author| it.epoch == seated && it.owner != member.owner;
+        if let Some(author) = self.authors.iter_mut().find(by_another) {
+            let newcomers = author.newcomers.entry(person).or_default();
+            if newcomers.len() < EXCUSED_DEVICES && !newcomers.contains(&member.device()) {
+                newcomers.push(member.device());
+                self.excused.entry(member.device()).or_insert(Excuse { suspect: None });
             }
         }
     }
@@ -190,7 +205,8 @@ impl Recovery {
         change.removed.iter().for_each(|device| _ = self.excused.remove(device));
         self.authors.truncate(AUTHORS - 1);
         let (epoch, device, rejoin) = (group.epoch(), change.committer, change.rejoin);
-        self.authors.push_front(Author { epoch, device, owner, rejoin, victims: BTreeMap::new() });
+        let (victims, newcomers) = Default::default();
+        self.authors.push_front(Author { epoch, device, owner, rejoin, victims, newcomers });
     }
 
     fn consider_reseat(&mut self, rejoiner: DeviceId, time_ms: u64) {

@@ -61,6 +61,8 @@ impl Sequencer {
         if let Some(person) = reporter {
             desk.recovery.count_people(&desk.tip, state);
             desk.recovery.report(member, person, ask.unreadable);
+        } else if let Some(person) = state.person(origin.device).filter(|_| need == Need::Rejoin) {
+            desk.recovery.excuse_newcomer(member, person, seated);
         }
         if desk.tip.is_over() {
             return self.restate_end(group, origin.device);

@@ -248,6 +248,39 @@ fn a_member_that_keeps_poisoning_cannot_use_up_its_victims_rate_limit() {
     }
 }
 
+/// Has a phone rejoin with no report, as after a spoilt Welcome. Returns whether it could.
+fn rejoins_unreported(dock: &mut Dock, phone: usize) -> bool {
+    dock.phones[phone].group = None;
+    dock.ask(phone, Need::Rejoin);
+    let entry = dock.public_entry(phone);
+    let commit = external_commit(dock, phone, &entry);
+    dock.node.request(dock.id(phone), commit);
+    dock.follow();
+    // Long enough for the group's own limit.
+    dock.node.wait(Duration::from_secs(1));
+    dock.phones[0].mls().epoch().0 == entry.epoch + 1
+}
+
+#[test]
+fn spoilt_welcomes_do_not_use_up_their_victims_rate_limit() {
+    let mut dock = Dock::open(4);
+    for _ in 0..3 {
+        for phone in dock.add_siblings(1..2, 4) {
+            assert!(rejoins_unreported(&mut dock, phone), "it could not rejoin");
+        }
+    }
+}
+
+#[test]
+fn an_addition_excuses_one_rejoin_each_for_four_of_a_persons_devices() {
+    // The person's own bucket then holds six, with what it gains meanwhile.
+    for (devices, each, taken) in [(1, 12, 1 + 6), (12, 1, 4 + 6)] {
+        let mut dock = Dock::open(4);
+        let phones = dock.add_siblings(1..2, devices).flat_map(|it| [it].repeat(each));
+        assert_eq!(phones.take_while(|it| rejoins_unreported(&mut dock, *it)).count(), taken);
+    }
+}
+
 #[test]
 fn a_reported_commits_author_waits_for_each_victims_rejoin_but_only_once_for_each() {
     let mut dock = Dock::open(8);

@@ -3,7 +3,7 @@
 use hawser_client::{GroupEvent, Status, Wish};
 use hawser_mls::rescue::{self, Head};
 use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Subject, record::Body};
+use hawser_protocol::wire::{Subject, notice, record::Body};
 
 use super::{a_week, come_back, cut_off, days, say, spoiling};
 use crate::wishes::strict;
@@ -190,12 +190,12 @@ fn a_reseated_victim_gets_its_gap_under_its_old_leaf_which_opens_nothing_from_th
     cut_off(&mut world, &victims, 0, &[1, 2, 3], group);
     say(&mut world, 0, group, "missed");
     come_back(&mut world, [1]);
-    // The addition, the poison and the rejoin came before the reseat.
+    // The addition, whose mask is never given, the poison and the rejoin came before the reseat.
     let reseated = world.view(0, group).epoch().unwrap();
     world.grant(0, group, Wish::Rotate);
     say(&mut world, 0, group, "later");
     world.grant(0, group, Wish::Remove(vec![world.id(2)]));
-    assert_eq!((reseated, opened_by(&old, &world, group).len()), (4, 3));
+    assert_eq!((reseated, opened_by(&old, &world, group).len()), (4, 2));
     come_back(&mut world, [2]);
     assert_eq!(world.phones[2].heard(group), ["missed", "later"]);
 }
@@ -217,4 +217,86 @@ fn a_victim_that_has_rejoined_and_is_removed_before_anybody_answers_gets_its_gap
     come_back(&mut world, [0]);
     assert_eq!(world.view(2, group).status(), Status::Removed);
     assert_eq!(world.phones[2].heard(group), ["missed"]);
+}
+
+/// An earlier copy of the adder's phone has the epoch before the addition, which that commit heals.
+/// The newcomer reads in silence, and its disk is stolen once the secret of its package has gone.
+#[test]
+fn a_removal_gives_no_mask_of_the_epoch_that_added_the_device() {
+    let (mut world, group) = World::with_group(3);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    // Phone 1 shows nothing, so every mask is kept.
+    world.go_offline(1);
+    let link = world.view(0, group).keys().unwrap().link();
+    world.grant(0, group, Wish::Add(vec![world.id(newcomer)]));
+    let head = Head::of(world.view(0, group).keys().unwrap().public());
+    say(&mut world, 0, group, "a message that disappears");
+    world.grant(0, group, Wish::Rotate);
+    let mut stored = world.phones[newcomer].disk.values().flat_map(|it| it.array_windows());
+    assert!(stored.all(|it| head.unmask(&link, it).is_none()), "the control");
+    let leaf = world.view(newcomer, group).keys().unwrap().leaf_secret();
+    world.grant(0, group, Wish::Remove(vec![world.id(newcomer)]));
+    let given = opened_by(&leaf, &world, group);
+    assert!(given.iter().all(|it| head.unmask(&link, it).is_none()), "its disk never had that");
+    assert_eq!(given.len(), 1, "the mask of the rotation");
+}
+
+/// Phone 2 has read an epoch in silence. Every other member has shown it, so phone 2 has erased its mask.
+#[test]
+#[should_panic(expected = "its disk had erased that")]
+fn a_relay_that_hides_a_message_from_the_committer_gets_no_erased_mask_into_a_removal() {
+    let (mut world, group) = World::with_group(3);
+    world.grant(0, group, Wish::Rotate);
+    let link = world.view(0, group).keys().unwrap().link();
+    world.grant(0, group, Wish::Rotate);
+    let head = Head::of(world.view(0, group).keys().unwrap().public());
+    world.tamper = Box::new(|phone, mut notice| {
+        if let (0, Some(notice::Kind::Record(record))) = (phone, &mut notice.kind) {
+            record.body.take_if(|it| matches!(it, Body::Message(_)));
+        }
+        vec![notice]
+    });
+    say(&mut world, 1, group, "a message that disappears");
+    let mut stored = world.phones[2].disk.values().flat_map(|it| it.array_windows());
+    assert!(stored.all(|it| head.unmask(&link, it).is_none()), "the control");
+    let leaf = world.view(2, group).keys().unwrap().leaf_secret();
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    let given = opened_by(&leaf, &world, group);
+    assert!(given.iter().all(|it| head.unmask(&link, it).is_none()), "its disk had erased that");
+}
+
+/// Phone 2 still has its key package's leaf when it is removed. Its disk is stolen days later.
+#[test]
+#[should_panic(expected = "its disk had erased that")]
+fn a_disk_that_is_stolen_after_its_removal_opens_no_mask_in_that_commit() {
+    let (mut world, group) = World::with_group(3);
+    // Phone 1 shows nothing, so every mask is kept.
+    world.go_offline(1);
+    let link = world.view(0, group).keys().unwrap().link();
+    world.grant(0, group, Wish::Rotate);
+    let head = Head::of(world.view(0, group).keys().unwrap().public());
+    let leaf = world.view(2, group).keys().unwrap().leaf_secret();
+    world.grant(0, group, Wish::Remove(vec![world.id(2)]));
+    let given = opened_by(&leaf, &world, group);
+    world.skip_days(2);
+    let stored = || world.phones[2].disk.values().flat_map(|it| it.array_windows());
+    assert!(stored().all(|it| head.unmask(&link, it).is_none()), "the control");
+    let has_leaf = stored().any(|it| it[..] == leaf[..]);
+    let opens = has_leaf && given.iter().any(|it| head.unmask(&link, it).is_some());
+    assert!(!opens, "its disk had erased that");
+}
+
+/// Each has two leaves, and the commit has room for four.
+#[test]
+fn four_reseated_victims_that_are_removed_together_all_get_their_gaps() {
+    let (mut world, group) = World::with_group(6);
+    let victims = spoiling(&mut world);
+    (1..6).for_each(|phone| world.go_offline(phone));
+    cut_off(&mut world, &victims, 0, &[1, 2, 3, 4, 5], group);
+    say(&mut world, 0, group, "missed");
+    come_back(&mut world, [1]);
+    world.grant(0, group, Wish::Remove((2..6).map(|phone| world.id(phone)).collect()));
+    come_back(&mut world, 2..6);
+    (2..6).for_each(|phone| assert_eq!(world.phones[phone].heard(group), ["missed"], "{phone}"));
 }
