@@ -386,3 +386,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N135: A restored victim of poison cannot get its gap again](n135-a-restored-victim-cannot-ask-again.md)
 - [N136: Rejoins after a spoilt Welcome used up their victims' rate of changes](n136-spoilt-welcomes-used-up-their-victims-rate.md)
 - [N139: Two reseated devices took all the room in a removal](n139-two-devices-took-a-removals-room.md)
+- [N137: The drain of a node that was leaving was forgotten](n137-a-leaving-nodes-drain-was-forgotten.md)
+- [N138: `call-off` left the end of a drain waiting, and withdrew its own undoing](n138-the-end-of-a-drain-was-not-withdrawn.md)

@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub(crate) requests: Vec<Change>,
     /// Those that were called off under this version of the list. A leader may have had them already.
     withdrawn: Vec<Change>,
+    /// The requests that undo withdrawn ones. They are not withdrawn in their turn.
+    undoings: Vec<Change>,
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     /// Removed nodes that still vote by a peer's word, which stands until this node is up to date.
     pub(crate) leavers: BTreeSet<NodeId>,
@@ -75,6 +77,7 @@ impl Context {
             config,
             requests: Vec::new(),
             withdrawn: Vec::new(),
+            undoings: Vec::new(),
             peers: BTreeMap::new(),
             leavers: BTreeSet::new(),
             has_listened: false,
@@ -237,13 +240,17 @@ impl Context {
                         || matches!(change, Change::DeclareDead(_));
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
                     && stands
-                    && matches!(roster.after(change), Ok(Some(_)))
+                    && roster.granting(change, self.config.id).is_some()
             });
             // A leader takes a request only as the version after the one under which it was sent.
             // If another node asked, the operator may have given the order again.
-            let own = Some((known + 1, self.config.id));
+            let own = Some((known + 1, Some(self.config.id)));
             let recorded = self.withdrawn.drain(..).filter(|it| roster.last_ordered(it) == own);
-            requests.extend(recorded.filter_map(|change| roster.undoing(&change, &self.roster)));
+            for undoing in recorded.filter_map(|change| roster.undoing(&change, &self.roster)) {
+                self.undoings.push(undoing.clone());
+                requests.push(undoing);
+            }
+            self.undoings.retain(|it| requests.contains(it));
             self.requests = requests;
             self.roster = roster.clone();
             self.placement =
@@ -260,22 +267,25 @@ impl Context {
             {
                 true
             }
-            (next, _) => next?.is_some(),
+            (next, _) => next.map(|_| self.roster.granting(&change, self.config.id).is_some())?,
         };
         // The operator's latest word on a node stands.
         self.requests.retain(|earlier| !change.supersedes(earlier));
         self.withdrawn.retain(|earlier| !change.supersedes(earlier));
+        self.undoings.retain(|earlier| !change.supersedes(earlier));
         if needed {
             self.requests.push(change);
         }
         Ok(())
     }
 
-    /// Drops the requests that would have a node begin to join, leave or drain, or move it, and counts them.
+    /// Drops the requests that would have a node begin to join or leave, begin or end its drain, or
+    /// move it, and counts them.
     pub(crate) fn withdraw_requests(&mut self) -> usize {
         let begins = |change: &mut Change| {
             let next = self.roster.after(change).ok().flatten();
             next.is_some_and(|next| next.undoing(change, &self.roster).is_some())
+                && !self.undoings.contains(change)
         };
         let before = self.withdrawn.len();
         self.withdrawn.extend(self.requests.extract_if(.., begins));

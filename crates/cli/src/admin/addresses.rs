@@ -3,12 +3,13 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use hawser_relay::admin::{Order, OrderError, Status};
+use anyhow::{Context, Result};
+use hawser_relay::admin::{Order, Status};
 use hawser_relay::federation::{Federation, Member, NodePlan};
 use serde_json::json;
 
 use super::console::{Console, member};
+use super::nodes::give;
 use crate::exit::usage;
 use crate::init;
 
@@ -24,16 +25,15 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
     for attempt in 0.. {
         let survey = console.checked_survey(&[])?;
         let (asked, view) = survey.best()?;
-        let pending = Vec::from_iter(moved.iter().filter(|node| !shows(view, node)));
-        if view.ready && pending.is_empty() {
-            break;
+        let mut is_done = view.ready;
+        // A node that was never added is not on the list.
+        for node in moved.iter().filter(|node| view.nodes.iter().any(|it| it.entry.uid == node.uid))
+        {
+            is_done &=
+                give(&console, asked, node, &Order::Move(node.clone()))? && shows(view, node);
         }
-        for node in pending {
-            if let Err(OrderError::Refused(why)) =
-                console.order::<()>(asked, &Order::Move(node.clone()))
-            {
-                bail!("{}: {why}", node.name);
-            }
+        if is_done {
+            break;
         }
         if attempt == 10 {
             eprintln!("Waiting: the cluster has yet to record the change, which takes a majority.");

@@ -119,13 +119,16 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
         let survey = console.checked_survey(&names)?;
         console.skip_silent(&survey);
         let progress = match survey.best() {
-            Ok((_, view)) if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) => {
+            Ok((asked, view))
+                if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) =>
+            {
                 match exposed_bytes(view) {
                     bytes @ 1.. if removes_votes => format!(
                         "the votes have changed, and {} of history is still to be recoded",
                         DecimalBytes(roughly(bytes))
                     ),
-                    _ => break,
+                    _ if confirm(&console, asked, &goals)? => break,
+                    _ => "the cluster has yet to confirm the change".into(),
                 }
             }
             Ok((asked, view)) => pursue(&console, asked, view, &goals)?,
@@ -182,6 +185,31 @@ fn roughly(bytes: u64) -> u64 {
     bytes.next_multiple_of(10u64.pow(bytes.max(10).ilog10() - 1))
 }
 
+/// Gives an order about a node, and says whether it is on record, where only a later one can undo it.
+pub(super) fn give(
+    console: &Console,
+    asked: &Member,
+    node: &Member,
+    order: &Order,
+) -> Result<bool> {
+    match console.order(asked, order) {
+        Err(OrderError::Refused(why)) => bail!("{}: {why}", node.name),
+        answer => Ok(answer.unwrap_or(false)),
+    }
+}
+
+/// Repeats additions and drains that the list shows, and says whether all are on record. The list may
+/// show one because of an earlier order, which was withdrawn from a node that has yet to undo it.
+fn confirm(console: &Console, asked: &Member, goals: &[(Member, Goal)]) -> Result<bool> {
+    let mut all = true;
+    for (node, goal) in goals {
+        if let order @ (Order::Add(_) | Order::Drain(_)) = goal.order(node) {
+            all &= give(console, asked, node, &order)?;
+        }
+    }
+    Ok(all)
+}
+
 /// Gives the orders that the list does not show yet, and says what is left to happen.
 fn pursue(
     console: &Console,
@@ -200,9 +228,7 @@ fn pursue(
             "too late: {} has left already",
             node.name
         );
-        if let Err(OrderError::Refused(why)) = console.order::<()>(asked, &goal.order(node)) {
-            bail!("{}: {why}", node.name);
-        }
+        give(console, asked, node, &goal.order(node))?;
     }
     let changing = |it: &&NodeStatus| matches!(it.standing, Standing::Joining | Standing::Leaving);
     let absent = view.nodes.iter().find(|it| it.standing == Standing::Joining && !it.live);

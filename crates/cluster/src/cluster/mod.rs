@@ -321,7 +321,13 @@ impl Cluster {
         self.context.request(change)
     }
 
-    /// Stops asking for nodes to join, leave, drain or move, and says how many were waiting. If
+    /// Whether this node is still asking for the change. It asks even for an addition, a drain or
+    /// a move that the list shows, if a node that has withdrawn that order could yet undo it.
+    pub fn is_asking_for(&self, change: &Change) -> bool {
+        self.context.requests.contains(change)
+    }
+
+    /// Stops asking for nodes to join, leave, drain, end a drain or move, and says how many were waiting. If
     /// one of them is recorded all the same, as a leader already had it, this node asks to undo it.
     pub fn withdraw_changes(&mut self) -> usize {
         self.context.withdraw_requests()

@@ -24,7 +24,8 @@ use crate::federation::{Member, Uid};
 /// Where orders are posted. It names their version.
 pub(crate) const PATH: &str = "/v1/order";
 
-/// What an operator can ask.
+/// What an operator can ask. An order that changes the list of nodes is answered with whether it is
+/// on record, where only a later order can undo it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {

@@ -248,9 +248,8 @@ fn an_order_that_was_withdrawn_on_one_node_is_not_undone_if_it_is_given_again_on
     }
 }
 
-/// Bug N125. The list shows the drain already, so its repetition leaves no trace.
+/// The list shows the drain already, so its repetition changes no node.
 #[test]
-#[should_panic(expected = "the repeated order has been undone")]
 fn an_order_that_was_recorded_and_withdrawn_is_not_undone_if_it_is_given_again() {
     let mut world = World::serving(26, 3, 1);
     world.partition(&[NodeId(0)], false, true);
@@ -265,6 +264,75 @@ fn an_order_that_was_recorded_and_withdrawn_is_not_undone_if_it_is_given_again()
     });
     assert!(drained[0]);
     assert!(drained[1], "the repeated order has been undone");
+}
+
+#[test]
+fn a_change_that_is_given_again_and_again_is_confirmed_once() {
+    let moved = Change::Move(Node { address: "elsewhere".into(), ..node(2) });
+    let mut world = World::serving(26, 3, 1);
+    for change in [moved, Change::Drain(NodeId(2)), Change::Add(node(2))] {
+        let before = world.cluster(NodeId(0)).status().list_version;
+        let asks = [0, 1, 2, 0].map(NodeId).map(|id| {
+            world.cluster(id).change_nodes(change.clone()).unwrap();
+            let asks = world.cluster(id).is_asking_for(&change);
+            world.run(secs(5));
+            asks
+        });
+        assert_eq!(asks, [true, true, false, false], "{change:?}");
+        assert_eq!(world.cluster(NodeId(0)).status().list_version, before + 2);
+    }
+}
+
+#[test]
+fn a_node_that_is_drained_while_it_leaves_stays_drained_when_it_is_kept() {
+    let mut world = World::serving(26, 3, 1);
+    world.holds_changes = true;
+    let standings = [Change::Remove, Change::Drain, Change::Keep].map(|change| {
+        world.cluster(NodeId(0)).change_nodes(change(NodeId(2))).unwrap();
+        world.run(secs(5));
+        world.cluster(NodeId(1)).standing(NodeId(2)).unwrap()
+    });
+    assert_eq!(standings, [Standing::Leaving, Standing::Leaving, Standing::Draining]);
+}
+
+#[test]
+fn the_end_of_a_drain_is_withdrawn_whether_or_not_its_leader_had_it() {
+    for leader_is_heard in [false, true] {
+        let mut world = World::serving(26, 3, 1);
+        world.cluster(NodeId(0)).change_nodes(Change::Drain(NodeId(2))).unwrap();
+        world.run(secs(5));
+        world.partition(&[NodeId(0)], !leader_is_heard, true);
+        world.cluster(NodeId(0)).change_nodes(Change::Add(node(2))).unwrap();
+        world.run(secs(5));
+        let is_drained = |world: &mut World| {
+            world.cluster(NodeId(1)).standing(NodeId(2)) == Some(Standing::Draining)
+        };
+        assert_eq!(is_drained(&mut world), !leader_is_heard);
+        let withdrawn = world.cluster(NodeId(0)).withdraw_changes();
+        world.hardware.heal();
+        world.run(secs(5));
+        assert_eq!((withdrawn, is_drained(&mut world)), (1, true));
+    }
+}
+
+/// The operator goes on calling off while the node returns, and asks to undo what was recorded.
+#[test]
+fn the_undoing_of_a_withdrawn_order_is_not_withdrawn() {
+    let moved = Change::Move(Node { address: "elsewhere".into(), ..node(2) });
+    for change in [moved, Change::Drain(NodeId(2))] {
+        let mut world = World::serving(26, 3, 1);
+        world.partition(&[NodeId(0)], false, true);
+        world.cluster(NodeId(0)).change_nodes(change.clone()).unwrap();
+        world.run(secs(5));
+        world.hardware.heal();
+        let mut withdrawn = 0;
+        for _ in 0..5000 {
+            withdrawn += world.cluster(NodeId(0)).withdraw_changes();
+            world.run(secs(1) / 1000);
+        }
+        let entry = world.cluster(NodeId(1)).status().nodes.remove(2);
+        assert_eq!((entry.node, entry.standing, withdrawn), (node(2), Standing::Active, 1));
+    }
 }
 
 /// Nodes 1 and 2 give way to 3 and 4. Node 0 is then emptied, and started with this configuration.

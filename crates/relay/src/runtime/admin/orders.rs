@@ -81,10 +81,11 @@ pub(super) fn obey(
     }
 }
 
+/// Answers whether the change is on record, where only a later order can undo it.
 fn change_nodes(node: &mut Node, change: Change) -> Response {
     tracing::info!(?change, "an operator asked for a change of nodes");
-    match node.cluster_mut().change_nodes(change) {
-        Ok(()) => Response::json(&()),
+    match node.cluster_mut().change_nodes(change.clone()) {
+        Ok(()) => Response::json(&!node.cluster().is_asking_for(&change)),
         Err(error) => Response::text(409, error),
     }
 }

@@ -1,0 +1,14 @@
+# `call-off` left the end of a drain waiting, and withdrew its own undoing
+
+Bug: N138
+
+**How it showed.** In the simulator, an `add` that ends a drain waited on a node that was cut off. It was not withdrawn, and took effect when the node returned.
+And a node that was asking to undo a withdrawn `move` dropped that request if it was told to withdraw again, so the move stood.
+
+**Cause.** Only an order that can be undone is withdrawn, and the end of a drain was not counted as one. A request that undoes a move is itself a move.
+
+**Fix.** The end of a drain is withdrawn too, and is undone by a drain if a leader had it already. A node remembers which of its requests undo others, and does not withdraw those.
+
+**Cost.** None.
+
+**Tests.** `the_end_of_a_drain_is_withdrawn_whether_or_not_its_leader_had_it` and `the_undoing_of_a_withdrawn_order_is_not_withdrawn` fail without the fix.
