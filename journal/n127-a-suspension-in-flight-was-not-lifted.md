@@ -6,8 +6,11 @@ Bug: N127
 
 **Cause.** The leader compared the order only with the state that it had applied.
 
-**Fix.** It compares it with the tip of its log too.
+**Fix.** It compares it with the tip of its log too, and does not answer that it is saved while any such order in the shard is unapplied.
 
 **Cost.** None.
 
 **Test.** `a_suspension_that_is_not_saved_yet_is_lifted_too` fails without the fix.
+
+**Independent check.** The first fix compared only the two ends of the log. With a suspension and its lifting both uncommitted they agree, so the command's second try was answered as done, though the next leader might have had the suspension alone.
+`a_suspension_is_not_said_to_be_lifted_while_both_orders_are_unsaved` fails without the second half of the fix.

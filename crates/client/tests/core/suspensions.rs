@@ -62,6 +62,23 @@ fn a_suspension_that_is_not_saved_yet_is_lifted_too() {
     assert!(world.phones[0].outcome(group, wish).is_some(), "the person is still suspended");
 }
 
+/// The log and its tip both show no suspension, but the next leader may have the first entry alone.
+#[test]
+fn a_suspension_is_not_said_to_be_lifted_while_both_orders_are_unsaved() {
+    let (mut world, group) = World::with_group(4);
+    let device = world.id(0);
+    world.relay.host.stalled = true;
+    let mut suspend = |until_ms, is_stalled| {
+        let host = &mut world.relay.host;
+        let is_saved = host.sequencer.suspend(host.now, group, device, until_ms).unwrap();
+        host.stalled = is_stalled;
+        world.run(200);
+        is_saved
+    };
+    let answers = [(u64::MAX, true), (0, true), (0, false), (0, false)];
+    assert_eq!(answers.map(|(ms, stalls)| suspend(ms, stalls)), [false, false, false, true]);
+}
+
 /// Bug H18. Only an admin's own commit can change the policy.
 #[test]
 #[should_panic(expected = "the honest admin is still suspended")]

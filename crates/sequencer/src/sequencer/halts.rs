@@ -129,7 +129,7 @@ impl Sequencer {
         self.now = now;
         let unknown = || Reason::Invalid.because("there is no such group");
         let saved = self.state.group(group).ok_or_else(unknown)?.reseats();
-        let owner = Owner::of(&self.state, device);
+        let (owner, shard) = (Owner::of(&self.state, device), self.state.layout.group_shard(group));
         let Ok((desk, state)) = self.desk_and_state(group) else { return Ok(false) };
         let is_as_ordered = |Reseats { suspended, .. }| {
             let own = suspended.into_iter().filter(|(other, _)| Owner::of(state, *other) == owner);
@@ -142,12 +142,15 @@ impl Sequencer {
         }
         // An earlier order may be on its way into the log.
         if is_as_ordered(saved) && is_as_ordered(desk.tip.reseats()) {
-            return Ok(true);
+            // So may an order and its opposite, of which the next leader could have only the first.
+            return self.reign(shard).map(|reign| reign.last_suspension <= reign.applied);
         }
         let changes = lifted.into_iter().map(|other| (other, 0)).chain([(device, until_ms)]);
         let until = Vec::from_iter(changes);
         desk.suspend(owner, &until, now.wall_ms);
-        self.propose(self.state.layout.group_shard(group), Action::Suspend { group, until });
+        self.propose(shard, Action::Suspend { group, until });
+        let reign = self.reign(shard)?;
+        reign.last_suspension = reign.proposed;
         self.schedule(group);
         Ok(false)
     }
