@@ -12,3 +12,6 @@ in a log whose uncommitted tail has lain for long.
 **Cost.** Such a write may wait for a purge to end, and the node's other writes wait behind it.
 
 **Test.** `entries_can_be_replaced_while_a_purge_moves_them` fails without the fix. With it, the random writes ran on 56 seeds without a failure.
+
+**Independent check.** 39 seeds of random appends, cuts, trims and installs in three shards ran beside a thread that purged all the time, and reopened the log 40 times each. Nothing failed or hung, and the entries were always right.
+By reading, there is no deadlock: a purge never waits for a write, and one that waits for room reports the full disk and gives up when the node stops. A full disk was not tried, nor a large purge on a slow disk.

@@ -12,3 +12,5 @@ The driver knew where the log really ended, but the engine panics at an append b
 **Cost.** None.
 
 **Test.** `a_log_whose_overwritten_entries_came_back_beyond_a_gap_can_be_appended_to` fails without the fix. With it, that seed passes, and so did about 1,450 more.
+
+**Independent check.** The [same random runs](n124-a-purge-met-a-write-that-replaced-entries.md) found nothing. By reading the engine's recovery, the added trim is replayed only along with the append that follows it, so it drops no live entry.

@@ -13,3 +13,6 @@ Bug: N130
 **Test.** Both seeds fail without the fix and pass with it. They are not pinned, as any change to a core disturbs them.
 
 **Checked independently,** by reading. It excuses nothing. If it counted a blank that was not there, a later message would be placed wrongly, and the run would fail.
+
+**A second check.** By reading, the check is as strict as before. A device reports a refused file only once the log has its blank, so exactly one of its records is passed over, and only inside a gap.
+No assertion was removed or given a wider excuse.
