@@ -10,6 +10,9 @@ Bug: N126
 
 Ending the limit outright after such a time was tried first. After 5 s that put nodes on thin links out of touch more often, and after 20 s the backlog on slow disks brought the limit back.
 
-**Cost.** None was seen in six simulated surges of two minutes on thin links. `flood-tide.toml` was not run again. Where the round trip is 200 ms without any queue, the window does not widen.
+**Cost.** None was seen in six simulated surges of two minutes on thin links. Where the round trip is 200 ms without any queue, the window does not widen.
 
 **Test.** `one_burst_does_not_throttle_a_cluster_with_slow_disks_for_good` fails without the fix.
+
+**Independent check.** By reading, the window is unchanged while heartbeats show a queue, and narrows again at the first that does. `flood-tide.toml` was run once more, with a debug build on a badly overloaded machine, and
+[failed as behind](../docs/reliability.md). It found no fork, and does not tell whether this fix had a part in that.
