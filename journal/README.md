@@ -388,3 +388,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N139: Two reseated devices took all the room in a removal](n139-two-devices-took-a-removals-room.md)
 - [N137: The drain of a node that was leaving was forgotten](n137-a-leaving-nodes-drain-was-forgotten.md)
 - [N138: `call-off` left the end of a drain waiting, and withdrew its own undoing](n138-the-end-of-a-drain-was-not-withdrawn.md)
+- [N140: Enrolling failed in a folder whose real path cannot be had](n140-enrolling-needed-the-real-path.md)

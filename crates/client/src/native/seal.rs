@@ -99,7 +99,7 @@ pub(super) fn create_private_dir(path: &Path) -> io::Result<()> {
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
     builder.recursive(true).create(path)?;
     // An earlier run may have made any of them and been killed.
-    for folder in path.canonicalize()?.ancestors().skip(1) {
+    for folder in std::path::absolute(path)?.ancestors().skip(1) {
         match File::open(folder).and_then(|folder| folder.sync_all()) {
             Err(error) if FOREIGN.contains(&error.kind()) => {}
             synced => synced?,
@@ -147,5 +147,24 @@ impl Seal {
         let key = UnboundKey::new(&AES_256_GCM, hmac::sign(&self.0, seed).as_ref());
         let key = LessSafeKey::new(key.expect("SHA-256 yields an AES-256 key"));
         (key, Nonce::assume_unique_for_key([0; 12]))
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_can_be_made_where_its_real_path_cannot_be_had() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut path, deep) = (dir.path().to_owned(), vec!["d".repeat(200); 4].join("/"));
+        // Each link stands for 800 bytes, so the real path is longer than the system allows.
+        for _ in 0..6 {
+            fs::create_dir_all(path.join(&deep)).unwrap();
+            std::os::unix::fs::symlink(&deep, path.join("link")).unwrap();
+            path.push("link");
+        }
+        create_private_dir(&path.join("home")).unwrap();
+        assert!(path.join("home").is_dir());
     }
 }

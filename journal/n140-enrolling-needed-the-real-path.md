@@ -1,0 +1,13 @@
+# Enrolling failed in a folder whose real path cannot be had
+
+Bug: N140
+
+**How it showed.** The first fix for [N133](n133-a-new-data-folder-was-not-synced-in-its-parent.md) failed on folders in another mount namespace, and the device had the same code. In a test, it could not make a home whose real path is longer than the system allows.
+
+**Cause.** The fix for [N115](n115-a-new-home-was-not-synced.md) resolved the folder's real path before it synced those above it.
+
+**Fix.** It goes up the path as it was given. Every folder that it has made is on that path, and so is that folder's parent.
+
+**Cost.** None.
+
+**Test.** `a_folder_can_be_made_where_its_real_path_cannot_be_had` fails without the fix.
