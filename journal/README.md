@@ -322,61 +322,58 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N78: Colluders delay another member's change by a second each](n78-colluders-delay-a-change-by-a-second-each.md)
 - [N79: A slow phone's commit was refused because its owner's other phone had been invited](n79-a-slow-phone-lost-its-turns.md)
 - [N80: A device took an old Removal for its own departure, and never sent again](n80-commits-kept-a-message-out.md)
-- [Soaking with the harsher faults](soaking-with-harsher-faults.md)
-- [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
-- [N91: A restored device said that it had given up a file which its original had sent](n91-a-restored-device-gave-up-a-sent-file.md)
-- [N86: A phone repeated the wrong revocations](n86-a-phone-repeated-the-wrong-revocations.md)
-- [N87: A queued revocation that a relay refused was dropped, and nobody was told](n87-a-refused-revocation-was-dropped.md)
-- [N88: `hawser devices` could neither list nor revoke an impostor](n88-an-impostor-could-not-be-revoked.md)
-- [N92: The demotion of an admin who had yet to be added was called already so](n92-an-absent-admin-was-called-demoted.md)
-- [N89: The command line said nothing of a queued group, revocation or display name](n89-status-left-out-what-was-queued.md)
-- [N90: `hawser chat` sent a line that was typed before it had shown a refused removal](n90-chat-wrote-past-a-refused-removal.md)
-- [N84: An idle device can take minutes to find the one relay that is back](n84-an-idle-device-is-slow-to-find-the-last-relay.md)
-- [N85: Additions with messages between them are made one after another](n85-additions-wait-behind-their-own-queue.md)
-- [N94: Old leaf keys were pushed out, and messages lost with them](n94-old-leaf-keys-were-pushed-out.md)
 - [N81: A bulk lane that died silently was not dialled again](n81-a-bulk-lane-died-silently.md)
 - [N82: An order that had waited on a cut-off node undid later ones](n82-an-old-order-undid-later-ones.md)
 - [N83: A snapshot of over 1 GiB could not be sent](n83-a-large-snapshot-could-not-be-sent.md)
+- [N84: An idle device can take minutes to find the one relay that is back](n84-an-idle-device-is-slow-to-find-the-last-relay.md)
+- [N85: Additions with messages between them are made one after another](n85-additions-wait-behind-their-own-queue.md)
+- [N86: A phone repeated the wrong revocations](n86-a-phone-repeated-the-wrong-revocations.md)
+- [N87: A queued revocation that a relay refused was dropped, and nobody was told](n87-a-refused-revocation-was-dropped.md)
+- [N88: `hawser devices` could neither list nor revoke an impostor](n88-an-impostor-could-not-be-revoked.md)
+- [N89: The command line said nothing of a queued group, revocation or display name](n89-status-left-out-what-was-queued.md)
+- [N90: `hawser chat` sent a line that was typed before it had shown a refused removal](n90-chat-wrote-past-a-refused-removal.md)
+- [N91: A restored device said that it had given up a file which its original had sent](n91-a-restored-device-gave-up-a-sent-file.md)
+- [N92: The demotion of an admin who had yet to be added was called already so](n92-an-absent-admin-was-called-demoted.md)
 - [N93: A thread that read two logs was given one's entries for the other's](n93-one-log-was-read-for-another.md)
-- [N104: Removals were logged behind a commit that had made them stale](n104-stale-removals-were-logged-behind-a-commit.md)
-- [N101: `hawser devices link` called an invitation unused when it could not know](n101-a-link-was-called-unused.md)
-- [N102: `hawser react` succeeded with a reaction that every member ignores](n102-an-ignored-reaction-was-called-done.md)
-- [N103: A forged seniority did not show in the agreement code](n103-forged-seniority-had-the-same-code.md)
-- [N108: Floods of all three ports together took every descriptor](n108-three-floods-took-every-descriptor.md)
-- [N111: An unread record kept its whole page of history alive](n111-an-unread-record-kept-its-page.md)
+- [N94: Old leaf keys were pushed out, and messages lost with them](n94-old-leaf-keys-were-pushed-out.md)
 - [N95: A delayed edit could change a message that came after it](n95-a-delayed-change-to-a-later-message.md)
 - [N96: Changes that overtook a delayed message were kept wrongly](n96-changes-that-overtook-a-delayed-message.md)
 - [N97: Declining a request erased the unsent words of the membership before it](n97-declining-erased-unsent-words.md)
 - [N98: One reaction could make a browser read a whole history at once](n98-one-reaction-read-every-segment.md)
 - [N99: An edit of a disappearing message outlasted it as a draft](n99-an-edit-outlasted-its-message-as-a-draft.md)
-- [N105: A browser did not report a queued display name that was refused](n105-a-refused-name-reached-nobody.md)
-- [N110: A gap that could not be filled kept later ones from being filled](n110-one-gap-blocked-the-later-ones.md)
 - [N100: `call-off` ended a drain, and left a move to take effect later](n100-a-call-off-did-not-undo-everything.md)
-- [N107: A backup that was copied over the log brought back overwritten entries](n107-a-backup-brought-back-overwritten-entries.md)
-- [N109: Devices gave up a good relay every 30 s for a full one](n109-a-full-relay-lured-devices-home.md)
+- [N101: `hawser devices link` called an invitation unused when it could not know](n101-a-link-was-called-unused.md)
+- [N102: `hawser react` succeeded with a reaction that every member ignores](n102-an-ignored-reaction-was-called-done.md)
+- [N103: A forged seniority did not show in the agreement code](n103-forged-seniority-had-the-same-code.md)
+- [N104: Removals were logged behind a commit that had made them stale](n104-stale-removals-were-logged-behind-a-commit.md)
+- [N105: A browser did not report a queued display name that was refused](n105-a-refused-name-reached-nobody.md)
 - [N106: A surge on thin links put every relay out of touch](n106-a-surge-put-every-relay-out-of-touch.md)
+- [N107: A backup that was copied over the log brought back overwritten entries](n107-a-backup-brought-back-overwritten-entries.md)
+- [N108: Floods of all three ports together took every descriptor](n108-three-floods-took-every-descriptor.md)
+- [N109: Devices gave up a good relay every 30 s for a full one](n109-a-full-relay-lured-devices-home.md)
+- [N110: A gap that could not be filled kept later ones from being filled](n110-one-gap-blocked-the-later-ones.md)
+- [N111: An unread record kept its whole page of history alive](n111-an-unread-record-kept-its-page.md)
 - [N112: A lying relay could still be rid of a queued revocation](n112-a-relay-could-still-end-a-revocation.md)
 - [N113: `hawser devices` found no device in a list that lacked a revocation](n113-no-device-could-be-revoked-after-a-restore.md)
 - [N114: A device list could grow too long to be fetched](n114-a-device-list-could-outgrow-a-lookup.md)
 - [N115: A new home folder was not synced in its parent](n115-a-new-home-was-not-synced.md)
-- [N119: A device's own change to a delayed message counted for everybody else only](n119-a-devices-own-change-to-a-delayed-message.md)
+- [N116: The simulator timed a phone while a fault was still in force](n116-a-siege-began-on-a-dead-link.md)
+- [N117: The simulator expected an expired phone to be added with its owner](n117-an-expired-phone-was-expected.md)
 - [N118: A relay could keep a message from disappearing](n118-a-relay-could-keep-a-message-from-disappearing.md)
+- [N119: A device's own change to a delayed message counted for everybody else only](n119-a-devices-own-change-to-a-delayed-message.md)
 - [N120: An update of the web app erased the next build's cache](n120-an-update-erased-the-next-builds-cache.md)
 - [N121: An open edit outlasted the deletion of its message](n121-an-edit-outlasted-a-deletion.md)
 - [N122: A removal gave a stolen phone masks that its disk had erased](n122-a-removal-gave-erased-masks.md)
 - [N123: Messages were lost although the removal had brought their keys](n123-a-removal-ended-the-seat-before-the-fetch.md)
-- [N116: The simulator timed a phone while a fault was still in force](n116-a-siege-began-on-a-dead-link.md)
-- [N117: The simulator expected an expired phone to be added with its owner](n117-an-expired-phone-was-expected.md)
-- [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
-- [N128: A victim that had been reseated got nothing from its removal](n128-a-reseated-victim-got-nothing.md)
 - [A purge that met a write which replaced entries stopped the node](n124-a-purge-met-a-write-that-replaced-entries.md)
-- [A withdrawn order undid its own repetition](n125-a-withdrawn-order-undid-its-repetition.md)
-- [One burst throttled a cluster with slow disks for good](n126-one-burst-throttled-slow-disks-for-good.md)
-- [A suspension that was not saved yet was not lifted](n127-a-suspension-in-flight-was-not-lifted.md)
 - [N124: A purge that met a write which replaced entries stopped the node](n124-a-purge-met-a-write-that-replaced-entries.md)
+- [A withdrawn order undid its own repetition](n125-a-withdrawn-order-undid-its-repetition.md)
 - [N125: A withdrawn order undid its own repetition](n125-a-withdrawn-order-undid-its-repetition.md)
+- [One burst throttled a cluster with slow disks for good](n126-one-burst-throttled-slow-disks-for-good.md)
 - [N126: One burst throttled a cluster with slow disks for good](n126-one-burst-throttled-slow-disks-for-good.md)
+- [A suspension that was not saved yet was not lifted](n127-a-suspension-in-flight-was-not-lifted.md)
 - [N127: A suspension that was not saved yet was not lifted](n127-a-suspension-in-flight-was-not-lifted.md)
+- [N128: A victim that had been reseated got nothing from its removal](n128-a-reseated-victim-got-nothing.md)
 - [N129: Overwritten entries that came back beyond a gap stopped the node](n129-overwritten-entries-came-back-beyond-a-gap.md)
 - [N130: The simulator misplaced the messages that followed a refused file in a gap](n130-the-checker-forgot-a-blank-in-a-gap.md)
 - [N131: Relays that catch up on thin links hold up everybody's writes](n131-catching-up-stopped-the-others-writes.md)
@@ -385,7 +382,10 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N134: A removal gave a device the mask of the epoch that added it](n134-a-removal-gave-the-mask-of-the-addition.md)
 - [N135: A restored victim of poison cannot get its gap again](n135-a-restored-victim-cannot-ask-again.md)
 - [N136: Rejoins after a spoilt Welcome used up their victims' rate of changes](n136-spoilt-welcomes-used-up-their-victims-rate.md)
-- [N139: Two reseated devices took all the room in a removal](n139-two-devices-took-a-removals-room.md)
 - [N137: The drain of a node that was leaving was forgotten](n137-a-leaving-nodes-drain-was-forgotten.md)
 - [N138: `call-off` left the end of a drain waiting, and withdrew its own undoing](n138-the-end-of-a-drain-was-not-withdrawn.md)
+- [N139: Two reseated devices took all the room in a removal](n139-two-devices-took-a-removals-room.md)
 - [N140: Enrolling failed in a folder whose real path cannot be had](n140-enrolling-needed-the-real-path.md)
+- [Soaking with the harsher faults](soaking-with-harsher-faults.md)
+- [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
+- [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

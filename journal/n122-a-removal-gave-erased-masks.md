@@ -28,3 +28,6 @@ and reaches only epochs of which the device was a member, since it last spoke.
 
 Giving no masks would close both, but every victim of poison that is removed before it can ask would then lose its gap. That takes one faulty member, where these take two thefts, so the masks stay.
 `a_relay_that_hides_a_message_from_the_committer_gets_no_erased_mask_into_a_removal` and `a_disk_that_is_stolen_after_its_removal_opens_no_mask_in_that_commit` are expected failures.
+
+**Why the masks were not taken out again.** That would close what is open here, and bring back the loss of acknowledged messages for every victim that is removed before it can ask, which one member can cause alone.
+What is open here needs an old secret of the group and a stolen disk, and that disk has the messages already, except those that were deleted or have disappeared. So we judge the loss to be the worse bug.

@@ -14,3 +14,5 @@ It already did so for a target that is a member. A leader adds only devices that
 **Cost.** That removal waits until the leader has caught up and the asker repeats it. If she has gone offline by then, none of it happens until she is back, as with any request that is lost in a change of leader.
 
 **Tests.** `a_new_leader_that_lags_behind_an_enrolment_does_not_remove_a_person_in_part` and `a_new_leader_that_lags_behind_an_enrolment_does_not_take_a_swapped_person_for_gone`.
+
+**Checked independently,** by reading only, with nothing found.

@@ -12,3 +12,5 @@ Nor did `hawser init` sync the parents of the folders that it made. POSIX then l
 **Cost.** A few syncs at each start, and for each such file.
 
 **Tests.** `a_relay_syncs_each_folder_in_which_it_has_made_another` and `init_syncs_each_folder_in_which_it_has_made_another`. N115's test now shares their helpers, and asserts what it did before.
+
+**Checked independently,** by reading only, with nothing found.

@@ -14,3 +14,5 @@ With its leaf's key and that commit, the holder of the copy opened the epoch of 
 
 **Tests.** `a_removal_gives_no_mask_of_the_epoch_that_added_the_device` fails without the fix. `a_reseated_victim_gets_its_gap_under_its_old_leaf_which_opens_nothing_from_the_reseat_on` counted that mask among three.
 It now demands two, and that the victim reads what it did. That change has not been checked independently.
+
+**Checked independently,** by reading only, with nothing found.

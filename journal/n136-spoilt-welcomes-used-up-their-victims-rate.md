@@ -12,4 +12,6 @@ their rejoins, as that person changed the group too often, and one waited for ov
 **Cost.** A hostile newcomer has that free rejoin too, which a false report would already have given it. The group's own rate still spaces those out.
 A person's fifth and later devices in one spoilt Welcome are still charged, and so are their departures, at [the stated rate](../docs/protocol.md#changing-keys-and-members).
 
-**Tests.** `spoilt_welcomes_do_not_use_up_their_victims_rate_limit` and `an_addition_excuses_one_rejoin_each_for_four_of_a_persons_devices` both fail without the fix. The seed passes, though its trace has changed. This fix has not been checked independently.
+**Tests.** `spoilt_welcomes_do_not_use_up_their_victims_rate_limit` and `an_addition_excuses_one_rejoin_each_for_four_of_a_persons_devices` both fail without the fix. The seed passes, though its trace has changed.
+
+**Checked independently,** by reading only, with nothing found.

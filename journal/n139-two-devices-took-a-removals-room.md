@@ -11,4 +11,6 @@ A present leaf is of use only after a second poison.
 
 **Cost.** Where three or four reseated devices are removed together, some get nothing for a gap that came after the reseat.
 
-**Test.** `four_reseated_victims_that_are_removed_together_all_get_their_gaps` fails without the fix. This fix has not been checked independently.
+**Test.** `four_reseated_victims_that_are_removed_together_all_get_their_gaps` fails without the fix.
+
+**Checked independently,** by reading only, with nothing found.
