@@ -376,3 +376,37 @@ fn a_backlog_that_is_refused_again_and_again_comes_down_to_one_message_a_try() {
     world.run(6000);
     assert_eq!(world.phones[1].heard(group).len(), 300);
 }
+
+/// Bug N141. Two messages are held up on their way while a member is added, and are sealed again. The
+/// relay takes the first one's new ciphertext, and then the second one's old.
+#[test]
+#[should_panic(expected = "the newcomer has a hole")]
+fn a_newcomer_that_reads_a_senders_message_can_read_its_next() {
+    let (mut world, group) = World::with_group(2);
+    let newcomer = world.enrol("newcomer");
+    world.settle();
+    let (old_epoch, mut old) = (world.view(0, group).epoch().unwrap(), Vec::new());
+    world.intercept = Box::new(move |request| {
+        let header = match &request.kind {
+            Some(Kind::Post(post)) => post.header()?,
+            _ => return None,
+        };
+        if header.epoch == old_epoch {
+            old.push((header.sequence, request.clone()));
+            return Some(Vec::new());
+        }
+        if let Some((_, second)) = old.get(1).filter(|it| it.0 == header.sequence) {
+            *request = second.clone();
+            old.clear();
+        }
+        None
+    });
+    ["one", "two", "three"].into_iter().for_each(|text| _ = world.send(0, group, text));
+    world.run(100);
+    world.grant(1, group, Wish::Add(vec![world.id(newcomer)]));
+    world.run(30_000);
+    assert_eq!(world.phones[1].heard(group), ["one", "two", "three"]);
+    let heard = world.phones[newcomer].heard(group);
+    assert_eq!(heard[0], "one");
+    assert!(heard == ["one", "two", "three"], "the newcomer has a hole: {heard:?}");
+}
