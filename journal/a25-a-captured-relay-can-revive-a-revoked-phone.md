@@ -2,7 +2,7 @@
 
 Bug: A25
 
-Open: Someone who holds both a relay and a revoked phone can pose as the phone's owner to a device that has never been shown a device list with that revocation, and so read what that device writes.
+Open: Someone who holds both a relay and a dead credential, such as a revoked phone or a used invitation, can pose as its owner, and so read what another device writes, unless that device has been shown a list of the owner's with that phone's revocation or, for an invitation, with any revocation.
 
 **How it showed.** It had only been read. In the first test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from
 before that. A member who has not seen her list adds "ana" to a group, and the stolen phone reads the next message.
@@ -43,6 +43,9 @@ We then built a stricter rule: add nothing that the revoked phone linked after t
 - The relay chooses the evidence that a group's log shows. The thief's new phone can revoke the stolen one over a head that includes itself, and members who know better then see no need to speak.
 - The authority signs no head, so a revocation by the operator binds no list.
 - A list that starts again from the first invitation has no link in it.
+
+**Lists with no revocation are not remembered.** So a device that has seen such a true list still believes one that starts again from the used invitation, although SECURITY.md says that it refuses it.
+`a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled` shows that, and is expected to fail. Remembering every list that is looked up would narrow it, and has not been tried.
 
 **What was not built.** A member that finds an impostor and may not remove it does not tell the others. Its bare word would let any member halt a group, so it would have to send both lists, which can exceed a message.
 The relay is captured whenever there is an impostor, and it sees that member look the account up. It can drop that member's messages from then on.

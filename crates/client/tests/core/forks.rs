@@ -495,3 +495,29 @@ fn a_phone_that_was_linked_just_as_its_sponsor_was_revoked_is_written_to() {
     world.run(60_000);
     assert_eq!(world.phones[new].heard(group), ["hello"]);
 }
+
+/// Bug A25. A device remembers only the lists in which somebody is revoked.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.run(10_000);
+    let restore = back_up(&mut world);
+    world.enrol("ana");
+    world.settle();
+    let other = world.phones[AWARE].device.create_group("", Policy::open(), world.now_ms).unwrap();
+    world.grant(AWARE, other, add_ana());
+    assert!(world.view(AWARE, other).member(world.id(ANA)).is_some());
+    world.go_offline(ANA);
+
+    restore(&mut world);
+    let thief = world.unbox(world.invitations[ANA].clone());
+    world.go_online(thief);
+    world.run(5000);
+    world.wish(AWARE, group, add_ana());
+    world.run(10_000);
+    world.send(AWARE, group, "for Ana only");
+    world.run(10_000);
+    assert_eq!(world.phones[thief].heard(group), [""; 0], "the thief reads");
+}
