@@ -217,7 +217,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [A22: An admin who was being removed still added a stranger](a22-an-admin-who-was-going-still-added.md)
 - [A23: Two handles could be drawn alike, or differ only in case](a23-handles-that-are-drawn-alike.md)
 - [A24: A deposed leader writes old-epoch messages after a removal](a24-a-deposed-leader-writes-old-epoch-messages.md)
-- [A24: The default policy let any member remove any other](a24-a-default-policy-let-anyone-remove.md)
 - [A25: A captured relay can revive a revoked phone](a25-a-captured-relay-can-revive-a-revoked-phone.md)
 - [H1: Strangers filled a relay's memory with Pongs](h1-strangers-hoarded-pongs.md)
 - [H2: One frame of empty Creates hung a leader](h2-empty-creates-hung-leaders.md)
@@ -274,6 +273,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N29: Removing oneself passed for success](n29-removing-oneself-passed-for-success.md)
 - [N30: A leave was called moot while the device stayed](n30-a-leave-was-moot-while-the-device-stayed.md)
 - [N31: A restored device named the wrong epoch for a message](n31-a-restored-device-named-the-wrong-epoch.md)
+- [N32: A revoked phone's Hellos filled a node's jobs](n32-a-revoked-phones-hellos-filled-the-jobs.md)
 - [N33: The checker called a run forked when a committer had not heard by the limit](n33-a-late-committer-was-taken-for-a-fork.md)
 - [N34: A device waited to make a group that was long over](n34-a-creation-that-never-ended.md)
 - [N35: The web app did not show what was only queued](n35-the-web-app-hid-what-was-queued.md)

@@ -31,9 +31,27 @@ So every message that reaches a disk had come to its leader before any successor
 **Cost.** Heartbeats and their answers are up to four bytes longer, which changes the peers' protocol. A leader that is in touch waits for nothing while a round trip to a majority and two heartbeats take under 500 ms. Beyond that, messages wait for the excess.
 After any change of leader, a removal waits for up to 650 ms, and what follows it in that shard waits behind it.
 
-**The default policy.** That part of this bug is [fixed](a24-a-default-policy-let-anyone-remove.md).
-
 **Tests.** `a_deposed_leader_writes_no_message_that_a_removed_device_could_read` now passes, as does `a_deposed_leader_that_was_suspended_writes_no_message_that_a_removed_device_could_read`. `a_new_leader_takes_messages_at_once_but_no_removal_until_the_old_lease_has_ended` and
 `no_lease_runs_once_a_successor_has_outlasted_it` cover the successor's side, and `a_leader_that_is_in_touch_with_a_bare_and_distant_majority_never_lacks_its_lease` the cost.
 `a_deposed_leader_whose_clocks_stood_still_writes_no_message_that_a_removed_device_could_read` is expected to fail.
 The first test's body became a helper that can also stop the clocks. That was checked independently: with both clocks running it has the same seeds, pauses and limit as before.
+
+## The default policy let any member remove any other
+
+This other part of the bug is fixed.
+
+**How it showed.** In a group that a program made with `Policy::default()`, an ordinary member removed the group's creator.
+
+**Cause.** The default was the schema's empty message: no admins, and anyone may do anything. The command line and the web app set a stricter policy, but the library did not.
+
+**Fix.** In the schema, `remove` now defaults to admins. `create_group` makes the creator the admin if the policy leaves something to admins and names
+none, and `found` refuses such a policy. The old default is `Policy::open()`.
+
+**Cost.** `Policy` has moved to a proto2 file, as proto3 has no such defaults. Its three rules are always encoded, which takes up to six more bytes in a group's context. A policy
+from before this change that let anyone remove now reads as leaving that to admins.
+
+**Test.** `by_default_the_creator_is_the_admin_and_no_other_member_may_remove`. Every test that used `Policy::default()` now uses `Policy::open()`, which is the same policy as before.
+`a_commit_may_be_only_as_large_as_what_it_does` pads a policy by repeating a field. It now repeats `remove`, so that the policy is still the open one.
+
+Those changes were checked independently. `Policy::open()` has the three rules and the empty list of the old default. The padded policy has the same length as before, and still decodes as the open one, so
+the commit is refused for its size alone. Two examples keep `Policy::default()`, and remove nobody.

@@ -38,4 +38,4 @@ The measured form, now an ignored benchmark in `hostile/floods.rs`, gave 66 MiB 
 
 The replaced test was checked independently. With the rule on strangers' Pongs taken out it fails, finding 19,000. It demands one Pong where the old one allowed 128 MiB, so it is the stricter.
 
-The unread records that one person can pin break no promise: that share is large but bounded, and SECURITY.md gives the limit for each reader. Nothing bounds the sum for many such people.
+The unread records that one person can pin break no promise: that share is large but bounded, and SECURITY.md gives the limit for each reader. Nothing bounded the sum for many such people until [N48](n48-unread-records-had-no-budget.md) gave records a budget.
