@@ -1,8 +1,8 @@
 //! A group's timeline as it now reads: edits and reactions applied, and what was deleted or has
 //! disappeared gone.
 //!
-//! A [`Conversation`] is a function of the entries and the time, and has nothing of its own to
-//! save. All members list messages in one order, so all who hold a message read it alike.
+//! A [`Conversation`] is a function of the entries, the time and the read mark, and has nothing of
+//! its own to save. All members list messages in one order, so all who hold a message read it alike.
 
 mod said;
 #[cfg(test)]
@@ -31,6 +31,8 @@ pub struct Conversation {
     /// The notices that hold an unsent message which is to disappear.
     unsent: BTreeMap<Position, Source>,
     erasures: Vec<(Position, Entry)>,
+    /// All up to here has been read.
+    read: Position,
 }
 
 /// Something to show.
@@ -57,7 +59,7 @@ impl Conversation {
     /// One with no entries yet.
     pub fn new(group: GroupId) -> Self {
         let (items, by_record, expiries, unsent, erasures) = Default::default();
-        Self { group, items, by_record, expiries, unsent, erasures }
+        Self { group, items, by_record, expiries, unsent, erasures, read: 0 }
     }
 
     /// One that goes on from what [`Self::into_items`] gave, or from any stretch of that.
@@ -103,7 +105,13 @@ impl Conversation {
         self.items.last()
     }
 
-    /// Drops the messages whose time is up.
+    /// Notes that all up to a position has been read.
+    pub fn mark_read(&mut self, position: Position) {
+        self.read = self.read.max(position);
+    }
+
+    /// Drops the messages whose time is up. One from another device that is [unread](Self::mark_read)
+    /// leaves a [`Kind::Gap`], or else a relay could hide it by dating it early.
     pub fn expire(&mut self, now_ms: u64) {
         let kept = self.expiries.split_off(&(now_ms.saturating_add(1), 0));
         let due = std::mem::replace(&mut self.expiries, kept);
@@ -121,11 +129,20 @@ impl Conversation {
             }
             kind.into_iter().for_each(|kind| self.erase(source, kind));
         }
-        let is_gone = |it: &mut Item| it.said().is_some() && due.contains(&it.position);
-        let gone: Vec<_> = self.items.extract_if(.., is_gone).collect();
-        for said in gone.iter().filter_map(Item::said) {
+        for item in std::mem::take(&mut self.items) {
+            let Some(said) = item.said().filter(|_| due.contains(&item.position)) else {
+                self.items.push(item);
+                continue;
+            };
             said.record.and_then(|record| self.by_record.remove(&record));
-            said.sources.iter().for_each(|source| self.erase(*source, BLANK));
+            let is_unread = item.position > self.read && said.sources[0].ends.is_none();
+            let gap = is_unread.then(|| Kind::Gap {
+                from: said.record.unwrap_or_default(),
+                reason: format!("one from {} disappeared before it was read", said.sender.person),
+            });
+            self.erase(said.sources[0], gap.clone().unwrap_or(BLANK));
+            said.sources[1..].iter().for_each(|edit| self.erase(*edit, BLANK));
+            self.items.extend(gap.map(|gap| Item { body: Body::Notice(gap), ..item }));
         }
     }
 

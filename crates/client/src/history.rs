@@ -324,7 +324,10 @@ impl History {
 
     fn expire(&mut self, id: SegmentId, now_ms: u64) {
         if self.summaries[&id].is_due(now_ms) {
-            self.resident.entry(id).and_modify(|segment| segment.expire(now_ms));
+            if let Some(segment) = self.resident.get_mut(&id) {
+                segment.mark_read(self.summaries[&id].read);
+                segment.expire(now_ms);
+            }
             self.settle(id);
         }
     }

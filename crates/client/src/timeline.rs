@@ -96,7 +96,8 @@ pub enum Kind {
         /// Who sent it, according to the relay.
         sender: Peer,
     },
-    /// Messages are missed from here until the next [`Kind::Epoch`].
+    /// Messages are missed from here until the next [`Kind::Epoch`], or one has disappeared that may
+    /// not have been seen.
     Gap {
         /// The first record missed.
         from: u64,

@@ -92,6 +92,44 @@ fn a_muted_group_tells_only_of_mentions_and_nothing_is_told_that_was_read_or_tak
 }
 
 #[test]
+fn a_message_that_disappears_unread_is_shown_as_a_gap() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    let sent = ada.ok(&["send", "Quay", "--disappear=1s", "the code is 7291"]).remove(0);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let gaps = |member: &Member| {
+        let entries = member.ok(&["read", "Quay", "--all"]);
+        assert!(!json!(entries).to_string().contains("code is"));
+        Vec::from_iter(
+            entries.iter().filter(|it| it["kind"] == "gap").map(|it| it["record"].clone()),
+        )
+    };
+    assert_eq!(gaps(&bram), [sent["record"].clone()]);
+    assert_eq!(gaps(&bram), [sent["record"].clone()], "it stays once it has been read");
+    assert!(gaps(&ada).is_empty());
+}
+
+#[test]
+fn a_message_that_was_read_is_not_said_to_have_disappeared_unread() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["status"]);
+    let reader = bram.spawn(&["read", "Quay", "--all", "--follow"]);
+    reader.next();
+    ada.ok(&["send", "Quay", "--disappear=1s", "the code is 7291"]);
+    // The read mark has passed the first of these by the time that the second is shown.
+    for words in ["one", "two"] {
+        ada.ok(&["send", "Quay", words]);
+        while reader.next()["text"] != words {}
+    }
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let entries = json!(bram.ok(&["read", "Quay", "--all"])).to_string();
+    assert!(!entries.contains("code is") && !entries.contains("before it was read"), "{entries}");
+}
+
+#[test]
 fn a_name_that_fits_two_groups_picks_neither() {
     let fleet = Fleet::start(1, "");
     let [ada, mallory] = ["ada", "mallory"].map(|name| Member::enrol(&fleet, name, 0));

@@ -21,11 +21,16 @@ fn timeline<const N: usize>(messages: [(&str, Payload); N]) -> Vec<Entry> {
 
 /// Also stores the erasures, and checks that what is left reads the same.
 fn read(entries: &mut [Entry], now_ms: u64) -> Conversation {
+    read_up_to(entries, Position::MAX, now_ms)
+}
+
+fn read_up_to(entries: &mut [Entry], read: Position, now_ms: u64) -> Conversation {
     let fold = |entries: &[Entry]| {
         let mut conversation = Conversation::new(GROUP);
         for (position, entry) in (1..).zip(entries) {
             conversation.push(position, entry.clone());
         }
+        conversation.mark_read(read);
         conversation.expire(now_ms);
         conversation
     };
@@ -96,6 +101,26 @@ fn a_message_disappears_on_time_with_its_edits() {
     assert!(holds(&entries, "secret"));
     assert_eq!(words(&read(&mut entries, 61_000)), [Some("Noted")]);
     assert!(!holds(&entries, "secret"));
+}
+
+#[test]
+fn only_anothers_message_that_disappears_unread_leaves_a_gap_and_that_has_none_of_its_words() {
+    let text = || Text { body: "secret".into(), lifetime_s: 60, ..Text::default() }.into();
+    let mut entries = timeline([
+        ("ada", text()),
+        ("ada", text()),
+        ("ada", Payload::edit(2, "secret two")),
+        ("bram", text()),
+    ]);
+    entries[3].ends = Some(crate::timeline::Errand::Message(1));
+    let conversation = read_up_to(&mut entries, 1, 64_000);
+    let gap = Kind::Gap { from: 2, reason: "one from ada disappeared before it was read".into() };
+    assert_eq!(
+        conversation.items(),
+        [Item { position: 2, time_ms: 2000, body: Body::Notice(gap) }]
+    );
+    assert!(conversation.message(2).is_none() && !holds(&entries, "secret"));
+    assert_eq!(read(&mut entries, 64_000).items(), conversation.items());
 }
 
 #[test]

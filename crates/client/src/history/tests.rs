@@ -223,6 +223,7 @@ fn compare(
         assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
         driver.save();
         habits.read = habits.read.max(around);
+        whole.mark_read(around);
         driver.ask(|history| history.mark_read(*group, around));
         assert_eq!(driver.history.unread(*group), habits.unread(whole, ME));
         hits.extend(whole.search(&words).take(15).map(|item| (item.time_ms, item.position)));

@@ -346,6 +346,7 @@ impl Client {
                 conversation.push(position, entry);
             }
         }
+        conversation.mark_read(self.habits(group).await?.read);
         conversation
             .expire(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         Ok(conversation)

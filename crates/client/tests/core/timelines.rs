@@ -165,7 +165,6 @@ fn a_relay_cannot_add_hours_to_a_disappearing_message() {
 }
 
 #[test]
-#[should_panic(expected = "it has gone without a trace")]
 fn a_relay_cannot_have_a_disappearing_message_go_unseen_without_a_trace() {
     let (world, mut conversation) = misdated(-(DAY_MS as i64));
     let items = conversation.items().len();
@@ -175,6 +174,62 @@ fn a_relay_cannot_have_a_disappearing_message_go_unseen_without_a_trace() {
         .iter()
         .any(|it| matches!(it.body, Body::Notice(Kind::Alarm { .. } | Kind::Gap { .. })));
     assert!(is_noticed || conversation.items().len() == items, "it has gone without a trace");
+}
+
+fn gaps(conversation: &Conversation) -> usize {
+    conversation
+        .items()
+        .iter()
+        .filter(|it| matches!(it.body, Body::Notice(Kind::Gap { .. })))
+        .count()
+}
+
+/// A page that is open marks as read whatever it shows, for however short a time.
+#[test]
+fn a_relay_cannot_cut_a_disappearing_message_to_a_moment_without_a_trace() {
+    for (left_ms, expected) in [(3_600_000, 0), (60_000, 0), (5000, 1)] {
+        let (world, mut conversation) = misdated(left_ms - 3_600_000);
+        conversation.mark_read(u64::MAX);
+        conversation.expire(world.now_ms + 3_600_000);
+        assert_eq!((conversation.search("7291").count(), gaps(&conversation)), (0, expected));
+    }
+}
+
+/// Phone 1's conversation, when it has been sent a message that is to last an hour through an honest
+/// relay, while its wall clock was slow by so much.
+fn received_while_slow(slow_ms: u64) -> (World, Conversation) {
+    let (mut world, group) = World::with_group(2);
+    let text = Text { body: "The gate code is 7291".into(), lifetime_s: 3600, ..Text::default() };
+    say(&mut world, 0, group, text.into());
+    let (phone, mut conversation) = (&world.phones[1], Conversation::new(group));
+    let wall_ms = world.now_ms - slow_ms;
+    let entries = Scribe::new(&phone.device).write(&phone.device, &phone.history, wall_ms);
+    (1..).zip(entries).for_each(|(position, entry)| _ = conversation.push(position, entry));
+    (world, conversation)
+}
+
+#[test]
+fn putting_right_all_or_part_of_a_clock_that_was_up_to_a_day_slow_erases_nothing_early() {
+    for still_slow_ms in [0, DAY_MS / 2] {
+        let (world, mut conversation) = received_while_slow(DAY_MS);
+        conversation.expire(world.now_ms - still_slow_ms);
+        assert_eq!(conversation.search("7291").count(), 1, "{still_slow_ms} ms are still lacking");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has gone before its hour is up")]
+fn putting_right_a_clock_that_was_days_slow_erases_nothing_early() {
+    let (world, mut conversation) = received_while_slow(3 * DAY_MS);
+    conversation.expire(world.now_ms);
+    assert_eq!(conversation.search("7291").count(), 1, "it has gone before its hour is up");
+}
+
+#[test]
+fn an_unread_message_does_not_go_without_a_trace_when_a_slow_clock_is_put_right() {
+    let (world, mut conversation) = received_while_slow(3 * DAY_MS);
+    conversation.expire(world.now_ms);
+    assert_eq!(conversation.search("7291").count() + gaps(&conversation), 1);
 }
 
 /// Phone 2 is cut off, and only phones 0 and 1 can read the message of phone 1's, whose record this
