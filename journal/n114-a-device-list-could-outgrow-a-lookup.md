@@ -19,5 +19,16 @@ A member that has seen a revocation in an account [writes nothing](a25-a-capture
 So a thief could fill a fifteen-year-old account's list at once, and the owner's phone could never renew again, although she had revoked his. Links now stop 256 KiB sooner
 (`a_thief_who_fills_a_list_with_links_leaves_its_owner_room_to_renew_for_a_century`). After such a theft, her new phones need the authority's invitations.
 
-**What is left.** Promise D36 says that a device in use never runs out, and in a full list it does. Renewals without a bound would bring back the list that cannot be fetched, so this needs lists that can be fetched in parts, or cut short. That has not been tried.
-The expected failure is `a_device_in_use_can_renew_however_long_its_list_has_grown`.
+**What is left.** Promise D36 says that a device in use never runs out, and in a full list it does. The expected failure is `a_device_in_use_can_renew_however_long_its_list_has_grown`.
+In it, the one phone that is left renews 1,272 times after links have stopped, which is as many years with the default term. More devices, or shorter terms, use that room sooner.
+
+Two changes to the rules were built, and each made that test pass. Both were taken out again.
+
+- **Renewals without a bound.** The test's list reached 4,700,325 bytes, and the first test above failed with one of 4,986,212, so the first bug was back. To serve only the first 4 MiB is worse: that prefix replayed as a sound list, and showed as valid a phone that had been revoked after it.
+  Nor can a relay leave out renewals that later ones have superseded: with one left out, the list failed its hash chain.
+- **In a full list, a device's next renewal is its last, and never ends.** The list stayed at 3,932,563 bytes, and revocation still worked. But the list then refused that device's expiry however long it went unused, so a lost phone would stay in its groups until somebody revoked it.
+  A thief can nearly fill a list, and D36 also promises expiry, so this gives up a protection against lost phones to keep a device in service.
+
+Larger limits only move the bound. While a term is finite, each renewal is an entry in an append-only list, and that list must fit in one notice, some renewal has to be refused.
+So a fix needs lists that are fetched in parts, or renewals that are kept outside the hash chain. The first lets any account make others download and verify a list of any length.
+The second changes how every device checks that a signer was within its term. Either is a new protocol, and neither was built.
