@@ -28,7 +28,7 @@ pub fn decode(data: &[u8]) {
 /// Lets the bytes choose records, and holds the gate to the words of `docs/protocol.md`.
 pub fn gate(data: &[u8]) {
     let founders: Vec<DeviceId> = (0..4).map(device).collect();
-    let seats = founders.iter().map(|device| (*device, (0, 0))).collect();
+    let seats = founders.iter().map(|device| (*device, (0, vec![]))).collect();
     let mut model = Model { seats, ..Model::default() };
     let (policy, checkpoint) = (Some(Policy::open()), Some(Default::default()));
     let transition = Transition { policy, checkpoint, founders, ..Transition::default() };
@@ -42,7 +42,7 @@ pub fn gate(data: &[u8]) {
         let epoch = model.commits.len() as u64;
         let (body, closes_window, fit) = match kind % 8 {
             0..4 => {
-                let sent = model.seats.get(&device(a)).map_or(0, |(_, sent)| *sent);
+                let sent = model.seats.get(&device(a)).map_or(0, |(_, sent)| sent.len() as u64);
                 let (sender, sequence) = (device(a), sent + u64::from(b % 4));
                 let epoch = (epoch + 1).saturating_sub((c % 12).into());
                 let message = MessageBody { sender, sequence, epoch, ..Default::default() };
@@ -85,8 +85,8 @@ pub fn gate(data: &[u8]) {
 /// The gate as the protocol describes it, with the whole history at hand.
 #[derive(Default)]
 struct Model {
-    /// Each seat's first epoch, and how many messages it has sent.
-    seats: BTreeMap<DeviceId, (u64, u64)>,
+    /// Each seat's first epoch, and the epochs of the messages that it has sent.
+    seats: BTreeMap<DeviceId, (u64, Vec<u64>)>,
     /// For the commit that ended each epoch: its time, and whether it removed or set a policy.
     commits: Vec<(u64, bool)>,
     departing: BTreeSet<DeviceId>,
@@ -97,11 +97,12 @@ impl Model {
         let Some((first, sent)) = self.seats.get_mut(&message.sender) else { return false };
         let Some(since) = self.commits.get(message.epoch as usize..) else { return false };
         let fit = message.epoch >= *first
-            && message.sequence == *sent + 1
+            && sent.iter().all(|epoch| *epoch <= message.epoch)
+            && message.sequence == sent.len() as u64 + 1
             && self.departing.is_empty()
             && since.len() <= Window::EPOCHS
             && since.iter().all(|(at_ms, closed)| !closed && time_ms - at_ms <= Window::SPAN_MS);
-        *sent += u64::from(fit);
+        sent.extend(fit.then_some(message.epoch));
         fit
     }
 
@@ -112,7 +113,7 @@ impl Model {
             self.commits.push((time_ms, closes));
             self.seats.retain(|device, _| !commit.removed.contains(device));
             self.departing.retain(|device| !commit.removed.contains(device));
-            self.seats.extend(commit.added.iter().map(|device| (*device, (commit.epoch, 0))));
+            self.seats.extend(commit.added.iter().map(|device| (*device, (commit.epoch, vec![]))));
         }
         fit
     }

@@ -378,9 +378,8 @@ fn a_backlog_that_is_refused_again_and_again_comes_down_to_one_message_a_try() {
 }
 
 /// Bug N141. Two messages are held up on their way while a member is added, and are sealed again. The
-/// relay takes the first one's new ciphertext, and then the second one's old.
+/// relay is given the first one's new ciphertext, and then the second one's old.
 #[test]
-#[should_panic(expected = "the newcomer has a hole")]
 fn a_newcomer_that_reads_a_senders_message_can_read_its_next() {
     let (mut world, group) = World::with_group(2);
     let newcomer = world.enrol("newcomer");

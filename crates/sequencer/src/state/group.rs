@@ -25,8 +25,17 @@ pub(crate) struct Seat {
     pub(crate) epoch: u64,
     /// The number of its next message.
     pub(crate) sequence: u64,
-    /// The author of that record.
+    /// The epoch of its latest message, or its first epoch. No later message may be of an earlier
+    /// one, or a newcomer that has read the one could not read the other.
+    earliest: u64,
+    /// The author of the record that gave it.
     pub(crate) adder: DeviceId,
+}
+
+impl Seat {
+    pub(crate) fn new(record: u64, epoch: u64, adder: DeviceId) -> Self {
+        Self { record, epoch, sequence: 1, earliest: epoch, adder }
+    }
 }
 
 /// Removals that are in the log, but that no member has committed yet.
@@ -68,7 +77,7 @@ impl Group {
         else {
             return Err(Reason::Invalid.because("a group's first record must create it"));
         };
-        let seat = Seat { record: 0, epoch: creation.epoch, sequence: 1, adder: creation.creator };
+        let seat = Seat::new(0, creation.epoch, creation.creator);
         let mut checkpoints = Checkpoints::default();
         checkpoints.add(creation.epoch, checkpoint.len(), record.time_ms);
         Ok(Self {
@@ -115,13 +124,14 @@ impl Group {
         if !self.departure.devices.is_empty() {
             return Err(Reason::Halted.because("a departure must be committed first"));
         }
-        if message.epoch < seat.epoch || !self.window.admits(message.epoch, time_ms) {
+        if message.epoch < seat.earliest || !self.window.admits(message.epoch, time_ms) {
             return Err(wrong_epoch(self.window.epoch()));
         }
         if message.sequence != seat.sequence {
             return Err(Reason::OutOfOrder.because(format!("message {} is next", seat.sequence)));
         }
         seat.sequence += 1;
+        seat.earliest = message.epoch;
         Ok(())
     }
 
@@ -145,12 +155,7 @@ impl Group {
             self.account_epochs.extend(since.map(|since| (*device, since)));
         }
         self.prune_departure();
-        let seat = Seat {
-            record: record.number,
-            epoch: commit.epoch,
-            sequence: 1,
-            adder: commit.committer,
-        };
+        let seat = Seat::new(record.number, commit.epoch, commit.committer);
         self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
         // Removals leave tombstones, which make a table double although it holds no more.
         self.seats.shrink_to_fit();

@@ -213,8 +213,7 @@ mod tests {
             let own = (device, group, 0)..=(device, group, u64::MAX);
             match model.range_mut(own.clone()).next_back() {
                 Some((&key, (span, ended @ None))) => {
-                    let seat =
-                        Seat { record: span.record, epoch: span.epoch, sequence: 1, adder: device };
+                    let seat = Seat::new(span.record, span.epoch, device);
                     if rng.u8(..8) == 0 {
                         memberships.forget(device, group, seat);
                         model.remove(&key);
@@ -225,11 +224,7 @@ mod tests {
                 }
                 _ => {
                     let epoch = rng.u64(..) >> rng.u8(..64);
-                    memberships.begin(
-                        device,
-                        group,
-                        Seat { record, epoch, sequence: 1, adder: device },
-                    );
+                    memberships.begin(device, group, Seat::new(record, epoch, device));
                     let span = Span { group, record, epoch, last_record: None };
                     model.insert((device, group, record), (span, None));
                 }
@@ -262,7 +257,7 @@ mod tests {
         let (device, group) = (DeviceId::default(), GroupId::default());
         for ended_ms in [7 * HOUR_MS - 1, 7 * HOUR_MS, 7 * HOUR_MS + 1] {
             let mut memberships = Memberships::default();
-            let seat = Seat { record: 1, epoch: 1, sequence: 1, adder: device };
+            let seat = Seat::new(1, 1, device);
             memberships.end(device, group, seat, (2, ended_ms));
             expire_all(&mut memberships, ended_ms);
             assert_eq!(memberships.of(device).count(), 1);

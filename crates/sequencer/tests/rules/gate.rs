@@ -57,6 +57,19 @@ fn a_message_that_lost_to_a_rotation_is_taken_for_a_while() {
 }
 
 #[test]
+fn a_senders_epochs_never_go_back_even_under_a_new_leader() {
+    let mut dock = Dock::open(3);
+    let (stale, anothers) = (dock.phones[1].post(2), dock.phones[2].post(1));
+    dock.commit(0, vec![]);
+    assert_eq!(dock.post(1, 1), None);
+    assert_eq!(dock.refusal(1, stale.clone()), Some(Reason::WrongEpoch));
+    dock.node.fail_over();
+    assert_eq!(dock.refusal(1, stale), Some(Reason::WrongEpoch));
+    assert_eq!(dock.refusal(2, anothers), None);
+    assert_eq!(dock.post(1, 2), None);
+}
+
+#[test]
 fn only_admins_post_where_the_policy_says_so() {
     let mut dock = Dock::new(2, Who::Admins);
     assert_eq!([dock.post(0, 1), dock.post(1, 1)], [None, Some(Reason::Forbidden)]);
