@@ -2,7 +2,7 @@
 
 Bug: A25
 
-Open: Someone who holds both a relay and a dead credential, such as a revoked phone or a used invitation, can pose as its owner, and so read what another device writes, unless that device has been shown a list of the owner's with that phone's revocation or, for an invitation, with any revocation.
+Open: Someone who holds both a relay and a dead credential, such as a revoked phone or a used invitation, can pose as its owner to a device that was never shown the owner's true list, or has forgotten it, and so read what that device and the groups to which it adds the thief write.
 
 **How it showed.** It had only been read. In the first test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from
 before that. A member who has not seen her list adds "ana" to a group, and the stolen phone reads the next message.
@@ -44,14 +44,16 @@ We then built a stricter rule: add nothing that the revoked phone linked after t
 - The authority signs no head, so a revocation by the operator binds no list.
 - A list that starts again from the first invitation has no link in it.
 
-**Lists with no revocation are not remembered.** So a device that has seen such a true list still believes one that starts again from the used invitation, although SECURITY.md says that it refuses it.
-`a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled` shows that, and is expected to fail. Remembering every list that is looked up would narrow it, and has not been tried.
+**Lists with no revocation** were at first not remembered. So a device that had seen such a true list still believed one that started again from the used invitation, although SECURITY.md says that it refuses it.
+Now it remembers its own list and every one that it looks up by a whole handle, as it does to add somebody. `a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled` fails without that.
+Such lists are forgotten first (`lists_with_no_revocation_do_not_crowd_out_one_that_has_one`). They hold no message and cause no Lookup, since otherwise every new phone in a group would cost a Lookup by each member that knows its owner.
+So they protect only the device's own additions, and only for the latest 1,024 accounts. `a_device_refuses_a_used_invitation_however_many_lists_it_has_seen_since` is expected to fail. Any bound on the device's storage leaves that case.
 
 **What was not built.** A member that finds an impostor and may not remove it does not tell the others. Its bare word would let any member halt a group, so it would have to send both lists, which can exceed a message.
 The relay is captured whenever there is an impostor, and it sees that member look the account up. It can drop that member's messages from then on.
 
 **Cost.** Each revocation causes up to one Lookup by each member that reads of it. A member's first message to a new device of such an account waits for one more, and so needs every shard to have a leader.
-A device stores about 50 bytes for each device of up to 1,024 such accounts. If a restore from a backup loses an enrolment, and its invitation is used again for another device, those who remember the first
+A device stores about 50 bytes for each device of up to 1,024 accounts. If a restore from a backup loses an enrolment, and its invitation is used again for another device, those who remember the first
 take the second for an impostor. It then needs a new invitation.
 
 **Tests.** `a_device_that_has_seen_a_revocation_adds_nobody_from_a_list_that_lacks_it`, `a_device_that_has_seen_a_revocation_adds_no_phone_that_the_thief_has_enrolled_since`,

@@ -1,9 +1,11 @@
-//! What this device has seen of the device lists in which somebody is revoked.
+//! What this device has seen of its own device list, and of those that it has looked up.
 //!
 //! A revoked phone keeps its keys. With a captured relay, it can sign another continuation of its
 //! account's list, in which it enrols a new device or revokes its owner's. Such a fork is known by
 //! what the dead credential does in it. It is not known by its head, since a list may also fork
 //! because the relays were restored from a backup, and the account must stay usable after that.
+//!
+//! A used invitation is such a credential too, so a list is remembered even if nobody in it is revoked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +17,8 @@ use crate::event::Peer;
 use crate::outlet::Outlet;
 use crate::store::{Key, LoadError, decode, encode};
 
-/// Beyond this many accounts, the one that changed longest ago is forgotten.
+/// Beyond this many accounts, the one that changed longest ago is forgotten. Those that have had
+/// a revocation go last.
 const KEPT: usize = 1024;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -63,7 +66,9 @@ pub(crate) enum Suspicion {
 #[derive(Debug, Default)]
 pub(crate) struct SeenLists {
     accounts: BTreeMap<AccountId, Seen>,
-    /// The number of the latest change to `accounts` or `suspects`.
+    /// The highest number of any account.
+    numbered: u64,
+    /// It grows with each change to `suspects`, or to an account that has had a revocation.
     latest: u64,
     /// These are not saved, as they can be found out again.
     suspects: BTreeMap<DeviceId, Suspicion>,
@@ -76,14 +81,16 @@ impl SeenLists {
         self.latest
     }
 
-    /// The partitions of the accounts that are remembered.
+    /// The partitions of the accounts that have had a revocation.
     pub(crate) fn partitions(&self) -> BTreeSet<u16> {
-        self.accounts.keys().map(|account| account.partition()).collect()
+        let accounts = self.accounts.iter().filter(|(_, it)| it.has_revocation());
+        accounts.map(|(account, _)| account.partition()).collect()
     }
 
     /// Whether its account has had a revocation, and no sound list has shown this device.
     pub(crate) fn is_unlisted(&self, peer: &Peer) -> bool {
-        self.accounts.get(&peer.account).is_some_and(|it| !it.devices.contains_key(&peer.device))
+        let seen = self.accounts.get(&peer.account);
+        seen.is_some_and(|it| !it.devices.contains_key(&peer.device) && it.has_revocation())
     }
 
     /// Whether a list has shown this device as revoked.
@@ -139,10 +146,11 @@ impl SeenLists {
         let is_revoked = |it: &ListedDevice| {
             matches!(it.ended, Some((Ending::Revoked, _))) && !fork.victims.contains(&it.id)
         };
-        if !self.accounts.contains_key(&id) && !list.devices().iter().any(is_revoked) {
+        if list.devices().is_empty() {
             return fork;
         }
         let seen = self.accounts.entry(id).or_default();
+        let before = seen.number;
         for device in list.devices().iter().filter(|it| !fork.impostors.contains(&it.id)) {
             let is_known = seen.devices.contains_key(&device.id);
             if !is_known || (is_revoked(device) && !seen.has_revoked(device.id)) {
@@ -154,13 +162,15 @@ impl SeenLists {
                     None => Fate::RevokedByAuthority,
                 };
                 seen.devices.insert(device.id, SeenDevice { invitation, fate });
-                self.latest += 1;
-                seen.number = self.latest;
+                self.numbered += 1;
+                seen.number = self.numbered;
                 outlet.touch(Key::SeenList(id));
             }
         }
+        self.latest += u64::from(seen.number != before && seen.has_revocation());
         if self.accounts.len() > KEPT
-            && let Some((&oldest, _)) = self.accounts.iter().min_by_key(|(_, it)| it.number)
+            && let Some((&oldest, _)) =
+                self.accounts.iter().min_by_key(|(_, it)| (it.has_revocation(), it.number))
         {
             self.accounts.remove(&oldest);
             outlet.touch(Key::SeenList(oldest));
@@ -174,13 +184,18 @@ impl SeenLists {
 
     pub(crate) fn load(&mut self, account: AccountId, bytes: &[u8]) -> Result<(), LoadError> {
         let seen: Seen = decode(bytes)?;
-        self.latest = self.latest.max(seen.number);
+        self.numbered = self.numbered.max(seen.number);
+        self.latest += u64::from(seen.has_revocation());
         self.accounts.insert(account, seen);
         Ok(())
     }
 }
 
 impl Seen {
+    fn has_revocation(&self) -> bool {
+        self.devices.values().any(|it| it.fate != Fate::NotRevoked)
+    }
+
     fn fate(&self, device: DeviceId) -> Fate {
         self.devices.get(&device).map_or(Fate::NotRevoked, |it| it.fate)
     }

@@ -1,6 +1,6 @@
 //! A captured relay and a revoked phone, against a device that has seen the revocation.
 
-use hawser_client::{Announcement, GroupEvent, Hold, Lie, Outcome, Wish};
+use hawser_client::{Announcement, Event, GroupEvent, Hold, Lie, Outcome, Wish};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
     Amendment, DeviceList, ListEntry, Policy, Subject, list_entry, notice,
@@ -258,14 +258,28 @@ fn order(world: &mut World, amendment: Amendment) {
 /// device was shown that revocation in a list from which the relay had cut the second phone. Then
 /// the relay turned honest. Returns the tablet and the second phone, which are both members.
 fn after_cut_list() -> (World, GroupId, [usize; 2]) {
+    cut_list(false)
+}
+
+/// The same, where phone 0 and the tablet have or have not seen the second phone in a list before.
+fn cut_list(was_seen: bool) -> (World, GroupId, [usize; 2]) {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy::default());
     world.enrol("ana");
     world.settle();
     let tablet = world.enrol_sibling(ANA);
     let mut cut: Account = world.phones[tablet].device.device_list().clone();
+    if !was_seen {
+        world.grant(AWARE, group, add_ana());
+        world.run(5000);
+        world.go_offline(tablet);
+    }
     let second = world.enrol_sibling(ANA);
-    world.grant(AWARE, group, add_ana());
+    match was_seen {
+        true => world.grant(AWARE, group, add_ana()),
+        false => world.grant(ANA, group, Wish::Add(vec![world.id(second)])),
+    };
+    assert!(world.view(1, group).member(world.id(second)).is_some());
     [ANA, tablet, second].into_iter().for_each(|phone| world.go_offline(phone));
     let first = world.id(ANA);
     let order = world.authority.amend(account("ana"), Action::Revoke(first));
@@ -310,6 +324,14 @@ fn a_relay_alone_cannot_have_an_honest_phone_revoked() {
     let list = world.phones[tablet].device.device_list();
     let ended = list.device(world.id(second)).unwrap().ended;
     assert_eq!(ended, None, "it was revoked on the relay's word");
+}
+
+#[test]
+fn a_device_that_has_seen_an_honest_phone_listed_still_writes_to_it_after_a_cut_list() {
+    let (mut world, group, [_, second]) = cut_list(true);
+    world.send(AWARE, group, "hello");
+    world.run(60_000);
+    assert_eq!(world.phones[second].heard(group), ["hello"]);
 }
 
 /// Bug N61. The same lists would show a phone that a thief had linked after the revocation.
@@ -496,10 +518,24 @@ fn a_phone_that_was_linked_just_as_its_sponsor_was_revoked_is_written_to() {
     assert_eq!(world.phones[new].heard(group), ["hello"]);
 }
 
-/// Bug A25. A device remembers only the lists in which somebody is revoked.
-#[test]
-#[should_panic(expected = "the thief reads")]
-fn a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled() {
+/// Phone 0 looks up this many other people.
+fn meet_others(world: &mut World, count: usize) {
+    for number in 0..count {
+        let handle = format!("other{number}");
+        let other = world.enrol(&handle);
+        world.settle();
+        world.go_offline(other);
+        world.phones[AWARE].device.lookup(&handle, false, world.now_ms);
+    }
+    world.run(10_000);
+    let is_listing =
+        |it: &Event| matches!(it, Event::Found { result: Ok(it), .. } if it.devices.len() == 1);
+    assert_eq!(world.phones[AWARE].shown.iter().filter(|it| is_listing(&it.1)).count(), count);
+}
+
+/// Phone 0 has seen Ana's true list, in which nobody is revoked, and then this many others. The relay
+/// shows it one that starts again from her invitation. Returns what the thief then reads.
+fn read_by_a_used_invitation(others: usize) -> usize {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy::default());
     world.run(10_000);
@@ -510,6 +546,8 @@ fn a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has
     world.grant(AWARE, other, add_ana());
     assert!(world.view(AWARE, other).member(world.id(ANA)).is_some());
     world.go_offline(ANA);
+    meet_others(&mut world, others);
+    world.crash(AWARE);
 
     restore(&mut world);
     let thief = world.unbox(world.invitations[ANA].clone());
@@ -519,5 +557,27 @@ fn a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has
     world.run(10_000);
     world.send(AWARE, group, "for Ana only");
     world.run(10_000);
-    assert_eq!(world.phones[thief].heard(group), [""; 0], "the thief reads");
+    world.phones[thief].heard(group).len()
+}
+
+#[test]
+fn a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled() {
+    assert_eq!(read_by_a_used_invitation(0), 0, "the thief reads");
+}
+
+/// Bug A25.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_device_refuses_a_used_invitation_however_many_lists_it_has_seen_since() {
+    assert_eq!(read_by_a_used_invitation(1030), 0, "the thief reads");
+}
+
+#[test]
+fn lists_with_no_revocation_do_not_crowd_out_one_that_has_one() {
+    let (mut world, group, impostor) = with_impostor(Rewind::BeforeEnrolment);
+    meet_others(&mut world, 1030);
+    world.wish(AWARE, group, add_ana());
+    world.run(10_000);
+    assert_eq!(world.view(1, group).member(world.id(impostor)), None);
+    assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
 }
