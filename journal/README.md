@@ -387,6 +387,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N139: Two reseated devices took all the room in a removal](n139-two-devices-took-a-removals-room.md)
 - [N140: Enrolling failed in a folder whose real path cannot be had](n140-enrolling-needed-the-real-path.md)
 - [N141: A newcomer read one message of a sender, and not the next](n141-a-newcomer-had-a-hole-in-a-senders-messages.md)
+- [N142: An order that changed nothing did not cancel its opposite](n142-an-order-that-changed-nothing-cancelled-nothing.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

@@ -259,7 +259,14 @@ impl Context {
         }
     }
 
-    pub(crate) fn request(&mut self, change: Change) -> Result<(), ChangeError> {
+    /// With `since`, even a change that the list shows is asked for, unless a later version has recorded it.
+    pub(crate) fn request(
+        &mut self,
+        change: Change,
+        since: Option<u64>,
+    ) -> Result<(), ChangeError> {
+        let recorded = self.roster.last_ordered(&change).map(|(version, _)| version);
+        let is_due = since.is_some() && recorded <= since || self.roster.is_unconfirmed(&change);
         let needed = match (self.roster.after(&change), &change) {
             // A cold start also waits for nodes that only the configuration lists.
             (Err(ChangeError::Unknown(_)), Change::DeclareDead(id))
@@ -267,7 +274,9 @@ impl Context {
             {
                 true
             }
-            (next, _) => next.map(|_| self.roster.granting(&change, self.config.id).is_some())?,
+            (next, _) => {
+                next?.is_some() || is_due && self.roster.granting(&change, self.config.id).is_some()
+            }
         };
         // The operator's latest word on a node stands.
         self.requests.retain(|earlier| !change.supersedes(earlier));

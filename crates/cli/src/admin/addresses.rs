@@ -22,15 +22,18 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
     // The cluster would take addresses that no `federation.toml` could then hold.
     console.directory.clone().update(&moved)?;
 
+    let mut since = None;
     for attempt in 0.. {
         let survey = console.checked_survey(&[])?;
         let (asked, view) = survey.best()?;
         let mut is_done = view.ready;
+        // The list of a node that is not ready may be out of date.
+        since = since.or(view.ready.then_some(view.list_version));
         // A node that was never added is not on the list.
         for node in moved.iter().filter(|node| view.nodes.iter().any(|it| it.entry.uid == node.uid))
         {
-            is_done &=
-                give(&console, asked, node, &Order::Move(node.clone()))? && shows(view, node);
+            let order = Order::Since(since.unwrap_or(0), Order::Move(node.clone()).into());
+            is_done &= give(&console, asked, node, &order)? && shows(view, node);
         }
         if is_done {
             break;

@@ -114,7 +114,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             && view.node(&node.name).is_some_and(|it| it.standing != Standing::Joining)
     });
 
-    let mut said = String::new();
+    let (mut said, mut since) = (String::new(), view.ready.then_some(view.list_version));
     loop {
         let survey = console.checked_survey(&names)?;
         console.skip_silent(&survey);
@@ -122,12 +122,13 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             Ok((asked, view))
                 if goals.iter().all(|(node, goal)| goal.is_reached(node, &survey)) =>
             {
+                let since = *since.get_or_insert(view.list_version);
                 match exposed_bytes(view) {
                     bytes @ 1.. if removes_votes => format!(
                         "the votes have changed, and {} of history is still to be recoded",
                         DecimalBytes(roughly(bytes))
                     ),
-                    _ if confirm(&console, asked, &goals)? => break,
+                    _ if confirm(&console, asked, &goals, since)? => break,
                     _ => "the cluster has yet to confirm the change".into(),
                 }
             }
@@ -198,13 +199,18 @@ pub(super) fn give(
     }
 }
 
-/// Repeats additions and drains that the list shows, and says whether all are on record. The list may
-/// show one because of an earlier order, which was withdrawn from a node that has yet to undo it.
-fn confirm(console: &Console, asked: &Member, goals: &[(Member, Goal)]) -> Result<bool> {
+/// Repeats the orders that the list shows, and says whether all have been recorded since this version
+/// of it. A node that is cut off may have yet to undo an earlier one, or be asking for the opposite.
+fn confirm(
+    console: &Console,
+    asked: &Member,
+    goals: &[(Member, Goal)],
+    since: u64,
+) -> Result<bool> {
     let mut all = true;
     for (node, goal) in goals {
-        if let order @ (Order::Add(_) | Order::Drain(_)) = goal.order(node) {
-            all &= give(console, asked, node, &order)?;
+        if let order @ (Order::Add(_) | Order::Drain(_) | Order::Remove(_)) = goal.order(node) {
+            all &= give(console, asked, node, &Order::Since(since, order.into()))?;
         }
     }
     Ok(all)

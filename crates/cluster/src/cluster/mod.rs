@@ -318,7 +318,13 @@ impl Cluster {
     /// as it runs, unless another change to the same node is recorded first. [`status`](Self::status)
     /// shows when the change has been made.
     pub fn change_nodes(&mut self, change: Change) -> Result<(), ChangeError> {
-        self.context.request(change)
+        self.context.request(change, None)
+    }
+
+    /// Likewise, but has the change recorded in a version of the list after `since` even if the list
+    /// shows it. That cancels the opposite changes that nodes which are cut off are still asking for.
+    pub fn confirm_change(&mut self, change: Change, since: u64) -> Result<(), ChangeError> {
+        self.context.request(change, Some(since))
     }
 
     /// Whether this node is still asking for the change. It asks even for an addition, a drain or

@@ -43,6 +43,9 @@ pub enum Order {
     Keep(Uid),
     /// Strikes a node off at once, and for good.
     DeclareDead(Uid),
+    /// Gives an addition, a move, a drain or a removal, which is on record only once a later version
+    /// of the list than this has recorded it. That cancels opposite orders that wait on other nodes.
+    Since(u64, Box<Order>),
     /// Withdraws the additions, removals, drains and moves that this node was given and that the
     /// cluster has yet to record. Answered with how many there were.
     Withdraw,

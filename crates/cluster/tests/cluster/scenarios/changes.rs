@@ -218,6 +218,42 @@ fn an_order_that_waited_on_a_cut_off_node_does_not_undo_a_later_one() {
     }
 }
 
+/// The list shows the operator's last word already, and has even had it confirmed before.
+#[test]
+fn an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_recorded_once() {
+    let moved = |address: &str| Change::Move(Node { address: address.into(), ..node(1) });
+    let (add, drain, remove) =
+        (Change::Add(node(1)), Change::Drain(NodeId(1)), Change::Remove(NodeId(1)));
+    for (wanted, waiting) in [
+        (add.clone(), drain.clone()),
+        (add.clone(), remove.clone()),
+        (drain, add.clone()),
+        (remove, add),
+        (moved("new"), moved("old")),
+    ] {
+        let mut world = World::serving(27, 5, 1);
+        for _ in 0..2 {
+            world.cluster(NodeId(0)).change_nodes(wanted.clone()).unwrap();
+            world.run(secs(10));
+        }
+        let list = |world: &mut World| {
+            let mut status = world.cluster(NodeId(0)).status();
+            let entry = status.nodes.remove(1);
+            (status.list_version, entry.node, entry.standing)
+        };
+        let (since, entry, standing) = list(&mut world);
+        world.partition(&[NodeId(4)], true, true);
+        world.cluster(NodeId(4)).change_nodes(waiting.clone()).unwrap();
+        for id in [0, 2, 0].map(NodeId) {
+            world.cluster(id).confirm_change(wanted.clone(), since).unwrap();
+            world.run(secs(5));
+        }
+        world.hardware.heal();
+        world.run(secs(10));
+        assert_eq!(list(&mut world), (since + 1, entry, standing), "{waiting:?}");
+    }
+}
+
 #[test]
 fn an_order_that_was_withdrawn_on_a_cut_off_node_does_not_call_off_a_later_one() {
     let give = |cluster: &mut Cluster| {

@@ -19,14 +19,15 @@ pub(super) fn obey(
     report: impl FnOnce() -> Option<Report>,
     shared: &Shared,
 ) -> Option<Response> {
-    let order = match serde_json::from_slice(body) {
-        Ok(order) => order,
+    let (order, since) = match serde_json::from_slice(body) {
+        Ok(Order::Since(version, order)) => (*order, Some(version)),
+        Ok(order) => (order, None),
         Err(error) => return Some(Response::text(400, format!("unknown order: {error}"))),
     };
-    let change = |change| shared.visit(|node| change_nodes(node, change));
+    let change = |change| shared.visit(move |node| change_nodes(node, change, since));
     let change_one = |uid: Uid, change: fn(NodeId) -> Change| {
         shared.visit(move |node| match node.cluster().find_node(uid.into()) {
-            Some(found) => change_nodes(node, change(found.id)),
+            Some(found) => change_nodes(node, change(found.id), since),
             None => Response::text(409, "the cluster has never had that node"),
         })
     };
@@ -45,6 +46,7 @@ pub(super) fn obey(
         Order::Remove(uid) => change_one(uid, Change::Remove),
         Order::Keep(uid) => change_one(uid, Change::Keep),
         Order::DeclareDead(uid) => change_one(uid, Change::DeclareDead),
+        Order::Since(..) => Some(Response::text(400, "an order names at most one version")),
         Order::Withdraw => {
             tracing::info!("an operator called off the changes of nodes that were waiting");
             Some(Response::json(&shared.visit(|node| node.cluster_mut().withdraw_changes())?))
@@ -82,9 +84,13 @@ pub(super) fn obey(
 }
 
 /// Answers whether the change is on record, where only a later order can undo it.
-fn change_nodes(node: &mut Node, change: Change) -> Response {
+fn change_nodes(node: &mut Node, change: Change, since: Option<u64>) -> Response {
     tracing::info!(?change, "an operator asked for a change of nodes");
-    match node.cluster_mut().change_nodes(change.clone()) {
+    let asked = match since {
+        Some(version) => node.cluster_mut().confirm_change(change.clone(), version),
+        None => node.cluster_mut().change_nodes(change.clone()),
+    };
+    match asked {
         Ok(()) => Response::json(&!node.cluster().is_asking_for(&change)),
         Err(error) => Response::text(409, error),
     }
