@@ -21,3 +21,5 @@ It repeats no revocation that has been confirmed on the same connection.
 **Attacked independently.** The fix was incomplete. The device took a revocation for one that it had asked for only while it had no evidence of it. So a relay could pretend to make it, and show evidence to another member, who told the group.
 The device then never asked an honest relay, and the stolen phone stayed valid in the list. It now remembers that it has asked, whatever evidence comes, which changed the store's format to 21.
 The test is `a_pretended_revocation_is_made_at_the_next_relay_although_another_member_has_told_of_it`. By reading, that memory is still among the latest 1,024 revocations that a device keeps, as SECURITY.md says.
+
+A second check saw that test fail without the second fix. By reading, only an answer ends a queued revocation, and each answer is remembered whether evidence comes before it or after.

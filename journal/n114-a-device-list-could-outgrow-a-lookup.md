@@ -18,6 +18,7 @@ A member that has seen a revocation in an account [writes nothing](a25-a-capture
 **Attacked independently.** Nobody can stop a revocation by it, and only an account's own devices and the authority can lengthen its list. But at first links and renewals stopped at the same size, and unused allowance adds up.
 So a thief could fill a fifteen-year-old account's list at once, and the owner's phone could never renew again, although she had revoked his. Links now stop 256 KiB sooner
 (`a_thief_who_fills_a_list_with_links_leaves_its_owner_room_to_renew_for_a_century`). After such a theft, her new phones need the authority's invitations.
+A second check saw that test fail with one limit for both, and found by reading no quicker way to use up the room between the two.
 
 **What is left.** Promise D36 says that a device in use never runs out, and in a full list it does. The expected failure is `a_device_in_use_can_renew_however_long_its_list_has_grown`.
 In it, the one phone that is left renews 1,272 times after links have stopped, which is as many years with the default term. More devices, or shorter terms, use that room sooner.

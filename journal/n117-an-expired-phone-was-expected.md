@@ -15,3 +15,5 @@ Bug: N117
 **Checked independently, and narrowed.** At first it excused a phone that expired at any time in the run, even weeks after the wish. The test now has that case too.
 
 Narrowed so, 941 seeds of `HAWSER_HARSH=terms,days` from 76069001641000 passed.
+
+A second check found by reading that the narrowed rule excuses only phones that the first one did.

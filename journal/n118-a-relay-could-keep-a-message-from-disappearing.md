@@ -43,3 +43,6 @@ Three rules were built and run against the tests, and each was taken out again:
 No rule that has only the record's date and the device's wall clock can fix both. In one history the relay is honest, and the clock is slow by *d* when the message comes; the app is closed, the clock is put right, and the app is opened at once.
 In another the clock is right, the relay adds *d* to every time that it gives, and the app stays closed for *d*. The device sees the same in both. If *d* is more than the lifetime, it must keep the message in the first and erase it in the second.
 A monotonic clock would tell them apart, but none lasts across a reboot, or across a browser's restart. A time that the sender signs would be a third witness for readers, though not for the sender's own copy, nor for a message that waited in a queue. That changes the protocol, and was not built.
+
+**The gaps, checked independently,** by reading only. `read` erases before it prints or moves the mark, and a segment expires before a page can mark it. The two changed helpers are as strict as before.
+Plain `read` shows only the last lines and marks all as read, so a message that it skips can later go without a gap.

@@ -2,7 +2,7 @@
 
 Bug: N122
 
-Open: Someone who has an old secret of a group and also steals a member's phone can read up to 22 past epochs whose keys that phone had erased, if it is removed without being revoked, and either a lying relay hid messages from its remover or the phone had not changed its key since it was added or reseated.
+Open: Someone who has an old secret of a group and also steals a member's phone can read up to 22 past epochs whose keys that phone had erased, if it is removed without being revoked, and either a lying relay hid messages from its remover or the phone had not changed its key since it was added or reseated; if instead another member committed that phone's first and only change of key, the phone's own key package can serve as the old secret.
 
 **How it showed.** A member was removed, and kept the secrets of its last epoch. Another phone read the next epochs in silence. Every other member showed a later epoch, so that phone erased their masks.
 Its disk was then stolen, and it was removed without being revoked. With its leaf's key and that commit, the first member opened the epoch of its own removal, and so any message in it that had disappeared.
@@ -29,5 +29,10 @@ and reaches only epochs of which the device was a member, since it last spoke.
 Giving no masks would close both, but every victim of poison that is removed before it can ask would then lose its gap. That takes one faulty member, where these take two thefts, so the masks stay.
 `a_relay_that_hides_a_message_from_the_committer_gets_no_erased_mask_into_a_removal` and `a_disk_that_is_stolen_after_its_removal_opens_no_mask_in_that_commit` are expected failures.
 
+A later check found one more. A device keeps no mask of the epoch in which it first changes a package's key, as that package's secret outlasts the leaf and opens the epochs before. If it made that change by a proposal,
+as most of a crowd do, and has been silent since, its removal gives it that mask. By reading, a thief who finds the package's secret on the disk then needs no second theft, though he gets no more than he could have
+asked for before the removal. To withhold the mask would lose the gap of a victim whose proposal was in the poisoned commit, and the committer cannot tell the two apart. That has not been tried.
+The expected failure is `a_removal_gives_no_mask_of_the_epoch_in_which_another_member_changed_a_packages_key`.
+
 **Why the masks were not taken out again.** That would close what is open here, and bring back the loss of acknowledged messages for every victim that is removed before it can ask, which one member can cause alone.
-What is open here needs an old secret of the group and a stolen disk, and that disk has the messages already, except those that were deleted or have disappeared. So we judge the loss to be the worse bug.
+What is open here needs an old secret of the group, or a package's, and a stolen disk, and that disk has the messages already, except those that were deleted or have disappeared. So we judge the loss to be the worse bug.

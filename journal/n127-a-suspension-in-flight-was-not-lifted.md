@@ -14,3 +14,5 @@ Bug: N127
 
 **Independent check.** The first fix compared only the two ends of the log. With a suspension and its lifting both uncommitted they agree, so the command's second try was answered as done, though the next leader might have had the suspension alone.
 `a_suspension_is_not_said_to_be_lifted_while_both_orders_are_unsaved` fails without the second half of the fix.
+
+A second check saw that test fail without the second half, and found nothing more by reading.

@@ -15,4 +15,4 @@ It already did so for a target that is a member. A leader adds only devices that
 
 **Tests.** `a_new_leader_that_lags_behind_an_enrolment_does_not_remove_a_person_in_part` and `a_new_leader_that_lags_behind_an_enrolment_does_not_take_a_swapped_person_for_gone`.
 
-**Checked independently,** by reading only, with nothing found.
+**Checked independently.** Both tests fail without the fix. By reading, the directory never forgets a device, so the refusal ends when the leader has caught up. Nothing was found.

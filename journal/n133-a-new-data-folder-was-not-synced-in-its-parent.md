@@ -13,4 +13,4 @@ Nor did `hawser init` sync the parents of the folders that it made. POSIX then l
 
 **Tests.** `a_relay_syncs_each_folder_in_which_it_has_made_another` and `init_syncs_each_folder_in_which_it_has_made_another`. N115's test now shares their helpers, and asserts what it did before.
 
-**Checked independently,** by reading only, with nothing found.
+**Checked independently.** Both tests fail without the fix. Two readings found nothing.

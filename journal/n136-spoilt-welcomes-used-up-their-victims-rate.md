@@ -14,4 +14,4 @@ A person's fifth and later devices in one spoilt Welcome are still charged, and 
 
 **Tests.** `spoilt_welcomes_do_not_use_up_their_victims_rate_limit` and `an_addition_excuses_one_rejoin_each_for_four_of_a_persons_devices` both fail without the fix. The seed passes, though its trace has changed.
 
-**Checked independently,** by reading only, with nothing found.
+**Checked independently.** Both tests fail without the fix. By reading, a free rejoin gets round no suspension, and a report still takes the place of this excuse. Nothing was found.

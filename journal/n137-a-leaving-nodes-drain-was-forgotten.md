@@ -11,3 +11,5 @@ Bug: N137
 **Cost.** None.
 
 **Test.** `a_node_that_is_drained_while_it_leaves_stays_drained_when_it_is_kept` fails without the fix.
+
+**Checked independently.** The test fails without the fix. Nothing else was found by reading.

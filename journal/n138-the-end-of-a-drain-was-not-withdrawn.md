@@ -12,3 +12,5 @@ And a node that was asking to undo a withdrawn `move` dropped that request if it
 **Cost.** None.
 
 **Tests.** `the_end_of_a_drain_is_withdrawn_whether_or_not_its_leader_had_it` and `the_undoing_of_a_withdrawn_order_is_not_withdrawn` fail without the fix.
+
+**Checked independently.** Both tests fail without the fix. Nothing else was found by reading.

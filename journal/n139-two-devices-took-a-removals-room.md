@@ -13,4 +13,4 @@ A present leaf is of use only after a second poison.
 
 **Test.** `four_reseated_victims_that_are_removed_together_all_get_their_gaps` fails without the fix.
 
-**Checked independently,** by reading only, with nothing found.
+**Checked independently.** The test fails without the fix. Two readings found nothing.

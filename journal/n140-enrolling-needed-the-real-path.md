@@ -11,3 +11,5 @@ Bug: N140
 **Cost.** None.
 
 **Test.** `a_folder_can_be_made_where_its_real_path_cannot_be_had` fails without the fix.
+
+**Checked independently.** The test fails without the fix. By reading, a path with links or `..` in it, and a key file with a bare name, still have every new folder's parent synced.

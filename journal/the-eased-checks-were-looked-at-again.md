@@ -70,6 +70,8 @@ The second's errand was queued behind its own leave, and so waited for a second 
 | `963ab9e` | It stays. The pace was lowered on purpose by `00d89b5`, and no promise names it. |
 | `d05500b` | It stays, by reading. The operations had no limit of their own, and the change only keeps the load and the checker going until they end. |
 
+By a second reading, the changes that came of this check only lengthen waits and add ways to fail. The new test of a moot addition was seen to fail without its change.
+
 **The month was not run again.** By their recorded days, the one run above that passed would still pass, but barely: 754 ms against 606 is 1.24 times. [The run at `25c4218`](thirty-five-days-on-real-relays.md#by-day) would fail, with 836 ms against 549.
 In both, p99 rises with the first restart and stays up on days that have no fault. That rise has not been traced.
 

@@ -300,3 +300,53 @@ fn four_reseated_victims_that_are_removed_together_all_get_their_gaps() {
     come_back(&mut world, 2..6);
     (2..6).for_each(|phone| assert_eq!(world.phones[phone].heard(group), ["missed"], "{phone}"));
 }
+
+/// Removes a phone that has read every epoch, and counts the masks that it is given and does not have.
+fn masks_given_that_it_lacks(world: &mut World, by: usize, phone: usize, group: GroupId) -> usize {
+    let leaf = world.view(phone, group).keys().unwrap().leaf_secret();
+    let disk = world.phones[phone].disk.clone();
+    world.grant(by, group, Wish::Remove(vec![world.id(phone)]));
+    let is_stored =
+        |mask: &[u8; 32]| disk.values().any(|it| it.array_windows().any(|it| it == mask));
+    let given = opened_by(&leaf, world, group);
+    assert!(!given.is_empty(), "the control");
+    given.iter().filter(|it| !is_stored(it)).count()
+}
+
+#[test]
+fn a_removal_gives_a_device_that_was_reseated_unharmed_only_masks_that_it_has() {
+    let (mut world, group) = World::with_group(5);
+    let victims = spoiling(&mut world);
+    // Phone 3 shows nothing, so every mask is kept.
+    world.go_offline(3);
+    let old = world.view(2, group).keys().unwrap().leaf_secret();
+    cut_off(&mut world, &victims, 0, &[1], group);
+    come_back(&mut world, [1]);
+    assert!(old[..] != world.view(2, group).keys().unwrap().leaf_secret()[..], "it was reseated");
+    world.grant(1, group, Wish::Rotate);
+    assert_eq!(masks_given_that_it_lacks(&mut world, 1, 2, group), 0);
+}
+
+/// A crowd changes its packages' keys at once, so most of them do it by a proposal. Such a phone keeps
+/// no mask of that epoch, since its package's secret opens those before.
+#[test]
+#[should_panic(expected = "its disk never had that")]
+fn a_removal_gives_no_mask_of_the_epoch_in_which_another_member_changed_a_packages_key() {
+    let (mut world, group) = World::with_group(24);
+    // Phone 1 shows nothing, so every mask is kept.
+    world.go_offline(1);
+    (2..24).for_each(|phone| _ = world.wish(phone, group, Wish::Rotate));
+    world.run(60_000);
+    world.grant(0, group, Wish::Rotate);
+    let members = world.view(0, group).keys().unwrap().public().clone();
+    let has_proposed = |it: &&hawser_mls::Member| {
+        matches!(it.node().fields().source, hawser_mls::wire::LeafSource::Update)
+    };
+    let device = members.members().find(has_proposed).expect("one was folded").id().into();
+    let phone = (2..24).find(|it| world.id(*it) == device).unwrap();
+    assert_eq!(
+        masks_given_that_it_lacks(&mut world, 0, phone, group),
+        0,
+        "its disk never had that"
+    );
+}
