@@ -391,3 +391,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
+- [N143: The audit's `parting` scene raced the news of a removal](n143-the-parting-scene-raced-its-removal.md)

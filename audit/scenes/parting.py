@@ -20,7 +20,10 @@ def play(port, relays, draw):
     def resume(*changes, options=()):
         """As if a command was killed after the first of its three lines, and is repeated after the admin's changes."""
         numbers, texts = zip(*(leaver.compose(group, 40) for _ in range(3)))
+        # A command that does not wait still dials, and must not hear of a removal before it has queued its line.
+        relays.cable.send_signal(signal.SIGSTOP if options else signal.SIGCONT)
         leaver.must("send", group, texts[0], "--once", f"{group}-{numbers[0]}", *options)
+        relays.cable.send_signal(signal.SIGCONT)
         for verb in changes:
             admin.must(verb, group, leaver.name)
         port.settle([leaver])
