@@ -27,7 +27,7 @@ fn inject(quay: &mut Quay, forge: impl Fn(&Quay) -> Commit) {
     inject_among(quay, &Vec::from_iter(0..AWAY), forge);
 }
 
-fn inject_among(quay: &mut Quay, present: &[usize], forge: impl Fn(&Quay) -> Commit) {
+pub(super) fn inject_among(quay: &mut Quay, present: &[usize], forge: impl Fn(&Quay) -> Commit) {
     quay.handsets[0].passes = |it| !matches!(it.kind, Some(request::Kind::Commit(_)));
     let mut line = quay.line(0);
     loop {
