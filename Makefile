@@ -101,7 +101,7 @@ audit: $(if $(BIN),,setup)
 	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
 	python3 audit/run.py $(or $(BIN),$(or $(CARGO_TARGET_DIR),target)/release) $(if $(SEED),--seed $(SEED))
 
-## promises: the scripts behind audit/promise-list.md, as root, in about 30 minutes (BIN=DIR as above)
+## promises: the scripts behind audit/promise-list.md, as root, in about 40 minutes (BIN=DIR as above)
 promises: $(if $(BIN),,setup)
 	$(if $(BIN),,cargo build --release --locked -p hawser-cli -p hawser-harness)
 	@scripts/setup alerts
