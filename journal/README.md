@@ -392,3 +392,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
 - [N143: The audit's `parting` scene raced the news of a removal](n143-the-parting-scene-raced-its-removal.md)
+- [The month's check takes recovery from restarts for a rise in latency](n147-the-months-check-takes-restarts-for-drift.md)

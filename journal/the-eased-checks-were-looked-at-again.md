@@ -72,8 +72,21 @@ The second's errand was queued behind its own leave, and so waited for a second 
 
 By a second reading, the changes that came of this check only lengthen waits and add ways to fail. The new test of a moot addition was seen to fail without its change.
 
-**The month was not run again.** By their recorded days, the one run above that passed would still pass, but barely: 754 ms against 606 is 1.24 times. [The run at `25c4218`](thirty-five-days-on-real-relays.md#by-day) would fail, with 836 ms against 549.
-In both, p99 rises with the first restart and stays up on days that have no fault. That rise has not been traced.
+**The month was not run again for that check.** By their recorded days, the one run above that passed would still pass, but barely: 754 ms against 606 is 1.24 times. [The run at `25c4218`](thirty-five-days-on-real-relays.md#by-day) would fail, with 836 ms against 549.
+In both, p99 rises with the first restart and stays up on days that have no fault. That rise [has since been traced](#why-p99-stays-up-after-a-restart).
 
 **The loss in the run of 60 days is [M2](m2-one-expired-record-cost-all-the-rest.md),** whose description has been widened. The device missed messages that had not expired, behind commits that had, so the checker was right to report it.
 That run's p99 shows no drift: it went from 664 ms on day 22 to 56 s on day 25, and was 786 ms on day 60. It says nothing for or against the promise.
+
+## Why p99 stays up after a restart
+
+Devices stay abroad for about 30 s, which is a day and a half of the workload's time. [N147](n147-the-months-check-takes-restarts-for-drift.md) has the evidence. These are all the runs that were made for it.
+Each had eight cores to itself on a busy machine, and release builds of the relays at `a224c38`. Every promise held in each. Only the first is `make month` as it stands, and it was not run again.
+
+| Run | Disks | p99 by day, ms | Result |
+|---|---|---|---|
+| `make month` | Shared with five builds | 385, 406, 1,560, 688, 541 on days 1 to 5, and 844, 532, 860, 598, 770 on days 31 to 35 | **It failed,** as p99 rose from 541 to 770 ms. All else levelled off. |
+| Eight days, with one kill on day 3 | In memory | 369, 344, 1,100, 754, 614, 377, 348, 319 | Too short for a verdict on costs. |
+| The month, with no fault after day 28 | In memory | 393, 418, 1,210, 762, 459, and 467, 340, 336, 373, 360 | Every cost levelled off. |
+| The eight days, with a debug build of the generator whose devices try their own region after 3 s | In memory | 356, 344, 1,080, 377, 356, 393, 377, 434 | Too short for a verdict on costs. |
+| The whole month, with that generator | In memory | 377, 410, 1,160, 319, 348, and 803, 352, 762, 406, 393 | Every cost levelled off. That change was not kept. |

@@ -88,7 +88,7 @@ Three runs failed the first version of the check. We changed the check or the wo
   for five days all along. The run of 60 days is the evidence that this hides no leak.
 - **Descriptors "grew"** by the connections of those same devices. Sockets are no longer counted, so a leak of sockets would show only in memory.
 - **p99 "rose"** from 422 to 623 ms. We had compared the last five days with the first five, two of which come before any restart. Without faults it is flat at about 300 ms. The
-  baseline is now days 6 to 10, which have as many restarts as the last five. We think that devices staying on a far relay after a restart is what raises it, but did not trace that.
+  baseline is now days 6 to 10, which have as many restarts as the last five. Devices staying on a far relay after a restart is what raises it, as [was traced later](n147-the-months-check-takes-restarts-for-drift.md).
 - **With caches of the default size,** memory reached 650 MB and was still rising at day 35, by 5 MB a day. Those caches may take over 500 MB, and the workload stores
   only 400 MB in all. The command now shrinks them. We did not run the defaults for long enough to see them level off.
 

@@ -146,4 +146,16 @@ mod tests {
         named(|it| it.wait_p99_ms += if it.day > 5 { 26.0 } else { 0.0 }, "latency");
         named(|it| it.wait_p99_ms += if it.day > 10 { 21.0 } else { 0.0 }, "latency");
     }
+
+    /// N147. `month.toml` kills a region on day 3, and on the first and third of each later five.
+    #[test]
+    #[should_panic(expected = "p99 latency has risen")]
+    fn days_that_only_repeat_one_recovery_are_no_rise() {
+        let is_kill = |day: &usize| *day > 1 && matches!(day % 5, 1 | 3);
+        let recovering = |it: &mut Day| {
+            let last_kill = (1..=it.day).rfind(is_kill);
+            it.wait_p99_ms = last_kill.map_or(400.0, |kill| [1560.0, 688.0, 541.0][it.day - kill]);
+        };
+        assert_eq!(verdict(recovering), [""; 0]);
+    }
 }
