@@ -17,7 +17,7 @@ Retransmissions on devices' sockets would not do, since phones lose packets of t
 
 **The response.** From 4 ms of delay, gateways get a limit on writes a second, cut by 8% every 200 ms and raised slowly. A write that waits
 gathers more records, so fewer packets carry the same deliveries. Live traffic has 70% of the limit, large frames 15%, and catch-up 15%.
-Snapshots and the archive's transfers are paced to 32 MB/s meanwhile. A peer's socket was limited to 512 KB unsent (32 KiB since [N131](n131-catching-up-stopped-the-others-writes.md)), where a
+Snapshots and the archive's transfers are paced to 32 MB/s meanwhile. A peer's socket now holds at most 512 KB unsent, where a
 heartbeat could wait behind 4 MB.
 
 In [`saturate.toml`](../workloads/machines/saturate.toml) the rate rises every 6 s to 130,000 deliveries a second a relay, nearly twice the knee:

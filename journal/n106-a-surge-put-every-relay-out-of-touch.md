@@ -25,7 +25,7 @@ Heartbeats are also late on starved processors, and just after a partition heals
 While the limit holds, a light sender is refused as often as a heavy one.
 
 **It does not pace catching up.** A region that comes back from a power cut is fed as fast as TCP allows, which fills the leaders' links again. In that workload most relays are then out of touch
-for about two minutes. They keep their devices, go on logging, and recover by themselves. That is [N131](n131-catching-up-stopped-the-others-writes.md), which is only partly fixed.
+for about two minutes. They keep their devices, go on logging, and recover by themselves. That is [N131](n131-catching-up-stopped-the-others-writes.md), which is open.
 
 ## The test
 

@@ -11,7 +11,7 @@ has 40 ms to spare in all. And a 16 MB entry or a snapshot must not make its sen
   back in the log and not in a queue.
 - **Two TLS connections a pair.** Snapshots and history go on the second. Each carries both directions, so TCP's
   acknowledgements ride on our frames, and a one-way cut becomes a whole one within seconds.
-- **Large items are cut into pieces,** of 32 KiB since [N131](n131-catching-up-stopped-the-others-writes.md), and heartbeats ride between them. A payload queued for 39 peers is held once.
+- **Large items are cut into 256 KB pieces,** and heartbeats ride between them. A payload queued for 39 peers is held once.
 - **Liveness is an echo of our own clock.** It proves both directions, and frames that lay in a buffer through a pause cannot
   fake it. An idle link carries ten frames a second each way, of under 100 bytes; heartbeats' answers wait for the next one.
 - **Both ends must show a server certificate** for the name that the list of nodes gives them. A certificate for clients only,

@@ -18,8 +18,7 @@ use crate::wire::{Item, Route};
 
 /// The largest datagram that can be sent.
 pub const MAX_DATAGRAM_BYTES: usize = 64 << 20;
-/// Express items wait for a whole piece, on a connection that may have a small share of a thin link.
-const PIECE_BYTES: usize = 32 << 10;
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const MAX_EXPRESS_BYTES: usize = 256 << 10;
 /// No frame is larger: a piece, the express items, and room for the one that overshot.
 pub(crate) const MAX_FRAME_BYTES: usize = 2 << 20;

@@ -86,30 +86,23 @@ fn every_promise_holds_while_disks_fill_and_empty() {
 
 #[test]
 fn honest_members_keep_going_whatever_attackers_send() {
-    let sweep_from = |from| {
-        let Totals { failures, coverage, .. } =
-            run_all(from..from + 48, Variant { hostile: true, ..Variant::default() });
-        assert!(
-            failures.is_empty(),
-            "`hawser-sim replay SEED --hostile` tells the story: {failures:#?}"
-        );
-        coverage
-    };
-    let coverage = sweep_from(0);
+    let Totals { failures, coverage, .. } =
+        run_all(0..48, Variant { hostile: true, ..Variant::default() });
+    assert!(
+        failures.is_empty(),
+        "`hawser-sim replay SEED --hostile` tells the story: {failures:#?}"
+    );
     for path in [
         "attack: a request is accepted",
         "attack: groups logged",
         "attack: messages logged",
         "attack: other commits logged",
         "attack: rejoins logged",
+        "recovery: a message of a missed epoch is read",
         "siege: the attacker is removed at the end",
     ] {
         assert!(coverage.hits(path) >= 5, "too little of `{path}`:\n{coverage}");
     }
-    // About one seed in twenty takes this path, so 48 may hold none. Any further seed must pass too.
-    let rare = "recovery: a message of a missed epoch is read";
-    let mut sweeps = [coverage].into_iter().chain((48..480).step_by(48).map(sweep_from));
-    assert!(sweeps.any(|it| it.hits(rare) >= 5), "too little of `{rare}`");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, Conf
 use raft::{RaftState, RawNode};
 
 use crate::ids::ReplicaId;
+use crate::lane::PIECE_BYTES;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::storage::ShardState;
@@ -31,8 +32,7 @@ pub(super) fn start(
         batch_append: false,
         // Our own commit notices are smaller, and need no answer.
         skip_bcast_commit: true,
-        // Two appends go each tick, so at the size of a piece a shard would carry only 16 MB a second.
-        max_size_per_msg: 256 << 10,
+        max_size_per_msg: PIECE_BYTES as u64,
         max_inflight_msgs: 512,
         max_committed_size_per_ready: 1 << 20,
         ..raft::Config::default()
