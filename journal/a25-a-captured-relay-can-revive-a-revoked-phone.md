@@ -2,7 +2,7 @@
 
 Bug: A25
 
-Open: Someone who holds both a relay and a dead credential, such as a revoked phone or a used invitation, can pose as its owner to a device that was never shown the owner's true list, or has forgotten it, and so read what that device and the groups to which it adds the thief write.
+Open: Someone who holds both a relay and a dead credential, such as a revoked phone or a used invitation, can pose as its owner to a device that has not been shown the credential's end in the owner's true list, has forgotten that list, or was shown a false one first, and so read what that device and the groups to which it adds the thief write.
 
 **How it showed.** It had only been read. In the first test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from
 before that. A member who has not seen her list adds "ana" to a group, and the stolen phone reads the next message.
@@ -48,6 +48,15 @@ We then built a stricter rule: add nothing that the revoked phone linked after t
 Now it remembers its own list and every one that it looks up by a whole handle, as it does to add somebody. `a_device_that_has_seen_the_true_list_adds_no_phone_that_a_used_invitation_has_enrolled` fails without that.
 Such lists are forgotten first (`lists_with_no_revocation_do_not_crowd_out_one_that_has_one`). They hold no message and cause no Lookup, since otherwise every new phone in a group would cost a Lookup by each member that knows its owner.
 So they protect only the device's own additions, and only for the latest 1,024 accounts. `a_device_refuses_a_used_invitation_however_many_lists_it_has_seen_since` is expected to fail. Any bound on the device's storage leaves that case.
+
+**That change, attacked independently,** had opened a hole. A device that was shown a fork first remembered the thief's phone as sound, and still wrote to it after it had seen the true list with the revocation.
+Now the list that has an account's first revocation takes the place of the earlier ones. A device that it lacks is judged afresh, and only its invitation is remembered.
+`a_phone_that_only_a_list_with_no_revocation_has_shown_is_not_written_to_after_the_true_list` fails without that, and passes if no such list is remembered. The controls are
+`an_invitation_stays_used_when_the_list_with_the_first_revocation_lacks_its_phone` and `a_phone_whose_enrolment_a_restore_of_the_relays_has_lost_is_added_when_it_is_back`.
+The reshaped test for the used invitation fails without its fix, and tests in `forks.rs` still fail when the rule for sponsors, for invitations, for a thief's revocations or for what is forgotten first is taken out.
+
+**A false list that comes first** still wins if it has a revocation of its own, or claims the invitation. Of two phones that claim one invitation, the device believes the one that it saw first, as nothing tells them apart, and refuses the other.
+`a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the_true_one` is expected to fail.
 
 **What was not built.** A member that finds an impostor and may not remove it does not tell the others. Its bare word would let any member halt a group, so it would have to send both lists, which can exceed a message.
 The relay is captured whenever there is an impostor, and it sees that member look the account up. It can drop that member's messages from then on.

@@ -28,5 +28,6 @@ put the enrolment after the revocation.
 One more way is open. A revocation that the revoked phone signs is not believed in a list, but it is in a group's log, and for good. To disbelieve it there would gain nothing, as the thief can have a new phone sign it, which a member cannot tell from the owner's without a list.
 It would also let a thief who strikes first have the owner's true revocation disbelieved, and so read on. To refuse both phones is the safe side. `a_revocation_that_the_thief_has_put_in_a_groups_log_is_not_believed_for_good` is expected to fail.
 
-**Narrowed since.** A device now remembers [every list that it has looked up](a25-a-captured-relay-can-revive-a-revoked-phone.md), so one that has seen the honest phone in a list is not misled (`a_device_that_has_seen_an_honest_phone_listed_still_writes_to_it_after_a_cut_list`).
-That was so in the scene of the first three tests above, which then no longer reached this bug. Their assertions are unchanged, but the second phone is now linked after the admin has added Ana, and while the tablet is offline.
+**A narrowing that was undone.** When devices began to remember [lists that have no revocation](a25-a-captured-relay-can-revive-a-revoked-phone.md), one that had seen the honest phone in such a list went on trusting it after the cut list.
+But it also went on trusting a thief's phone that it had first seen in a fork, as the two cases look the same. So that was undone, and with it its test and a change to the scene of the first three tests above, which is again as it was.
+Checked independently: with this bug's fix reverted, the first two tests fail in either scene.

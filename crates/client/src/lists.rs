@@ -41,6 +41,8 @@ enum Fate {
     RevokedByDevice,
     /// The authority signs no head, so a relay could cut any entries from before the revocation.
     RevokedByAuthority,
+    /// The list with the account's first revocation lacked it. Only its invitation is remembered.
+    Missing,
 }
 
 /// What dead credentials have done in a list.
@@ -90,7 +92,7 @@ impl SeenLists {
     /// Whether its account has had a revocation, and no sound list has shown this device.
     pub(crate) fn is_unlisted(&self, peer: &Peer) -> bool {
         let seen = self.accounts.get(&peer.account);
-        seen.is_some_and(|it| !it.devices.contains_key(&peer.device) && it.has_revocation())
+        seen.is_some_and(|it| !it.knows(peer.device) && it.has_revocation())
     }
 
     /// Whether a list has shown this device as revoked.
@@ -116,10 +118,10 @@ impl SeenLists {
     pub(crate) fn judge(&mut self, list: &Account) -> Fork {
         let mut fork = Fork::default();
         let Some(seen) = self.accounts.get(&list.id()) else { return fork };
-        let used = BTreeSet::from_iter(seen.devices.values().map(|it| &it.invitation));
+        let users = BTreeMap::from_iter(seen.devices.iter().map(|(id, it)| (&it.invitation, *id)));
         let is_dead = |id, fork: &Fork| seen.has_revoked(id) || fork.impostors.contains(&id);
-        for device in list.devices().iter().filter(|it| !seen.devices.contains_key(&it.id)) {
-            let is_reuse = used.contains(&device.invitation);
+        for device in list.devices().iter().filter(|it| !seen.knows(it.id)) {
+            let is_reuse = users.get(&device.invitation).is_some_and(|user| *user != device.id);
             if is_reuse || device.sponsor.is_some_and(|sponsor| is_dead(sponsor, &fork)) {
                 fork.impostors.insert(device.id);
             }
@@ -150,10 +152,9 @@ impl SeenLists {
             return fork;
         }
         let seen = self.accounts.entry(id).or_default();
-        let before = seen.number;
+        let (before, had_revocation) = (seen.number, seen.has_revocation());
         for device in list.devices().iter().filter(|it| !fork.impostors.contains(&it.id)) {
-            let is_known = seen.devices.contains_key(&device.id);
-            if !is_known || (is_revoked(device) && !seen.has_revoked(device.id)) {
+            if !seen.knows(device.id) || (is_revoked(device) && !seen.has_revoked(device.id)) {
                 // A copy, so that keeping it does not keep the whole notice.
                 let invitation = Bytes::copy_from_slice(&device.invitation);
                 let fate = match list.revocation(device.id).and_then(|it| it.amendment?.signer()) {
@@ -166,6 +167,11 @@ impl SeenLists {
                 seen.number = self.numbered;
                 outlet.touch(Key::SeenList(id));
             }
+        }
+        // The earlier lists may have been forks, in which the phone that is now revoked linked others.
+        if !had_revocation && seen.has_revocation() {
+            let missing = seen.devices.iter_mut().filter(|(id, _)| list.device(**id).is_none());
+            missing.for_each(|(_, it)| it.fate = Fate::Missing);
         }
         self.latest += u64::from(seen.number != before && seen.has_revocation());
         if self.accounts.len() > KEPT
@@ -193,14 +199,24 @@ impl SeenLists {
 
 impl Seen {
     fn has_revocation(&self) -> bool {
-        self.devices.values().any(|it| it.fate != Fate::NotRevoked)
+        self.devices.values().any(|it| it.fate.is_revoked())
+    }
+
+    fn knows(&self, device: DeviceId) -> bool {
+        self.fate(device) != Fate::Missing
     }
 
     fn fate(&self, device: DeviceId) -> Fate {
-        self.devices.get(&device).map_or(Fate::NotRevoked, |it| it.fate)
+        self.devices.get(&device).map_or(Fate::Missing, |it| it.fate)
     }
 
     fn has_revoked(&self, device: DeviceId) -> bool {
-        self.fate(device) != Fate::NotRevoked
+        self.fate(device).is_revoked()
+    }
+}
+
+impl Fate {
+    fn is_revoked(self) -> bool {
+        matches!(self, Self::RevokedByDevice | Self::RevokedByAuthority)
     }
 }

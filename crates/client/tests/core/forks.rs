@@ -1,5 +1,7 @@
 //! A captured relay and a revoked phone, against a device that has seen the revocation.
 
+mod earlier;
+
 use hawser_client::{Announcement, Event, GroupEvent, Hold, Lie, Outcome, Wish};
 use hawser_protocol::wire::amendment::Action;
 use hawser_protocol::wire::{
@@ -258,28 +260,14 @@ fn order(world: &mut World, amendment: Amendment) {
 /// device was shown that revocation in a list from which the relay had cut the second phone. Then
 /// the relay turned honest. Returns the tablet and the second phone, which are both members.
 fn after_cut_list() -> (World, GroupId, [usize; 2]) {
-    cut_list(false)
-}
-
-/// The same, where phone 0 and the tablet have or have not seen the second phone in a list before.
-fn cut_list(was_seen: bool) -> (World, GroupId, [usize; 2]) {
     let mut world = World::new(1);
     let group = world.form_group(3, Policy::default());
     world.enrol("ana");
     world.settle();
     let tablet = world.enrol_sibling(ANA);
     let mut cut: Account = world.phones[tablet].device.device_list().clone();
-    if !was_seen {
-        world.grant(AWARE, group, add_ana());
-        world.run(5000);
-        world.go_offline(tablet);
-    }
     let second = world.enrol_sibling(ANA);
-    match was_seen {
-        true => world.grant(AWARE, group, add_ana()),
-        false => world.grant(ANA, group, Wish::Add(vec![world.id(second)])),
-    };
-    assert!(world.view(1, group).member(world.id(second)).is_some());
+    world.grant(AWARE, group, add_ana());
     [ANA, tablet, second].into_iter().for_each(|phone| world.go_offline(phone));
     let first = world.id(ANA);
     let order = world.authority.amend(account("ana"), Action::Revoke(first));
@@ -324,14 +312,6 @@ fn a_relay_alone_cannot_have_an_honest_phone_revoked() {
     let list = world.phones[tablet].device.device_list();
     let ended = list.device(world.id(second)).unwrap().ended;
     assert_eq!(ended, None, "it was revoked on the relay's word");
-}
-
-#[test]
-fn a_device_that_has_seen_an_honest_phone_listed_still_writes_to_it_after_a_cut_list() {
-    let (mut world, group, [_, second]) = cut_list(true);
-    world.send(AWARE, group, "hello");
-    world.run(60_000);
-    assert_eq!(world.phones[second].heard(group), ["hello"]);
 }
 
 /// Bug N61. The same lists would show a phone that a thief had linked after the revocation.

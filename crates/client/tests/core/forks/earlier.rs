@@ -1,0 +1,137 @@
+//! What a device makes of the lists that it was shown before an account's first revocation.
+
+use hawser_client::Lie;
+use hawser_protocol::wire::Policy;
+
+use super::{ANA, AWARE, STOLEN, add_ana, back_up, lies, reconnect, revoke, revoke_as_operator};
+use crate::world::World;
+
+/// Phone 0 is shown a list in which the stolen phone has linked another. Then it is
+/// shown the true list, which lacks that phone and has the account's first revocation.
+#[test]
+fn a_phone_that_only_a_list_with_no_revocation_has_shown_is_not_written_to_after_the_true_list() {
+    for is_by_operator in [false, true] {
+        let mut world = World::new(1);
+        let group = world.form_group(3, Policy::default());
+        world.enrol("ana");
+        world.settle();
+        world.enrol_sibling(ANA);
+        world.run(10_000);
+        [ANA, STOLEN].into_iter().for_each(|phone| world.go_offline(phone));
+        let invitation = world.phones[STOLEN].device.sponsor(600_000, world.now_ms);
+        let recover = back_up(&mut world);
+        let impostor = world.unbox(invitation);
+        reconnect(&mut world, impostor);
+        world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+        world.run(5000);
+        world.go_offline(impostor);
+        let capture = back_up(&mut world);
+
+        recover(&mut world);
+        let stolen = world.id(STOLEN);
+        reconnect(&mut world, ANA);
+        match is_by_operator {
+            true => revoke_as_operator(&mut world, stolen),
+            false => revoke(&mut world, ANA, STOLEN),
+        }
+        world.go_offline(ANA);
+        world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+        world.run(5000);
+        world.crash(AWARE);
+
+        capture(&mut world);
+        reconnect(&mut world, impostor);
+        revoke(&mut world, impostor, STOLEN);
+        world.grant(1, group, add_ana());
+        let device = world.id(impostor);
+        assert!(world.view(1, group).member(device).is_some());
+        world.send(AWARE, group, "for Ana only");
+        world.run(10_000);
+        assert_eq!(world.phones[impostor].heard(group), [""; 0], "{is_by_operator}");
+        assert_eq!(lies(&world, AWARE, group), [Lie::UnlistedMember { device }]);
+    }
+}
+
+/// The relay shows Ana's second enrolment and its revocation, and leaves out her first.
+#[test]
+fn an_invitation_stays_used_when_the_list_with_the_first_revocation_lacks_its_phone() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.run(10_000);
+    let restore = back_up(&mut world);
+    world.enrol("ana");
+    world.settle();
+    world.go_offline(ANA);
+    world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+    world.run(5000);
+
+    restore(&mut world);
+    let second = world.enrol("ana");
+    world.run(5000);
+    let device = world.id(second);
+    revoke_as_operator(&mut world, device);
+    world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+    world.run(5000);
+    let thief = world.unbox(world.invitations[ANA].clone());
+    reconnect(&mut world, thief);
+    world.wish(AWARE, group, add_ana());
+    world.run(10_000);
+    assert_eq!(world.view(1, group).member(world.id(thief)), None);
+    assert_eq!(lies(&world, AWARE, group), [Lie::FalseDeviceList]);
+}
+
+/// Bug A25. Of two phones that claim one invitation, a device believes the one that it was shown first.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the_true_one() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.run(10_000);
+    let restore = back_up(&mut world);
+    world.enrol("ana");
+    world.settle();
+    world.go_offline(ANA);
+    let recover = back_up(&mut world);
+    restore(&mut world);
+    let thief = world.unbox(world.invitations[ANA].clone());
+    reconnect(&mut world, thief);
+    let capture = back_up(&mut world);
+    for show_next in [Box::new(recover) as Box<dyn FnOnce(&mut World)>, Box::new(capture)] {
+        world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+        world.run(5000);
+        world.go_offline(thief);
+        show_next(&mut world);
+    }
+    reconnect(&mut world, thief);
+    world.wish(AWARE, group, add_ana());
+    world.send(AWARE, group, "for Ana only");
+    world.run(10_000);
+    assert_eq!(world.phones[thief].heard(group), [""; 0], "the thief reads");
+}
+
+#[test]
+fn a_phone_whose_enrolment_a_restore_of_the_relays_has_lost_is_added_when_it_is_back() {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.enrol("ana");
+    world.settle();
+    let old = world.enrol_sibling(ANA);
+    world.run(10_000);
+    let restore = back_up(&mut world);
+    let tablet = world.enrol_sibling(ANA);
+    world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+    world.run(5000);
+    [ANA, tablet, old].into_iter().for_each(|phone| world.go_offline(phone));
+
+    restore(&mut world);
+    reconnect(&mut world, ANA);
+    revoke(&mut world, ANA, old);
+    world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+    world.run(5000);
+    reconnect(&mut world, tablet);
+    world.grant(AWARE, group, add_ana());
+    world.send(AWARE, group, "hello");
+    world.run(10_000);
+    assert_eq!([ANA, tablet].map(|it| world.phones[it].heard(group)), [["hello"]; 2]);
+    assert_eq!(lies(&world, AWARE, group), []);
+}
