@@ -46,3 +46,6 @@ A monotonic clock would tell them apart, but none lasts across a reboot, or acro
 
 **The gaps, checked independently,** by reading only. `read` erases before it prints or moves the mark, and a segment expires before a page can mark it. The two changed helpers are as strict as before.
 Plain `read` shows only the last lines and marks all as read, so a message that it skips can later go without a gap.
+
+A second check, also by reading, found that a gap holds no words, edits, reactions or file, and replaces the message's own entry, so it adds nothing to the timeline's length.
+Only the read mark counts as reading, so a message that was seen only in `search` or `notify`, or on another of the user's devices, leaves a gap too. One that comes with moments left and then goes unread leaves two.
