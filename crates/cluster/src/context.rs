@@ -235,9 +235,8 @@ impl Context {
                 let (meant, listed) =
                     (self.known_nodes().find(|it| it.id == id), roster.nodes.get(&id));
                 // The operator may have had a later word, through another node. No word undoes a death.
-                let stands =
-                    roster.last_ordered(change).is_none_or(|(version, _)| version <= known)
-                        || matches!(change, Change::DeclareDead(_));
+                let stands = !roster.has_overtaken(change, known)
+                    || matches!(change, Change::DeclareDead(_));
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
                     && stands
                     && roster.granting(change, self.config.id).is_some()

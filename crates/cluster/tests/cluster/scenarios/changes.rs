@@ -218,6 +218,27 @@ fn an_order_that_waited_on_a_cut_off_node_does_not_undo_a_later_one() {
     }
 }
 
+/// Adding a node that has been removed also sets its addresses.
+#[test]
+fn an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move() {
+    for is_removed in [false, true] {
+        let mut world = World::serving(27, 5, 1);
+        let out = if is_removed { Change::Remove } else { Change::Drain };
+        world.cluster(NodeId(0)).change_nodes(out(NodeId(1))).unwrap();
+        world.run(secs(10));
+        world.partition(&[NodeId(4)], true, true);
+        world.cluster(NodeId(4)).change_nodes(Change::Add(node(1))).unwrap();
+        let moved = Change::Move(Node { address: "new".into(), ..node(1) });
+        world.cluster(NodeId(0)).change_nodes(moved).unwrap();
+        world.run(secs(10));
+        world.hardware.heal();
+        world.run(secs(10));
+        let entry = world.cluster(NodeId(0)).status().nodes.remove(1);
+        let standing = if is_removed { Standing::Removed } else { Standing::Active };
+        assert_eq!((entry.node.address.as_str(), entry.standing), ("new", standing));
+    }
+}
+
 /// The list shows the operator's last word already, and has even had it confirmed before.
 #[test]
 fn an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_recorded_once() {
