@@ -14,4 +14,7 @@ They name that version when they repeat the order, so it is recorded once more a
 
 **Tests.** `a_command_that_changes_nothing_cancels_an_opposite_order_on_a_cut_off_node`, on real relays, fails without the fix.
 `an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_recorded_once` has five such pairs in the simulator.
-In 400 random mixtures of orders, withdrawals, partitions and commands, run once and not kept, a finished command was undone 11 times with the old rule and never with the new. The fix has had no independent check.
+In 400 random mixtures of orders, withdrawals, partitions and commands, run once and not kept, a finished command was undone 11 times with the old rule and never with the new.
+
+**Independent check.** The test on real relays was seen to fail without the fix. On real relays, commands that changed nothing ended, and took one version of the list for each node, also for nodes that were removed or dead.
+They outlasted a cold start and a restore to an older list. The check found two older bugs, [N145](n145-an-old-addition-undid-a-later-move.md) and [N146](n146-two-commands-shared-one-draft.md).

@@ -186,3 +186,11 @@ fn a_cluster_that_has_lost_all_its_addresses_resumes_at_those_in_the_file() {
     fleet.admin(&["move", &specs[0], &specs[1], &specs[2]]);
     eventually("the list to be corrected", || warnings(&fleet).is_empty().then_some(()));
 }
+
+/// Every command that changes the nodes saves the folder as it ends.
+#[test]
+fn commands_that_save_one_folder_at_once_all_succeed_and_leave_it_whole() {
+    let fleet = Fleet::init(1, "");
+    let save = || (0..25).for_each(|_| Directory::open(fleet.dir.path()).unwrap().save().unwrap());
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(save))));
+}

@@ -180,13 +180,16 @@ pub(super) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryE
     let attempt = || {
         DirBuilder::new().recursive(true).mode(0o755).create(folder)?;
         file::sync_above(folder)?;
+        // Commands that run at once take turns with the draft, unless the file system has no locks.
+        let folder = File::open(folder)?;
+        drop(folder.lock());
         // One left by an interrupted run could have another mode.
         drop(fs::remove_file(&draft));
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
-        File::open(folder)?.sync_all()
+        folder.sync_all()
     };
     attempt().map_err(|error| DirectoryError::Write(path.into(), error))
 }
