@@ -13,7 +13,8 @@ Exit codes:
   1  something else went wrong
   2  the command was wrong, or named no such group or device
   3  refused, by the relays or by the group's rules
-  4  queued: safe on this device, and will be done when it next connects; do not repeat it
+  4  queued: safe on this device, and will be done when it next connects; do not repeat it.
+     If the relays or the group's rules refuse it by then, the command that finds out says so
   5  no relay answered in time
   6  the device cannot be opened
   7  the agreement codes differ
