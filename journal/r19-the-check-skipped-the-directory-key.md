@@ -7,7 +7,8 @@ The check repeats what a start loads, and left that file out. It now loads the k
 
 It also passed an archive whose folder could not be used, or was of another version, and a port that another program held. It now reads the archive's
 marker and tries each port. A port that is in use counts against the check unless the running relay lists it in its status, which has one more field for that.
-If a relay holds the log's lock and does not answer, as when `listen.admin` has changed too, the check cannot tell whose a port is, and lets it pass.
+At first the check let any port pass if a relay held the log's lock and did not answer, as when `listen.admin` has changed too. A relay now writes its ports to `listening` in its `data_dir` as it starts,
+and the check goes by that file in such a case. If the file is missing, as when the disk had no room for it, the check errs on the safe side and reports the relay's own ports as in use.
 
 Tests: `a_check_fails_if_the_directory_key_would_stop_the_relay`, `a_check_fails_if_the_archive_would_stop_the_relay` and
-`a_check_tells_a_port_that_another_program_holds_from_one_that_the_relay_does`.
+`a_check_tells_a_port_that_another_program_holds_from_one_that_the_relay_does`. `a_check_finds_a_taken_port_although_the_running_relay_cannot_be_asked` fails without the file.

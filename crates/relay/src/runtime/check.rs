@@ -20,6 +20,8 @@ use crate::federation::split_address;
 const DAY_S: u64 = 86_400;
 /// How long a running relay is given to say how it stands.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// The file in `data_dir` that names the addresses on which the last relay to start listened.
+const LISTENING: &str = "listening";
 
 pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it stops while \
     this one is down. After a reboot, or if `cluster.run_dir` is lost, it stays stopped until the \
@@ -28,8 +30,8 @@ pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it 
 /// Returns the error with which [`Relay::start`](super::Relay::start) would fail on this
 /// configuration, or else warnings of what is allowed but is probably a mistake.
 ///
-/// It writes nothing. If the relay is running and will not give its status, this cannot tell
-/// whether it is another program that holds a port.
+/// It writes nothing. If the relay is running and will not give its status, its ports are taken to
+/// be those that it noted as it started.
 pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     let (file, member, mut warnings) = (&config.file, config.member(), Vec::new());
     let certificate = Certificate::load(config)?;
@@ -43,9 +45,10 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
     Driver::check(&config.cluster(), &config.log_dir())?;
 
     let running = running_status(file.listen.admin).filter(|it| it.uid == member.uid);
-    let may_be_ours = |listen| match &running {
-        Some(status) => status.listening.iter().any(|held| overlap(*held, listen)),
-        None => Driver::is_running(&config.log_dir()),
+    let ours = match &running {
+        Some(status) => status.listening.clone(),
+        None if Driver::is_running(&config.log_dir()) => noted_ports(&file.data_dir),
+        None => Vec::new(),
     };
     let ports = [
         ("devices", file.listen.devices, &member.address),
@@ -62,7 +65,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         // Other errors are not counted, as the relay may have the right to a low port, and we not.
         if let Err(error) = TcpListener::bind(listen)
             && error.kind() == io::ErrorKind::AddrInUse
-            && !may_be_ours(listen)
+            && !ours.iter().any(|held| overlap(*held, listen))
         {
             return Err(failure(error));
         }
@@ -82,6 +85,20 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         warnings.push(NO_SPARE_NODE.into());
     }
     Ok(warnings)
+}
+
+/// Notes this relay's ports, once it holds the log's lock. It starts even if there is no room for that.
+pub(super) fn note_ports(config: &Config) {
+    let (listen, path) = (&config.file.listen, config.file.data_dir.join(LISTENING));
+    let ports = format!("{}\n{}\n{}\n", listen.devices, listen.peers, listen.admin);
+    if let Err(error) = std::fs::write(path, ports) {
+        tracing::debug!(%error, "the ports were not noted");
+    }
+}
+
+fn noted_ports(data_dir: &Path) -> Vec<SocketAddr> {
+    let noted = std::fs::read_to_string(data_dir.join(LISTENING)).unwrap_or_default();
+    noted.lines().filter_map(|line| line.parse().ok()).collect()
 }
 
 /// The status of the relay that is listening there, if there is one and it will say.

@@ -102,6 +102,7 @@ impl Relay {
             disk.set_reserve(u64::from(config.file.disk.reserve_mib) << 20);
         }
         let disk = Arc::new(disk);
+        check::note_ports(&config);
 
         let polls = (0..config.gateways()).map(|_| devices::poll());
         let (polls, mailboxes): (Vec<_>, _) = polls.collect::<Result<_, _>>()?;
