@@ -14,3 +14,6 @@ ends the process first. The same went for Raft's panic on finding that a [resume
 **Test.** `a_relay_whose_sync_has_failed_leaves_its_successor_no_vote` fails without the fix.
 
 Checked independently, by reading: a sync that fails while the log is opened, written or purged ends the witness too, with or without the hook. A kill in the moment between the failure and the deletion would leave it.
+
+By reading, that breaks no promise, as the node then counts as one damaged disk and forgets nothing under its old ids. The next process keeps its votes only if it can read the write that failed, and renews the witness to name that write.
+If the page cache then loses it, a read fails its checksum and stops the node, and the log no longer matches the witness, so new ids are drawn. A reboot draws new ids anyway.

@@ -15,3 +15,5 @@ Bug: N67
 **Tests.** `a_node_that_replays_its_log_does_not_go_by_the_clocks_of_an_earlier_list` and `a_joiner_does_not_go_by_the_clocks_of_a_snapshots_list` each fail without their half of the fix. The seed passes.
 
 Checked independently, by reading: a node learns its log's newest committed list before it replays anything, so no earlier list's clocks suffice. No fault was found beyond the emptied member above.
+
+By reading, that member breaks no promise. History expires only by an entry in the log, which a node with no vote cannot propose. It tells its peers its own clock and not the agreed time, and the first majority of the true list that it hears replaces the wrong time, even with an earlier one.
