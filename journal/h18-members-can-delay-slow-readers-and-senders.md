@@ -35,7 +35,8 @@ Revocations are never held back.
 
 **Tests.** `a_stream_of_removals_does_not_starve_a_slow_sender`, `a_stretched_gap_lets_in_nothing_that_was_written_after_its_removal_was_due` and
 `a_device_cannot_put_off_its_own_removal_by_pretending_to_starve`.
-The first used a group in which only admins may post, so its sender could never have been heard. Anyone may post in it now, and nothing else has changed.
+`a_stream_of_removals_does_not_starve_a_sender_that_is_slower_than_a_stretched_gap` shows what is left, and is an expected failure.
+The first of these tests used a group in which only admins may post, so its sender could never have been heard. Anyone may post in it now, and nothing else has changed.
 That was checked independently: the sender was no admin, and the new form still fails if no gap is stretched.
 
 ## False reports

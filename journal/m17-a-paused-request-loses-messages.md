@@ -17,6 +17,7 @@ error, and the web app says so in the request's banner.
 
 **Cost.** A stranger can put one line after every command, until the user declines.
 
-**Tests.** `every_command_warns_that_a_paused_request_will_lose_messages`. The loss itself is shown by `a_device_that_connects_daily_loses_nothing_of_a_paused_request`, which is expected to fail.
+**Tests.** `every_command_warns_that_a_paused_request_will_lose_messages`. The loss itself is shown by `a_device_that_connects_daily_loses_nothing_of_a_paused_request` for too many groups, and by
+`a_device_that_connects_daily_loses_nothing_of_a_request_that_has_used_its_share` for too many bytes. Both are expected to fail.
 
 At first the web app warned only someone who opened the request. The list of groups now does too, as "the list of groups warns of a request that has paused" shows in `web/tests/answers.spec.ts`.

@@ -44,8 +44,8 @@ It finds no fork in 1,087,012 states (two terms, two faults) and 2,659,145 (thre
 **Tests.** `a_bare_majority_outlasts_the_restart_of_one_of_its_processes` now passes, and `two_relays_of_three_outlast_restarts_of_their_processes` shows it on real relays.
 The rest of `bare_majority.rs` tries the rows above in the simulator, and `witnesses.rs` tries them on real files, but for the reboot and the failed write, which is tried on a real relay.
 `every_fault_leaves_one_history_when_processes_keep_their_ids` mixes them with all other faults, and so does `every_promise_holds_when_killed_processes_keep_their_votes`, with `HAWSER_HARSH=witness`, in the whole system's simulator.
-`the_checker_catches_a_witness_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines` and
-`a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.
+`the_checker_catches_a_witness_that_is_believed_of_any_disk` is a planted bug. `a_bare_majority_outlasts_the_reboot_of_one_of_its_machines`,
+`a_majority_resumes_after_a_power_cut_to_all_although_one_node_stays_down` and `a_machine_that_is_put_back_with_its_memory_does_not_vote` are expected failures. The unit has not been run under systemd.
 
 With `HAWSER_HARSH=witness,halves,pounce,members,strict`, which puts back the log or the archive alone with no reboot, 1,500 fresh seeds from 59424764438157 passed. Three real relays with a `run_dir` were killed or
 lost their unsynced writes 47 times in 100 s under load, 15 of them while the third was cut off, and every promise held.

@@ -175,3 +175,4 @@ overtakes one is kept with it, and applied again when it comes.
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../crates/client/tests/core/escrow.rs) plays the attacks.
 `a_victim_that_is_removed_long_after_the_poison_reads_what_was_sent_while_it_was_a_member`,
 `a_lone_victim_that_is_removed_before_it_can_ask_reads_what_was_sent_while_it_was_a_member` and `any_amount_can_wait_behind_a_delayed_message` are expected failures.
+So is `a_gap_of_any_size_is_filled_however_late_the_answer_comes`, in the scene in which `a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_expired` bounds today's loss.

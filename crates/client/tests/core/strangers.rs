@@ -362,3 +362,22 @@ fn a_device_that_connects_daily_loses_nothing_of_a_paused_request() {
         assert_eq!(world.phones[VICTIM].heard(paused), ["shift at six"], "accepted on day {days}");
     }
 }
+
+/// Bug M17, for a request that is paused by its size.
+#[test]
+#[should_panic(expected = "accepted on day 33")]
+fn a_device_that_connects_daily_loses_nothing_of_a_request_that_has_used_its_share() {
+    for days in [29, 33] {
+        let (mut world, _) = scene(1);
+        let group = add_to_new(&mut world, 2, 1)[0];
+        for at in 0..30 {
+            world.send(2, group, &format!("{at:05}").repeat(2000));
+            world.run(100);
+        }
+        world.settle();
+        assert!(is_paused(&world, group));
+        (0..days).for_each(|_| world.skip_days(1));
+        accept(&mut world, VICTIM, group);
+        assert_eq!(world.phones[VICTIM].heard(group).len(), 30, "accepted on day {days}");
+    }
+}

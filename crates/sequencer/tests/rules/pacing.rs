@@ -368,6 +368,27 @@ fn a_stream_of_removals_does_not_starve_a_slow_sender() {
     assert!(!dock.messages().is_empty(), "no message was taken in 30 s");
 }
 
+/// Bug H18. The sender needs two seconds to be heard, which is longer than any gap.
+#[test]
+#[should_panic(expected = "no message was taken in 30 s")]
+fn a_stream_of_removals_does_not_starve_a_sender_that_is_slower_than_a_stretched_gap() {
+    let mut dock = Dock::open(80);
+    let (mut in_flight, mut targets) = (VecDeque::new(), 2..80);
+    dock.ask_to_remove(0, targets.next().unwrap());
+    for now in 0..600 {
+        if let Some(turn) = dock.turns().pop() {
+            dock.take(turn);
+            dock.ask_to_remove(0, targets.next().unwrap());
+            in_flight.push_back((now + 4 * SENDER_STEPS, dock.phones[SENDER].post(1)));
+        }
+        if let Some((_, post)) = in_flight.pop_front_if(|(due, _)| *due <= now) {
+            dock.node.request(dock.id(SENDER), post);
+        }
+        dock.node.wait(STEP);
+    }
+    assert!(!dock.messages().is_empty(), "no message was taken in 30 s");
+}
+
 /// The slow sender never gets its message in, so each gap that may be stretched is, to its end.
 #[test]
 fn a_stretched_gap_lets_in_nothing_that_was_written_after_its_removal_was_due() {

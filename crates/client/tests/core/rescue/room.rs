@@ -156,6 +156,13 @@ fn a_flood_into_a_gap_costs_only_the_flooders_messages_and_only_once_they_have_e
     assert!(words == 3 && (640..660).contains(&flood), "{words} {flood}");
 }
 
+/// Bug X3. What does not fit on the victim waits only for as long as the relays keep it.
+#[test]
+#[should_panic(expected = "the rest expired on the relays")]
+fn a_gap_of_any_size_is_filled_however_late_the_answer_comes() {
+    assert_eq!(heard_after_a_flood_has_expired(), [3, 660], "the rest expired on the relays");
+}
+
 #[test]
 #[should_panic(expected = "there was no room")]
 fn any_amount_can_wait_behind_a_delayed_message() {
