@@ -388,6 +388,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N140: Enrolling failed in a folder whose real path cannot be had](n140-enrolling-needed-the-real-path.md)
 - [N141: A newcomer read one message of a sender, and not the next](n141-a-newcomer-had-a-hole-in-a-senders-messages.md)
 - [N142: An order that changed nothing did not cancel its opposite](n142-an-order-that-changed-nothing-cancelled-nothing.md)
+- [N144: A node that stalls turns its queue of handshakes away](n144-a-stall-turns-the-queue-away.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

@@ -73,7 +73,7 @@ An earlier pair of `harbor-day.toml` gave 208 ms and then 244 ms, but the second
 
 **At 7,000 the goal of 5 s is missed: 14 s on one machine, and 34 to 96 s on VMs with the earlier weights.** The rest of this describes the VMs. Before the stampede that link has a p99 of 0.5 to 0.7 s. The tail is the returning devices' wait to connect and catch up. Each relay has 2,170 of them, at about 29 packets each with their history, and about 4,000
 packets a second to spare: 16 s even if nothing were wasted. It took about 30 s. The first 7 packets of a dial cannot be paced, so they overflowed the link for 8 s, in which the one-byte answers were lost too and devices dialled twice as often as they needed to.
-When the drain brought 3,500 devices to each relay at once, relays lost touch with each other, and the last device caught up over two minutes later. The worst run shows another fault: relays that stalled turned their queues away, so three others got 5,000 each while six stood empty, and the devices' patience kept them there.
+When the drain brought 3,500 devices to each relay at once, relays lost touch with each other, and the last device caught up over two minutes later. The worst run shows another fault: relays that stalled turned their queues away, so three others got 5,000 each while six stood empty, and the devices' patience kept them there. That is open bug [N144](n144-a-stall-turns-the-queue-away.md).
 Meeting the goal needs fewer packets for each connection, as with QUIC or TLS resumption.
 
 ## Wrong guesses

@@ -282,6 +282,20 @@ fn a_stalled_node_keeps_its_devices_and_gives_them_only_new_records() {
     greeted(&mut rig);
 }
 
+/// Bug N144. The stall is one that all nodes share, so no other is a better place for these devices.
+#[test]
+#[should_panic(expected = "were sent to dial again")]
+fn a_stall_that_goes_unmentioned_keeps_the_queue_of_handshakes() {
+    let mut rig = Rig::new(Limits::default(), 1);
+    let queue = [(); 20].map(|()| rig.open().0);
+    queue.into_iter().for_each(|id| rig.gateway.set_queued(rig.now, id, true));
+    rig.updates.extend([Update::Stalled(None), Update::Resumed]);
+    rig.settle();
+    queue.into_iter().for_each(|id| rig.gateway.set_queued(rig.now, id, false));
+    let refused = queue.into_iter().filter(|id| !rig.refusals(*id).is_empty()).count();
+    assert!(refused == 0, "{refused} of 20 waiting devices were sent to dial again");
+}
+
 #[test]
 fn a_stall_that_goes_unmentioned_costs_no_write_and_still_resumes_history() {
     let mut rig = Rig::new(Limits::default(), 1);
