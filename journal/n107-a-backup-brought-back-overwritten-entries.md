@@ -15,3 +15,7 @@ At first only the last 256 keys were kept, so a lost write was missed if that ma
 **Tests.** `a_backup_that_is_copied_over_the_log_does_not_bring_back_overwritten_entries` fails without the fix, and `nor_does_it_however_many_writes_have_replaced_entries_since` fails if only 256 keys are kept. `a_log_that_is_cut_again_and_again_is_not_taken_for_damaged` passes.
 
 **Independent check.** While 256 keys were kept, 116 seeds of random cuts, installs, trims, purges and torn writes reopened a log 60 times each. It was never taken for damaged, and always had the right entries and state. Such runs found [two](n124-a-purge-met-a-write-that-replaced-entries.md) [other](n129-overwritten-entries-came-back-beyond-a-gap.md) bugs.
+
+Keeping every key was checked independently too. A log with 300,000 such writes, purged and reopened along the way, was never taken for damaged. It took 8 MB, and half a second to open.
+But the keys had changed while the directory's format number had not, so a sound log with 256 such writes from the earlier program was taken for damaged. The number is now 6, and an older directory is refused and left alone.
+`a_directory_of_format_5_is_refused_and_not_set_aside` fails without that. `another_nodes_directory_is_refused_and_left_alone` expects the new number.

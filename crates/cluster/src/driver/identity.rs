@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::storage::DiskError;
 
 /// The version of everything in the directory. Any other is refused.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 const FILE: &str = "identity";
 
 /// Checks that `dir` holds this node's log, and says whether it holds any.

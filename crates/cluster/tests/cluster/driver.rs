@@ -157,8 +157,23 @@ fn another_nodes_directory_is_refused_and_left_alone() {
     rack.stop(0);
     fs::rename(rack.dir(0), rack.dir(1)).unwrap();
     let error = rack.start_with(1, rack.authority.issue("relay-1", true)).unwrap_err();
-    assert!(error.to_string().contains("it is for format 5, node 0 (uid "), "{error}");
+    assert!(error.to_string().contains("it is for format 6, node 0 (uid "), "{error}");
     assert!(!rack.dir(1).join("damaged").exists());
+}
+
+/// In that format the keys of the writes that replaced entries were reused, so a sound log could look damaged.
+#[test]
+fn a_directory_of_format_5_is_refused_and_not_set_aside() {
+    let mut rack = Rack::new(2);
+    rack.start(0);
+    rack.stop(0);
+    let path = rack.dir(0).join("log/identity");
+    let text = fs::read_to_string(&path).unwrap();
+    let line = format!("format 5,{}", text.lines().next().unwrap().split_once(',').unwrap().1);
+    fs::write(&path, format!("{line}\n{:08x}\n", crc32fast::hash(line.as_bytes()))).unwrap();
+    let error = rack.start_with(0, rack.authority.issue("relay-0", true)).unwrap_err();
+    assert!(error.to_string().contains("it is for format 5, "), "{error}");
+    assert!(!rack.dir(0).join("damaged").exists());
 }
 
 #[test]
