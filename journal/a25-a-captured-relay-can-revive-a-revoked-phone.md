@@ -58,6 +58,11 @@ The reshaped test for the used invitation fails without its fix, and tests in `f
 **A false list that comes first** still wins if it has a revocation of its own, or claims the invitation. Of two phones that claim one invitation, the device believes the one that it saw first, as nothing tells them apart, and refuses the other.
 `a_device_that_was_shown_a_false_list_first_adds_no_thief_once_it_has_seen_the_true_one` is expected to fail.
 
+In one order of lists a device is worse off for remembering those with no revocation. If such a list is false and comes first, the true one looks like the fork, and its revocation is not believed.
+The device then writes to the thief, whom it used to refuse. `a_true_revocation_is_believed_after_a_false_list_that_has_none` is expected to fail, and its assertion holds if no such list is remembered.
+The change was kept, since that gives a thief no new power: a revocation of a spare phone in the false list always had the same effect (`a_true_revocation_is_believed_after_a_false_list_that_has_one_of_its_own`, also expected to fail).
+To undo it would let the thief in after the true list too. The independent check that found this saw no honest phone evicted from an account that has had no revocation, after a false list or after a restore.
+
 **What was not built.** A member that finds an impostor and may not remove it does not tell the others. Its bare word would let any member halt a group, so it would have to send both lists, which can exceed a message.
 The relay is captured whenever there is an impostor, and it sees that member look the account up. It can drop that member's messages from then on.
 

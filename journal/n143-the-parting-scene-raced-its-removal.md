@@ -12,3 +12,5 @@ This one read of its removal first, and so it rightly refused the line. Its time
 **Cost.** None.
 
 **Test.** The scene itself, which then held with that seed. To force the order, a removed device's `send --no-wait` was given its line two seconds late. It exited with 3 with the links running, and with 0 with them stopped.
+
+**Independent check.** The scene is as strict as before: it sends the same lines and demands the same answers, and the links are stopped only while the one command that waits for nothing runs. It held again with that seed.

@@ -31,3 +31,5 @@ It would also let a thief who strikes first have the owner's true revocation dis
 **A narrowing that was undone.** When devices began to remember [lists that have no revocation](a25-a-captured-relay-can-revive-a-revoked-phone.md), one that had seen the honest phone in such a list went on trusting it after the cut list.
 But it also went on trusting a thief's phone that it had first seen in a fork, as the two cases look the same. So that was undone, and with it its test and a change to the scene of the first three tests above, which is again as it was.
 Checked independently: with this bug's fix reverted, the first two tests fail in either scene.
+
+The undoing was checked independently too. The deleted test asserted only the narrowing, and what it showed is again part of this open bug. Every test in `forks.rs` from before the narrowing is as it was, line for line.

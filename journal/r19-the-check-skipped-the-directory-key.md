@@ -12,3 +12,5 @@ and the check goes by that file in such a case. If the file is missing, as when 
 
 Tests: `a_check_fails_if_the_directory_key_would_stop_the_relay`, `a_check_fails_if_the_archive_would_stop_the_relay` and
 `a_check_tells_a_port_that_another_program_holds_from_one_that_the_relay_does`. `a_check_finds_a_taken_port_although_the_running_relay_cannot_be_asked` fails without the file.
+
+An independent check of that file found nothing wrong. One that a stopped relay has left is ignored, and a relay that cannot write it starts (`a_note_of_ports_that_is_stale_or_cannot_be_written_misleads_no_check_and_stops_no_relay`).

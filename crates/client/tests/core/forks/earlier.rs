@@ -135,3 +135,55 @@ fn a_phone_whose_enrolment_a_restore_of_the_relays_has_lost_is_added_when_it_is_
     assert_eq!([ANA, tablet].map(|it| world.phones[it].heard(group)), [["hello"]; 2]);
     assert_eq!(lies(&world, AWARE, group), []);
 }
+
+/// Phone 0 is shown a list that starts again from Ana's invitation, and then her true one, in which she has
+/// revoked a phone. Another member adds the thief. Returns what the thief reads of phone 0's next message.
+fn read_after_a_false_list_and_a_true_revocation(thief_revokes: bool) -> usize {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy::default());
+    world.run(10_000);
+    let restore = back_up(&mut world);
+    world.enrol("ana");
+    world.settle();
+    world.enrol_sibling(ANA);
+    world.go_offline(STOLEN);
+    revoke(&mut world, ANA, STOLEN);
+    world.go_offline(ANA);
+    let recover = back_up(&mut world);
+
+    restore(&mut world);
+    let thief = world.unbox(world.invitations[ANA].clone());
+    reconnect(&mut world, thief);
+    if thief_revokes {
+        let spare = world.enrol_sibling(thief);
+        world.go_offline(spare);
+        revoke(&mut world, thief, spare);
+    }
+    let capture = back_up(&mut world);
+    for show_next in [Box::new(recover) as Box<dyn FnOnce(&mut World)>, Box::new(capture)] {
+        world.phones[AWARE].device.lookup("ana", false, world.now_ms);
+        world.run(5000);
+        world.go_offline(thief);
+        show_next(&mut world);
+    }
+    reconnect(&mut world, thief);
+    world.grant(1, group, add_ana());
+    assert!(world.view(1, group).member(world.id(thief)).is_some());
+    world.send(AWARE, group, "for Ana only");
+    world.run(10_000);
+    world.phones[thief].heard(group).len()
+}
+
+/// Bug A25. The true list looks like the fork, so its revocation is not believed either.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_true_revocation_is_believed_after_a_false_list_that_has_none() {
+    assert_eq!(read_after_a_false_list_and_a_true_revocation(false), 0, "the thief reads");
+}
+
+/// Bug A25.
+#[test]
+#[should_panic(expected = "the thief reads")]
+fn a_true_revocation_is_believed_after_a_false_list_that_has_one_of_its_own() {
+    assert_eq!(read_after_a_false_list_and_a_true_revocation(true), 0, "the thief reads");
+}
