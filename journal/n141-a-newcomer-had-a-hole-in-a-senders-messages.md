@@ -16,6 +16,7 @@ That epoch is part of the replicated state, so a new leader knows it too.
 
 **Tests.** `a_newcomer_that_reads_a_senders_message_can_read_its_next` forces that order, and `a_senders_epochs_never_go_back_even_under_a_new_leader` tests the gate alone. Both fail without the fix.
 The model in the gate's fuzzer has the new rule too.
+`flood-tide.toml` was run once more, on a release build of `7b938cb7`, and held every promise. That shows little by itself, as most runs before the fix did too.
 
 **Attacked independently,** with nothing found. By reading, a sender always seals for its current epoch, and one that is behind its own latest message, as a restored copy can be, seals again once it has read that commit.
 The rule refuses only ciphertexts that a removal could already have had refused. 900 fresh simulator seeds passed: 400 plain, 200 hostile, 200 with restored phones and churn, and 100 with poison.
