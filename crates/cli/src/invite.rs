@@ -21,12 +21,19 @@ pub(crate) struct Args {
     /// Their handle, by which others will find them. It must not look like anybody else's
     person: String,
     /// Invite another device for the person who has this handle already
+    // This lets back in a person who has lost their only device. It is off because whoever uses the
+    // invitation becomes that person. Give it only when you are sure who is asking. The gain was
+    // not measured, and no journal entry covers it.
     #[arg(long)]
     another_device: bool,
     /// The directory that `hawser init` made
     #[arg(long, value_name = "DIR", env = "HAWSER_FEDERATION", default_value = ".")]
     federation: PathBuf,
     /// Print a link to the web app at this address and its passcode, and on a terminal its QR code too
+    // This lets a person join by a link, with nothing to install. The gain was not measured. It is
+    // off because the command cannot know where the app is served, and a link needs a typed
+    // passcode, as browsers record it. Give it for users of the web app. See
+    // journal/a21-deleted-words-stayed-in-the-browser.md.
     #[arg(long, value_name = "URL", env = "HAWSER_APP")]
     app: Option<String>,
     /// How soon the invitation must be used

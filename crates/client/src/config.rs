@@ -32,16 +32,31 @@ pub struct Config {
     /// Whether a dial may be answered by any relay of the federation, such as one that has taken
     /// over the address. The driver must then see to it that a Challenge names the relay at the
     /// other end, or that relay could pose as the device at another.
+    // This keeps a device from being stranded when new relays take over the addresses that it
+    // knows. The gain was not measured. It is off because it is safe only with that check by the
+    // driver. Turn it on in a driver that makes the check; the native one and the web app turn it
+    // on. See journal/m9-a-device-could-be-stranded-for-good.md.
     pub any_relay: bool,
     /// Whether whoever makes a wish waits for its end before writing again, as a command does. If
     /// not, every removal that fails is a [`RemovalFailed`](crate::CommandError::RemovalFailed).
     pub awaits_wishes: bool,
     /// Public work that is shared with other devices in this process.
+    // In a group of 2,000, sharing cut a delivery from 53 to 3.9 µs and a commit from 338 to 162
+    // µs, on a heavily loaded machine. It is off because a device that is alone in its process has
+    // nobody to share with. Turn it on where one process runs many devices, as a load generator
+    // does. See journal/device-saves-then-speaks.md.
     pub shared: Option<Arc<Shared>>,
     /// For load generators, which cannot afford to have every device keep each epoch's secret for
     /// the others: about so many members of a group do, and any that has rejoined. `None` is all, as delivery needs.
+    // This spares the other devices a seal for each member, which is 8,000 seals at each joining of
+    // a group of that size. The gain for a load generator was not measured. It is off because a
+    // victim of poison needs a supplier to be online. Turn it on only in a load generator. See
+    // journal/x3-a-poisoned-epoch-cannot-be-read.md.
     pub suppliers: Option<usize>,
     /// What to spoil in each commit that it makes to one group.
+    // This lets a test see a group recover from a spoilt commit. The gain was not measured. It is
+    // off because it cuts honest members off. Turn it on only in a load generator, as `hawser-load
+    // run --poison` does. Such runs are in journal/checking-that-poison-loses-nothing.md.
     #[cfg(feature = "dealer")]
     pub poison: Option<(hawser_protocol::GroupId, hawser_mls::dealer::Poison)>,
 }
@@ -49,6 +64,10 @@ pub struct Config {
 impl Config {
     /// For a device that someone is watching, or that runs on mains power. While idle, it
     /// notices a silent relay five times sooner than the default.
+    // In one run each of `failover.toml`, this cut the slowest delivery from 33.6 to 8.9 s, and
+    // left p99 at 1.95 s. It is not the default because it wakes a phone's radio five times as
+    // often, and cost up to 7% of a lightly loaded relay's CPU. Use it for the devices named above.
+    // See journal/only-the-watched-ping-often.md.
     pub fn watchful(region: u32) -> Self {
         Self { region, idle_ping_ms: 4000, ..Self::default() }
     }

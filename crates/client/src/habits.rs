@@ -14,8 +14,14 @@ pub struct Habits {
     /// All up to here has been read.
     pub read: Position,
     /// Whether only mentions are worth an [`Alert`].
+    // This quiets a group. It is off so that a person is told of every message until they choose
+    // otherwise. Turn it on for a group that is too busy. The gain was not measured, and no journal
+    // entry covers it.
     pub muted: bool,
     /// How long the messages sent from here last, or 0 for good.
+    // This has every member erase the messages after that time. The gain was not measured. It is
+    // off because they are then gone for good. Set it where words should not be kept. See
+    // journal/conversations-are-folds.md.
     pub lifetime_s: u32,
 }
 

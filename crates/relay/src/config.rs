@@ -69,6 +69,10 @@ pub struct Listen {
     pub devices: SocketAddr,
     pub peers: SocketAddr,
     pub admin: SocketAddr,
+    // This lets other machines read `/metrics` and `/status` over plain HTTP. The gain was not
+    // measured. It is off because they need no certificate for that. Turn it on if Prometheus runs
+    // on another machine and the port is on a trusted network. The port's plain HTTP is described
+    // in journal/operators-have-a-certificate.md, and no entry covers the setting itself.
     #[serde(default)]
     pub open_metrics: bool,
 }
@@ -94,6 +98,9 @@ macro_rules! table {
 
 table!(Log, "The `[log]` table.":
     level: String = "info".into(),
+    // This logs one JSON object a line, for programs to parse. It is off because text is easier for
+    // people to read. Turn it on to feed a log collector. The gain was not measured, and no journal
+    // entry covers it.
     json: bool = false,
 );
 
@@ -104,6 +111,10 @@ table!(Threads, "The `[threads]` table.":
 );
 
 table!(Cluster, "The `[cluster]` table.":
+    // This founds a cluster whenever every disk is empty, even without the file `may-found`. The
+    // gain was not measured. It is off because emptied founders could then form a second cluster,
+    // in which groups fork. Turn it on only to start again from nothing, and then turn it off. See
+    // journal/r3-restored-founders-formed-a-second-cluster.md.
     may_found: bool = false,
     run_dir: PathBuf = "/run/hawser".into(),
     balance: bool = true,
@@ -138,9 +149,19 @@ table!(Disk, "The `[disk]` table.":
 );
 
 table!(Web, "The `[web]` table.":
+    // This has the relay serve the web app, so that no other host is needed. It is off because a
+    // separate host is the safer choice (SECURITY.md). Set it to the built app if there is no such
+    // host. The gain was not measured, and no journal entry covers it.
     root: Option<PathBuf> = None,
+    // With `key`, this lets browsers connect, as they do not trust the federation's root. The gain
+    // was not measured. It is off because the operator must get it from an authority that browsers
+    // trust. Set both on every relay if people use the web app. See
+    // journal/one-tab-holds-the-keys.md.
     certificate: Option<PathBuf> = None,
     key: Option<PathBuf> = None,
+    // This lets a browser use a relay on loopback with no certificate. The gain was not measured.
+    // It is off because it speaks HTTP without TLS. Turn it on only for development. See "Reaching
+    // a relay" in journal/one-tab-holds-the-keys.md.
     plain: bool = false,
 );
 

@@ -18,6 +18,10 @@ pub struct Workload {
     /// Measured traffic and churn from time 0.
     pub duration_s: f64,
     /// How many days the relays' clocks pass through in `duration_s`; 0 if they keep real time.
+    // This takes real relays past retention: in `make month`, 35 days go by at an hour every 0.83
+    // s. It is off because it rules out `past_days`, and every other time stays real, so a short
+    // wait spans hours. Set it to see whether costs level off. See
+    // journal/thirty-five-days-on-real-relays.md.
     pub days: u32,
     /// The time allowed afterwards for everything owed to arrive.
     pub drain_s: f64,
@@ -114,8 +118,15 @@ pub struct NamedGroup {
     /// Its own messages a second.
     pub rate: f64,
     /// Its key tree before any past.
+    // "fresh" tries the repairs that follow a mass addition: 8,000 members took 239
+    // (docs/performance.md). It is off so that a group starts as one that has been in use. Set it
+    // to try that case. No journal entry covers it.
     pub tree: Tree,
     /// Epochs of history.
+    // The three `past_` keys give devices a history to catch up on, and `past_days` ages it. The
+    // gain was not measured. They are off because set-up must put that history through the relay.
+    // Set them to test catch-up or expiry. How `past_days` moves the clocks is in
+    // journal/power-loss-by-undo-journal.md.
     pub past_epochs: u32,
     /// Messages of history.
     pub past_messages: u32,
@@ -157,8 +168,14 @@ pub struct Traffic {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Churn {
     /// Requests per seat per day, in the order of [`ChangeKind::ALL`].
+    // These put commits among the messages. They are off so that a workload has only the load that
+    // it names. Set them to test changes of members and keys under traffic. The gain was not
+    // measured, and no journal entry covers it.
     pub rates: [f64; 4],
     /// Mean online period; 0 for no such changes.
+    // This tests reconnecting and catching up under traffic. It is off so that a workload has only
+    // the load that it names. Set it to model phones that come and go. The gain was not measured,
+    // and no journal entry covers it.
     pub online_s: f64,
 }
 
@@ -216,10 +233,16 @@ pub struct FaultEntry {
     /// For how long; `None` is for ever.
     pub for_s: Option<f64>,
     /// The group whose next commit it waits for, as an index into [`Workload::groups`].
+    // This aims a fault at a commit in flight. It is off because the fault then waits for a commit,
+    // and misses its set time. Set it to test that failover forks no group. The gain was not
+    // measured, and no journal entry covers it.
     pub mid_commit: Option<usize>,
     /// The age of a restored disk.
     pub age_s: f64,
     /// Whether a partition loses only what its targets send.
+    // This tests nodes that hear their peers and are not heard. It is off so that a partition cuts
+    // both ways. Set it to test elections on such links. The gain was not measured, and no journal
+    // entry covers it.
     pub one_way: bool,
     /// How many times the entry happens.
     pub times: u32,

@@ -56,6 +56,8 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
           </div>
           <div className="card">
             <Switch
+              // `Habits` in crates/client/src/habits.rs says why muting and disappearing are off,
+              // and when to turn them on.
               label="Mute"
               hint="You are still told when you are mentioned"
               checked={group.muted}
@@ -83,6 +85,8 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
           <div className="card">
             {RULES.map(([rule, label]) => (
               <Switch
+                // `Policy` in crates/protocol/proto/hawser/v1/policy.proto says which rules are
+                // off, and why.
                 key={rule}
                 label={label}
                 checked={policy?.adminsOnly[rule] ?? false}

@@ -54,6 +54,12 @@ export function Devices({ me }: { me: Overview }) {
       </div>
       <div className="card">
         <Switch
+          // This tells of messages while the app is open, and the app then asks again for lasting
+          // storage. The gain was not measured. It is off because only the user can give the
+          // browser's permission. Turn it on to be told of messages. See
+          // journal/m7-the-browser-evicted-the-device.md, and
+          // journal/a21-deleted-words-stayed-in-the-browser.md for why a notification names
+          // nothing.
           label="Notifications"
           hint={
             allowed === "default"

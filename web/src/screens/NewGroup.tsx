@@ -9,6 +9,9 @@ import { attempt } from "../parts/Toasts";
 
 export function NewGroup({ me }: { me: Overview }) {
   const [name, setName] = useState("");
+  // "Announcements only" leaves posting and adding to admins. It is off so that every member can
+  // talk. Turn it on for a group that only carries notices. The gain was not measured, and no
+  // journal entry covers it.
   const [announcements, setAnnouncements] = useState(false);
   const [people, setPeople] = useState<string[]>([]);
   const create = () => {

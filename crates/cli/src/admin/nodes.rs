@@ -37,6 +37,9 @@ pub(super) enum Goal {
 #[derive(Clone, Copy, Default, clap::Args)]
 pub(super) struct Mode {
     /// Say what the change would take, and make none
+    // This gives a forecast at no risk. It is off because the command is there to make the change.
+    // Give it before a change that may move much history. The gain was not measured, and no journal
+    // entry covers it.
     #[arg(long)]
     dry_run: bool,
 }

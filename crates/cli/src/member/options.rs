@@ -25,6 +25,8 @@ pub(crate) struct Options {
     #[arg(value_parser = humantime::parse_duration)]
     pub(super) timeout: Option<Duration>,
     /// Print one JSON object a line
+    // This gives output that programs can parse. It is off because text is easier for people to
+    // read. Give it in scripts. The gain was not measured, and no journal entry covers it.
     #[arg(long, global = true)]
     pub(crate) json: bool,
     /// Whether the command is over once nobody reads its output.

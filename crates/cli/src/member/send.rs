@@ -39,12 +39,22 @@ pub(super) struct Manner {
     #[arg(long, value_name = "NUMBER")]
     reply_to: Option<u64>,
     /// Have every member erase it after this long
+    // This keeps the words from lasting on members' devices. The gain was not measured. It is off
+    // because they are then gone for good. Give it for words that should not be kept. See
+    // journal/conversations-are-folds.md.
     #[arg(long, value_name = "TIME", value_parser = lifetime_s)]
     disappear: Option<u32>,
     /// Make the command safe to repeat: a repeat with the same key sends nothing twice
+    // With this, a script that was killed and repeated lost and doubled nothing
+    // (docs/reliability.md). No other gain was measured. It is off because only the caller knows
+    // which commands are repeats. Give it in a script that may be killed. No journal entry covers
+    // it.
     #[arg(long, value_name = "KEY")]
     pub(super) once: Option<String>,
     /// Only queue it, for the next command that connects
+    // This returns without waiting for a relay. It is off because success then does not mean that
+    // the message is saved. Give it when offline, or to queue many messages. The gain was not
+    // measured, and no journal entry covers it.
     #[arg(long)]
     no_wait: bool,
 }

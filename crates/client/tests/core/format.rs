@@ -65,6 +65,9 @@ fn reading(disk: Disk) -> String {
 fn a_store_of_the_present_format_reads_as_it_did_when_it_was_written() {
     let fresh = busy_store();
     let path = format!("{}/tests/stores/{}", env!("CARGO_MANIFEST_DIR"), fresh[&vec![0]][0]);
+    // This writes the store that later builds must still read. It is off so that the test compares
+    // with the store that was kept. Set it once, after changing the format's number. The gain was
+    // not measured, and no journal entry covers it.
     if std::env::var_os("HAWSER_KEEP_STORE").is_some() {
         let kept = postcard::to_stdvec(&(reading(fresh.clone()), &fresh)).unwrap();
         std::fs::File::create_new(&path).unwrap().write_all(&kept).unwrap();

@@ -37,9 +37,14 @@ pub(crate) struct StageOptions {
     #[arg(long, value_name = "TOML")]
     relay_toml: Vec<String>,
     /// Confine the relays to these cores, as in 0-7
+    // This keeps relays and phones off each other's cores. The gain was not measured. It is off
+    // because the right cores depend on the machine. Give it with `--client-cores` to measure
+    // capacity, or to overload the relays as in journal/the-backlog-waits-on-the-phones.md.
     #[arg(long, value_name = "LIST")]
     pub(crate) relay_cores: Option<Cores>,
     /// Leave the relays' data in DIR/relays
+    // This lets you examine what the relays stored. It is off because that takes disk space. Give
+    // it to trace a failure. The gain was not measured, and no journal entry covers it.
     #[arg(long)]
     pub(crate) keep_disks: bool,
 }

@@ -42,6 +42,10 @@ fn main() -> Outcome<()> {
 
     let mut report = Report::default();
     for members in sizes {
+        // `sparse` fills only the parents that the measured commits encrypt to, so there is less to
+        // set up. It is off so that the tree is that of a group whose members have all committed.
+        // Give it to compare on a mostly blank tree. The gain was not measured, and no journal
+        // entry covers it.
         let group = work::group(members, asked("sparse"));
         for (_, new) in IMPLEMENTATIONS.iter().filter(|(name, _)| all || asked(name)) {
             work::run(&group, members, *new, &mut report)?;
