@@ -2,6 +2,8 @@
 
 Bug: A1
 
+Found by: the independent review of `48cb672` (the sequencer; the promises, checked from outside).
+
 **How it showed.** An admin was removed, and vanished from the list of admins that members saw. An ordinary member added her again,
 and she removed the remaining admin.
 

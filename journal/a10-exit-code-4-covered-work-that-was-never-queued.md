@@ -2,6 +2,8 @@
 
 Bug: A10
 
+Found by: the independent review of `48cb672` (the promises, checked from outside; devices; races between requests).
+
 **How it showed.** Exit code 4 tells a script that the work is queued and must not be repeated. `hawser send` was given 602 lines while no relay answered,
 of which the second was too long. It exited with 4, and one line arrived. `hawser devices share` exited with 4 on full disks, and the new
 device ended up in one of four groups.

@@ -2,6 +2,8 @@
 
 Bug: A11
 
+Found by: the independent review of `48cb672` (races between requests).
+
 **How it showed.** Somebody left while no other member was connected. `hawser add` then exited with 0 and "They are in the group already", and the same
 device went on to commit her departure. A group could likewise be handed over to an admin who had left.
 

@@ -2,6 +2,8 @@
 
 Bug: A12
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** A member added two people by a commit that the others could not read. After the reseat, their messages were shown
 under hexadecimal names, and each could edit or delete the other's.
 

@@ -2,6 +2,8 @@
 
 Bug: A13
 
+Found by: the independent review of `48cb672` (the sequencer; the promises, checked from outside).
+
 **How it showed.** Once a group's only admin had left or been off-boarded, nobody could remove anyone or change the policy. If only
 admins could post, the group was dead.
 

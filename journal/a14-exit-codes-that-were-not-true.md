@@ -2,6 +2,8 @@
 
 Bug: A14
 
+Found by: the independent review of `48cb672` (the promises, checked from outside; devices).
+
 **How it showed.** With its output piped to a reader that stopped early, every command exited with 0: `verify` when the codes differed, `admin status`
 when writes had stopped, and `send` before its lines were saved. On a device whose own disk was full, `send` exited with 6, "the device cannot be opened", and the
 message arrived later. And `cancel` said that it had given up a file that was then delivered.

@@ -2,6 +2,8 @@
 
 Bug: A15
 
+Found by: the independent review of `48cb672` (races between requests; the web app).
+
 **How it showed.** Someone with a phone and a tablet left a group on the phone. `hawser read` showed the others "Left or removed: rui", and the tablet
 read on. The web app said the same of someone whose only device was swapped for another in one commit.
 

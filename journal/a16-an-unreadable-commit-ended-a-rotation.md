@@ -2,6 +2,8 @@
 
 Bug: A16
 
+Found by: the independent review of `48cb672` (devices). Its ledger of known faults lists all or part of it too.
+
 **How it showed.** Twelve phones rotated at once, and the one that folded their Updates spoilt its commit. Eleven reported `Done`. The reseat then gave
 each its last-resort key, which a thief who had copied the phone before the request also held.
 

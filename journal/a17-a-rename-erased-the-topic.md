@@ -2,6 +2,8 @@
 
 Bug: A17
 
+Found by: the independent review of `48cb672` (races between requests; the promises, checked from outside).
+
 **How it showed.** One admin set a group's topic. Another, whose device had not connected since, renamed the group, and the topic was gone for everybody. A `rename` and a `topic` that
 were both queued offline undid each other too. And someone who was added at the moment of a rename kept the old name, shown as verified.
 

@@ -2,6 +2,8 @@
 
 Bug: A18
 
+Found by: the independent review of `48cb672` (races between requests; devices).
+
 **How it showed.** A newcomer read a file, or a message, that was queued before it was added. A removal overtook a message for the very person, and nobody was
 told. An addition that was queued could not be undone. One that was interrupted missed a phone that had been linked meanwhile.
 

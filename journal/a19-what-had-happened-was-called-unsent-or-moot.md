@@ -2,6 +2,8 @@
 
 Bug: A19
 
+Found by: the independent review of `48cb672` (devices; the simulators; races between requests).
+
 **How it showed.** A message that was queued in a backup, and that the original had delivered, was shown as not sent. An addition whose commit was on its way ended as
 moot when its asker declined the group, and then landed. On a silent link, a wish ended as moot by a roster that was out of date.
 

@@ -2,6 +2,8 @@
 
 Bug: A2
 
+Found by: the independent review of `48cb672` (the promises, checked from outside).
+
 **How it showed.** Two admins ran `hawser policy` at the same moment, both commands exited with 0, and one change was gone. A change that
 had been queued for days made a demoted admin an admin again.
 

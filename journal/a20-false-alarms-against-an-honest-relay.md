@@ -2,6 +2,8 @@
 
 Bug: A20
 
+Found by: the independent review of `48cb672` (the simulators). Its ledger of known faults lists all or part of it too.
+
 An alarm says that the relay served what no honest relay would. There were three ways to raise one without that.
 
 **A person was removed while one of their devices left and came back.** Every member raised `OldRemoval`. The device was a Sibling of itself, but was

@@ -2,6 +2,8 @@
 
 Bug: A21
 
+Found by: the independent review of `48cb672` (the web app).
+
 **How it showed.** A deleted message could be read from Chromium's profile if it had been typed or notified there, and stayed in open search results. An invitation's link
 was in the profile's history. A disappearing message that could not be sent never disappeared.
 

@@ -2,6 +2,8 @@
 
 Bug: A22
 
+Found by: the independent review of `48cb672` (the sequencer).
+
 **How it showed.** In a group in which only admins may add, an admin whose Removal was waiting signed an Add, and an accomplice who
 held a turn committed it.
 

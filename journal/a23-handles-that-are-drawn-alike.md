@@ -2,6 +2,8 @@
 
 Bug: A23
 
+Found by: the independent review of `48cb672` (keys).
+
 **How it showed.** An Arabic name with a digit after it, and the same with the digit before it, were two handles that are drawn the same.
 `Вера` and `вера` were two handles too, as were the two cases of 39 capitals.
 

@@ -2,6 +2,8 @@
 
 Bug: A24
 
+Found by: the independent review of `48cb672`, by reading, for its ledger of known faults. Both parts had been written down before, and who first saw them is not recorded.
+
 Open: A relay whose wall and monotonic clocks both stand still while it is cut off, as they may in a paused virtual machine, can write a message to its own disk after a removal, and the removed device could read it if it obtained that disk.
 
 **How it showed.** In the simulator, a leader is cut off from its peers, and perhaps paused, while an admin

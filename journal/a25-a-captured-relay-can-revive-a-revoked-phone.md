@@ -2,6 +2,8 @@
 
 Bug: A25
 
+Found by: the independent review of `48cb672`, by reading, for its ledger of known faults. SECURITY.md already stated it, and who first saw it is not recorded.
+
 Open: Someone who holds both a relay and a dead credential, such as a revoked phone or a used invitation, can pose as its owner to a device that has not been shown the credential's end in the owner's true list, has forgotten that list, or was shown a false one first, and so read what that device and the groups to which it adds the thief write.
 
 **How it showed.** It had only been read. In the first test, Ana revokes a stolen phone and goes offline. The relay goes back to its state from

@@ -2,6 +2,8 @@
 
 Bug: A3
 
+Found by: the independent review of `48cb672` (races between requests).
+
 **How it showed.** A member added somebody while offline. An admin added her too, and weeks later removed her. The member's next connection brought her
 back. After a gap or a restore one request took effect twice, and an addition that raced a removal left a tablet in the group and its phone out.
 

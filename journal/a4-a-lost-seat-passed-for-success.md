@@ -2,6 +2,8 @@
 
 Bug: A4
 
+Found by: the independent review of `48cb672` (devices; the promises, checked from outside).
+
 **How it showed.** On a device that had been removed since it last connected, `hawser remove` exited with 0 and "They were already out of the group",
 while the person read on. So did `add` and `rotate`. `leave` reported success on a device that had been added again, and `rename` by a demoted admin
 reported a name that every member ignored.

@@ -2,6 +2,8 @@
 
 Bug: A5
 
+Found by: the independent review of `48cb672` (stored history; the promises, checked from outside). Its ledger of known faults lists all or part of it too. An [earlier check of the promises](checking-the-promises-again.md) had seen one case.
+
 **How it showed.** On full disks, `hawser remove` stayed queued for as long as they were full if the same device had asked for any addition or change of
 policy before. A suspended person's `leave` waited behind a `rotate`.
 

@@ -2,6 +2,8 @@
 
 Bug: A6
 
+Found by: the independent review of `48cb672` (races between requests).
+
 **How it showed.** An admin who had been demoted while offline queued a removal and then a message. The removal was refused without a word, and the
 message went to the very person.
 

@@ -2,6 +2,8 @@
 
 Bug: A7
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** Offline, somebody revoked a stolen phone and then wrote to a group. The stolen phone read the message.
 
 **Cause.** Groups learnt of a revocation only when the relay confirmed it, and messages were posted before the amendment was sent.

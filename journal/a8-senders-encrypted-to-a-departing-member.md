@@ -2,6 +2,8 @@
 
 Bug: A8
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** A sender that had read a departure still posted under the old epoch. The gate refused the messages, but the relay had seen ciphertext that
 the removed device's keys open.
 

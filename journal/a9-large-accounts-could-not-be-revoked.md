@@ -2,6 +2,8 @@
 
 Bug: A9
 
+Found by: the independent review of `48cb672` (the relay's edges).
+
 ## How it showed
 
 For a person with 64 devices in 2,600 groups, `admin revoke`, `offboard`, `person` and `people` all failed with "EOF while parsing an object", and the

@@ -2,6 +2,8 @@
 
 Bug: H1
 
+Found by: the independent review of `48cb672` (the relay's edges).
+
 ## How it showed
 
 A connection with no credential sent one frame of 19,000 Pings, and read nothing. The relay held 2 MiB of Pongs for it until the

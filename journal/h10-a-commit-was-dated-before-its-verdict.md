@@ -2,6 +2,8 @@
 
 Bug: H10
 
+Found by: the independent review of `48cb672` (keys).
+
 **How it showed.** A member added a device by a key package whose lifetime began on the second at which the commit reached the
 leader. The relay accepted the commit, every member refused it, and the group stopped for good.
 

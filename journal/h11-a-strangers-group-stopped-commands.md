@@ -2,6 +2,8 @@
 
 Bug: H11
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** A stranger added a device with a spoilt Welcome, asked for its removal, and never committed that. From then on `hawser status`
 and `hawser policy` exited with "no relay answered in time", whichever group they were for.
 

@@ -2,6 +2,8 @@
 
 Bug: H12
 
+Found by: the independent review of `48cb672` (the sequencer).
+
 **How it showed.** One burst of Enters, each for another old epoch, started 900 jobs that all went before other groups' commits. In a
 large group each holds megabytes, and at 2,048 jobs a node refuses most requests.
 

@@ -2,6 +2,8 @@
 
 Bug: H13
 
+Found by: the independent review of `48cb672` (the relay's edges).
+
 ## How it showed, and why
 
 1. A greeted device sent the header of an oversized frame, again and again. Each refused connection lingered for 20 s and counted against neither its device nor

@@ -2,6 +2,8 @@
 
 Bug: H14
 
+Found by: the independent review of `48cb672` (the sequencer).
+
 **How it showed.** A person left a group of their own with a padded Removal, and sent an empty Ask every seven seconds. That added
 17 MB a day to history for each such group, whatever the quota, and kept the group from being freed.
 

@@ -2,6 +2,8 @@
 
 Bug: H15
 
+Found by: the independent review of `48cb672` (the web app).
+
 **How it showed.** One letter with 64,000 combining marks took Chromium 9 s to lay out. A stranger's request with 30 such messages froze the page for minutes
 at every opening, Decline included. A message of 100,000 newlines was two million pixels tall.
 

@@ -2,6 +2,8 @@
 
 Bug: H16
 
+Found by: the independent review of `48cb672` (the web app).
+
 **How it showed.** With the renderer limited to 1 GiB, the page crashed at every start after one member had sent 260 MB of long messages. One person may send 2 GiB a day.
 
 **Cause.** Each start decrypted the whole timeline and folded it into a `Conversation`, which keeps every text. Each overview then scanned all unread text for mentions.

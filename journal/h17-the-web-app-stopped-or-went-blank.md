@@ -2,6 +2,8 @@
 
 Bug: H17
 
+Found by: the independent review of `48cb672` (the web app).
+
 **How it showed.** A photo for which there was no room stopped the app, again at every start. A host that briefly served the new service worker with the old page left
 the app blank until the next release. A toast blanked a browser without popovers, and one without private files showed a raw error.
 

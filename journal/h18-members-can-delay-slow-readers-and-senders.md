@@ -2,6 +2,8 @@
 
 Bug: H18
 
+Found by: the independent review of `48cb672` (the simulators). Its ledger of known faults lists all or part of it too.
+
 Open: If five or more members, who are half of a group or sixteen, falsely report an admin's key change, that admin cannot change the group's rules for up to an hour, unless an operator lifts the suspension; and a long stream of removals still holds up a sender whose round trip is over 1.5 s.
 
 ## Large messages in a small group

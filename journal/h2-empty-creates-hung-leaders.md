@@ -2,6 +2,8 @@
 
 Bug: H2
 
+Found by: the independent review of `48cb672` (the relay's edges; the sequencer).
+
 ## How it showed
 
 A person who had made 4,096 groups of their own devices sent 19,000 empty Creates in one frame, through a node that did not lead

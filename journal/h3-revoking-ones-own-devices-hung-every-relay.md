@@ -2,6 +2,8 @@
 
 Bug: H3
 
+Found by: the independent review of `48cb672` (the sequencer; the relay's edges).
+
 **How it showed.** One person with 64 devices in 4,096 groups revoked 62 of them, and every relay stood still for up to four minutes.
 Off-boarding that person did the same.
 

@@ -2,6 +2,8 @@
 
 Bug: H4
 
+Found by: the independent review of `48cb672` (the sequencer).
+
 **How it showed.** Eight devices of one account with a long device list kept revoking an id that the list lacks, and a bystander's
 message took 14 s. A Register of a used grant, and a revoked phone's Hello with an invented sponsor, entered the log without limit too.
 

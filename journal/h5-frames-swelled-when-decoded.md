@@ -2,6 +2,8 @@
 
 Bug: H5
 
+Found by: the independent review of `48cb672` (the relay's edges).
+
 ## How it showed
 
 A frame of 15 MiB held 240 Asks, each of 32,766 empty Removals. Decoding it took 928 MiB.

@@ -2,6 +2,8 @@
 
 Bug: H6
 
+Found by: the independent review of `48cb672` (the relay's edges).
+
 ## How it showed
 
 With 10,000 accounts in 42 shards, one frame of 19,000 searches by prefix held another device's message for 27 s.

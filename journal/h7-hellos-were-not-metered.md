@@ -2,6 +2,8 @@
 
 Bug: H7
 
+Found by: the independent review of `48cb672` (the relay's edges).
+
 ## How it showed
 
 Two hundred Hellos of 64 KiB, each of which named one group 32,752 times, took 1.5 GB. More of them deposed a leader.

@@ -2,6 +2,8 @@
 
 Bug: H8
 
+Found by: the independent review of `48cb672` (the sequencer).
+
 **How it showed.** A member who was being removed added a device, and at once asked to remove an older one, in a Removal that was
 dated back by an epoch and also named the new device. Every honest member then gave back every Turn and raised an alarm, and the
 group took no message until an operator revoked that device.

@@ -2,6 +2,8 @@
 
 Bug: H9
 
+Found by: the independent review of `48cb672` (the simulators).
+
 **How it showed.** Two members cut the others off with one poisoned commit, and then kept asking for ordinary turns and rejoining in
 them. Ten minutes later no honest member had keys, so nobody could send, or ask for the attackers' removal.
 

@@ -2,6 +2,8 @@
 
 Bug: M1
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** Mallory took a message of Alice's from the log, encrypted the same signed content under Alice's key
 1,000 generations ahead, and posted it as her own. Every other member raised an alarm, and then could not decrypt any of
 Alice's next 400 messages, although all of them were acknowledged.

@@ -2,6 +2,8 @@
 
 Bug: M10
 
+Found by: the independent review of `48cb672` (the web app).
+
 **How it showed.** If another tab took the device while sends were waiting, Send afterwards emptied the box and did nothing, until a reload. A failed save, an edit
 and a reload each lost what had been typed.
 

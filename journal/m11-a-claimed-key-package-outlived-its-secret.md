@@ -2,6 +2,8 @@
 
 Bug: M11
 
+Found by: the independent review of `48cb672` (the simulators).
+
 **How it showed.** An adder slept for 150 days between its claim and its commit. The newcomer could not open the Welcome, and lost what
 was sent until it had rejoined.
 

@@ -2,6 +2,8 @@
 
 Bug: M12
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** A captured relay showed a device a Shelf with the highest possible batch number. Months later, with only honest relays, the
 device could not open any Welcome.
 

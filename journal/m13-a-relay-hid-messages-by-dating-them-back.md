@@ -2,6 +2,8 @@
 
 Bug: M13
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** Five days after joining, a reader got the first and third of three messages, with no alarm, gap or flag. The relay had
 given the second an earlier epoch and an early time.
 

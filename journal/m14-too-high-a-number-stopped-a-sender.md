@@ -2,6 +2,8 @@
 
 Bug: M14
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** A backup from beyond retention rejoined while a message of its original's was in the leader's uncommitted log. A failover undid
 that message. An hour later the device was still being told "message 1 is next".
 

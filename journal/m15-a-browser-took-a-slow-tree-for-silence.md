@@ -2,6 +2,8 @@
 
 Bug: M15
 
+Found by: an earlier review. The independent review of `48cb672` listed it in its ledger of known faults.
+
 **How it showed.** At 750 kbit/s a browser never joined a group of 8,000. It fetched 28 MB over 14 dials in 300 s, for a tree of 3.8 MB.
 
 **Cause.** The tree is one frame, and a browser shows nothing of a WebSocket message until it is whole. The device took the wait for a silent relay, moved to another, and began again.

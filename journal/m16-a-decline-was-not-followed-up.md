@@ -2,6 +2,8 @@
 
 Bug: M16
 
+Found by: the independent review of `48cb672` (the simulators; devices).
+
 **How it showed.** A user declined the first 24 of a stranger's 40 requests, and was not offered the rest in five minutes. And when the request that
 carried a decline was lost, the device stayed a member.
 

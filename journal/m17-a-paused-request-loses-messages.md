@@ -2,6 +2,8 @@
 
 Bug: M17
 
+Found by: the independent review of `48cb672` (the promises, checked from outside). Its ledger of known faults lists all or part of it too.
+
 Open: If a stranger adds you to more than eight groups, or sends more than 8 MiB in them, the rest waits until you accept, and what the relays expire before then (after 30 days) is lost even if your device connects every day; the apps warn of this.
 
 **How it showed.** A dispatcher added a new worker to ten groups. The worker's device connected on days 1, 15 and 29, and the worker accepted on day 33. Two of the groups had

@@ -2,6 +2,8 @@
 
 Bug: M2
 
+Found by: the independent review of `48cb672` (the promises, checked from outside; the simulators).
+
 Open: A device that is away for more than 30 days, or connects in that time too briefly to catch up, misses even the newer messages of a group whose keys changed more than 30 days before its return; it shows a gap and rejoins.
 
 **How it showed.** A device came back after 32.5 days to a group in which no key had changed. One message had expired. It showed a gap,

@@ -2,6 +2,8 @@
 
 Bug: M3
 
+Found by: the independent review of `48cb672` (devices; the promises, checked from outside).
+
 **How it showed.** A phone sent one message after its backup was made, and was replaced from that backup. The copy never read what
 others had sent after that message, and the original had never seen it.
 

@@ -2,6 +2,8 @@
 
 Bug: M4
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** A newcomer was added while it was offline. Another member, which had no rights in that group, took the key package from the
 commit and added the newcomer with it to groups of her own. The newcomer opened one of those Welcomes first, could not open the honest one,
 and lost everything that had been sent meanwhile.

@@ -2,6 +2,8 @@
 
 Bug: M5
 
+Found by: the independent review of `48cb672` (devices).
+
 **How it showed.** A device had a paused request, whose Welcome it had not opened. A stranger added it to another group 70 times. When the
 user accepted the request, the Welcome would not open, and everything that had been sent there was lost.
 

@@ -2,6 +2,8 @@
 
 Bug: M6
 
+Found by: the independent review of `48cb672` (devices; the web app).
+
 **How it showed.** Someone accepted a group, talked there and was removed. A stranger added her again, and she declined. That erased
 the messages of both memberships, her own included, and hid the group, on the command line and in the web app alike.
 

@@ -2,6 +2,8 @@
 
 Bug: M7
 
+Found by: the independent review of `48cb672` (the web app).
+
 **How it showed.** On a disk that was nearly full, Chromium deleted the app's storage, with the keys, the history and the queued messages. It did
 so even where it would have agreed to keep them, and the user had no warning.
 

@@ -2,6 +2,8 @@
 
 Bug: M8
 
+Found by: the independent review of `48cb672` (the web app).
+
 **How it showed.** On a small screen the red Erase button opened under the finger that had tapped "Erase this device", and took the second half of a double tap.
 "Delete for everyone" turned into its own confirmation, so a double tap passed it at any size.
 

@@ -2,6 +2,8 @@
 
 Bug: M9
 
+Found by: the independent review of `48cb672` (the promises, checked from outside; devices).
+
 Open: A device that is offline while relays are added cannot find the cluster if every relay that it knew is then lost, until a relay runs at one of those addresses again.
 
 **How it showed.** In two ways. A captured relay sent one list of 128 relays at closed ports, and the device never dialled a true relay

@@ -2,6 +2,8 @@
 
 Bug: N1
 
+Found by: not recorded.
+
 ## How it showed
 
 With 50 KB/s into each follower, four blobs of 300 KB on three nodes were not stored in ten minutes, although the link could carry them in 24 s.

@@ -2,6 +2,8 @@
 
 Bug: N10
 
+Found by: the archive's table of losses; by whom is not recorded.
+
 **How it showed.** In the table of losses, whose log is trimmed at once, a restarted node had its arrival logged every second. Each time the others restored a snapshot, and could vouch for nothing
 until they had listed their disks. Two tests hid this by no longer trimming the log.
 

@@ -2,6 +2,8 @@
 
 Bug: N100
 
+Found by: a trial on real relays; by whom is not recorded.
+
 **How it showed.** On real relays, a drained node's replacement was called off, and the node took devices again though nobody had added it. And a `move` was ordered during an outage and interrupted. `call-off` said that nothing was under way, and the move
 was recorded when the outage ended. A `drain` that had not been recorded was left in the same way.
 

@@ -2,6 +2,8 @@
 
 Bug: N101
 
+Found by: not recorded.
+
 **How it showed.** The relay was killed while the command waited for the new device. When the time was up, it said that the invitation had expired unused. Somebody could have enrolled with it meanwhile, and a device never announces one that it has linked itself.
 
 **Cause.** The command went by its own copy of the device list, which is current only while it is connected.

@@ -2,6 +2,8 @@
 
 Bug: N102
 
+Found by: not recorded.
+
 **How it showed.** A reaction of 33 bytes was sent, and the command exited with 0. Members ignore one of over 32.
 
 **Cause.** Only readers checked its length.

@@ -2,6 +2,8 @@
 
 Bug: N103
 
+Found by: not recorded.
+
 **How it showed.** The senior member of a group came back after 40 days, and needed a new tree. A captured relay gave it false epochs of joining, in a GroupInfo that a junior member had signed. It rejoined, and had the same agreement code as everybody else.
 When the last admin left, it expected the forger to succeed, and rejected the true commit.
 

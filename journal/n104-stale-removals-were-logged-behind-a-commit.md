@@ -2,6 +2,8 @@
 
 Bug: N104
 
+Found by: an independent attack on the fix of N47.
+
 **How it showed.** A member had one of its devices ask to remove a second, and removed the first by a commit. While that commit was being replicated, it had the leader drop the group's tree, by entering three old epochs,
 used up its ration of loads, and sent an Ask with any removal in it. The group halted for a Removal whose asker was no longer a member, which no member accepts as a warrant. In the same way, a person who was being removed kept
 a device that the commit had added.

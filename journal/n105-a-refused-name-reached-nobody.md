@@ -2,6 +2,8 @@
 
 Bug: N105
 
+Found by: not recorded.
+
 **How it showed.** A name was saved offline, and the page was reloaded. When the relays then refused the name, nothing said so.
 
 **Cause.** The refusal was only an answer to the page that had asked.

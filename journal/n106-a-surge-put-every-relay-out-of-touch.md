@@ -2,6 +2,8 @@
 
 Bug: N106
 
+Found by: a run of `workloads/flood-tide.toml` on forty relays; by whom is not recorded.
+
 ## How it showed
 
 In [`flood-tide.toml`](../workloads/flood-tide.toml), forty relays on links of 20 Mbit/s were offered four times what they can log. Within 12 s, and before any fault, shards began to lose their leaders. Hardly a relay was ready again for

@@ -2,6 +2,8 @@
 
 Bug: N107
 
+Found by: an independent check of the fix of N63, which reproduced a case that that fix misses.
+
 **How it showed.** On real files, a backup held entries that were never committed. The next leader replaced them, and the log went on in a newer file. The backup was then copied over the directory, as `cp` and `tar` do, and the log opened as sound
 with the old entry followed by the new leader's. Raft compares only the ends of logs, so the node would have applied an entry that no other did. That last step was not run.
 

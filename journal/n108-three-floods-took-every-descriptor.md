@@ -2,6 +2,8 @@
 
 Bug: N108
 
+Found by: not recorded.
+
 **How it showed.** A relay in a cluster of 27 could have 1,500 descriptors. With silent connections on the devices', the peers' and the administrative port at once, it had all of them open, and failed with "Too many open files".
 Its log and its archive could have opened no file in those moments.
 

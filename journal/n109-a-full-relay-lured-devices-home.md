@@ -2,6 +2,8 @@
 
 Bug: N109
 
+Found by: not recorded.
+
 ## How it showed
 
 With one region's relays full, about 160 of 90,000 devices were not connected after eight minutes, and the load generator's set-up never ended.

@@ -2,6 +2,8 @@
 
 Bug: N11
 
+Found by: a test that failed on a busy machine; by whom is not recorded.
+
 ## How it showed
 
 On a busy machine, `a_flood_of_silent_connections_takes_no_descriptor_that_the_relay_needs` failed in its set-up with "Connection refused". The relay's log shows that it had not finished starting.

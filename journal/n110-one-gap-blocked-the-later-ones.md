@@ -2,6 +2,8 @@
 
 Bug: N110
 
+Found by: an independent check of the fixes of X3, with the hostile simulator.
+
 **How it showed.** In seed 280773985529272 of `HAWSER_HARSH=poison,backups --hostile`, a phone was restored from before a poisoned commit, and rejoined. Twenty seconds later it was cut off again.
 It never read that gap's messages, although their sender was online and answered.
 

@@ -2,6 +2,8 @@
 
 Bug: N111
 
+Found by: an independent attack on the fix of N48.
+
 **How it showed.** A device had a page of history read for each of 200 groups. On another connection it then took the last record of each, and read nothing. That connection kept 25 MiB of a gateway's memory alive, of which the
 [budgets](n48-unread-records-had-no-budget.md) counted 30 KiB. Each further connection could do the same with fresh pages, and one person may have 512 to a gateway thread.
 

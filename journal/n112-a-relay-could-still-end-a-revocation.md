@@ -2,6 +2,8 @@
 
 Bug: N112
 
+Found by: an independent attack on the fixes of N86 and N87.
+
 **How it showed.** It was found by attacking the fixes for [N87](n87-a-refused-revocation-was-dropped.md) and [N86](n86-a-phone-repeated-the-wrong-revocations.md). Ana queued the revocation of a stolen phone, and the app was closed.
 
 - The relay showed her a list in which that phone had expired, or from which it was cut, and then refused the revocation. The stolen phone read her next message.

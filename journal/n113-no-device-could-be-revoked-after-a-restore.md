@@ -2,6 +2,8 @@
 
 Bug: N113
 
+Found by: an independent attack on the fix of N88.
+
 **How it showed.** The relays were restored from before Ana revoked a phone. Her next command was to revoke another. It said that this was not one of her devices, and exited with 2.
 
 **Cause.** As in [N88](n88-an-impostor-could-not-be-revoked.md), the command took her devices from a lookup. That leaves out the whole of a list in which a device that is known to be revoked is valid.

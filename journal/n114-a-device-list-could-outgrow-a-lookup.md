@@ -2,6 +2,8 @@
 
 Bug: N114
 
+Found by: not recorded.
+
 Open: A device cannot renew once its account's list has 3.75 MiB, so it expires although it is in use. That takes thousands of linked devices, and then hundreds of renewals.
 
 **How it showed.** An account that linked and revoked a phone every day for twelve years had a list of over 5 MB, and a relay refuses the Lookup of one over 4 MiB.

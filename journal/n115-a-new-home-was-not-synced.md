@@ -2,6 +2,8 @@
 
 Bug: N115
 
+Found by: a trace of `hawser enrol`; by whom is not recorded.
+
 **How it showed.** A trace of `hawser enrol` showed syncs of the home folder and of the key file's, but of none above them, although it had just made some.
 POSIX then lets a power cut lose the whole device, or the key that opens it, after its invitation is used up. No such loss was seen on a real file system.
 

@@ -2,6 +2,8 @@
 
 Bug: N116
 
+Found by: a run of the simulator with hostile members; by whom is not recorded.
+
 **How it showed.** In seed 234061049887938 of `HAWSER_HARSH=gang --hostile`, a phone in an honest group had not read a message after 5 s.
 
 **Cause.** The siege's bounds hold while no fault is in force. A fault had silenced that phone's link at 21.9 s, and the siege began at 25.2 s, since the phone believed that it was connected.

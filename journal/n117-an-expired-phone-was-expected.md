@@ -2,6 +2,8 @@
 
 Bug: N117
 
+Found by: a run of the simulator with hostile members; by whom is not recorded.
+
 **How it showed.** In seed 121056924768780 of `HAWSER_HARSH=stormy,strict,terms,days,people --hostile`, a wish to add a person ended as done, and the checker called that untrue (P14). In another run it said the same of one that was moot.
 
 **Cause.** The checker judges such a wish as if it had named all of that person's phones. One of the two had expired, so the device rightly added only the other.

@@ -2,6 +2,8 @@
 
 Bug: N118
 
+Found by: not recorded.
+
 Open: A lying relay can have a disappearing message last up to a day longer. Putting right a clock that was over a day slow makes such messages go early; an unread one is then shown as a gap.
 
 **How it showed.** A relay dated a record ten years ahead. The message in it was to last 30 seconds, and stayed on its sender's and its reader's devices for those ten years.

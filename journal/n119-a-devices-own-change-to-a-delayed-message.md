@@ -2,6 +2,8 @@
 
 Bug: N119
 
+Found by: an independent check of the fix of N96, with a random test.
+
 **How it showed.** A device reacted to a record that it still held as [delayed](x3-a-poisoned-epoch-cannot-be-read.md), or edited one from its person's other device. Every other member applied that, and the device itself never did.
 A random test found it. The command line and the web app only change a message that they show, so it took a program that uses the library.
 

@@ -2,6 +2,8 @@
 
 Bug: N12
 
+Found by: a test that failed during the fix of R3, and was then tried with more seeds; by whom is not recorded.
+
 **How it showed.** `one_late_node_of_a_bare_majority_unseats_no_other_and_sends_no_device_elsewhere` passed with its one seed, but a closer look found the
 fault with 40 seeds of 60. For some tens of milliseconds at the end of a stall that had stopped every node, some nodes judged that they alone were behind.
 A relay then tells its devices to try another every 4 s, in place of every minute.

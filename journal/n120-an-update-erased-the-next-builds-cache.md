@@ -2,6 +2,8 @@
 
 Bug: N120
 
+Found by: not recorded.
+
 **How it showed.** One build was waiting to take over, and a later one was being fetched, when the app's last tab closed. The later build then ran with no cache, so the app did not open offline until the release after that.
 
 **Cause.** A build that takes over deletes every other cache, and that included the one being filled.

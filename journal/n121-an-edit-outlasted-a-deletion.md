@@ -2,6 +2,8 @@
 
 Bug: N121
 
+Found by: an independent check of the fix of N99.
+
 **How it showed.** Someone was editing a message in a browser, and deleted it from her other device. The edit became the group's draft, so most of the deleted words stayed in the profile.
 
 **Cause.** [N99](n99-an-edit-outlasted-its-message-as-a-draft.md) dropped only the edit of a message that disappears.

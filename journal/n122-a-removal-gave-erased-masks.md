@@ -2,6 +2,8 @@
 
 Bug: N122
 
+Found by: an independent check of the fixes of X3.
+
 Open: Someone who has an old secret of a group and also steals a member's phone can read up to 22 past epochs whose keys that phone had erased, if it is removed without being revoked, and either a lying relay hid messages from its remover or the phone had not changed its key since it was added or reseated; if instead another member committed that phone's first and only change of key, the phone's own key package can serve as the old secret.
 
 **How it showed.** A member was removed, and kept the secrets of its last epoch. Another phone read the next epochs in silence. Every other member showed a later epoch, so that phone erased their masks.

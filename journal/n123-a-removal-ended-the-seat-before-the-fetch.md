@@ -2,6 +2,8 @@
 
 Bug: N123
 
+Found by: an independent check of the fixes of X3.
+
 **How it showed.** A victim of poison missed 660 messages of 100 KiB, and was removed while it was offline. The commit brought [the keys](x3-a-poisoned-epoch-cannot-be-read.md#a-victim-that-is-removed).
 The victim read 653, and showed the rest as undecryptable.
 

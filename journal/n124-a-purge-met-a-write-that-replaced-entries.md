@@ -2,6 +2,8 @@
 
 Bug: N124
 
+Found by: an independent check of the fix of N107, with random runs on real files.
+
 **How it showed.** On real files, random writes ran beside purges, as they do in a relay. A purge failed with "the log could not be synced", on which a node exits and loses its votes.
 
 **Cause.** `raft-engine` lists the old entries that it will copy, writes the copies, and then asserts that the entry before them is a copy too. That is false if a write has meanwhile replaced them along with earlier ones, as a new leader's does

@@ -2,6 +2,8 @@
 
 Bug: N125
 
+Found by: an independent check of the fix of N100, in the simulator.
+
 **How it showed.** In the simulator, a `move` waited on a node that was cut off, and was withdrawn there. The same move was then ordered through another node, and recorded. When the first node returned, it moved the node back to its old address.
 A `drain` and a removal were undone likewise. The second command could by then have reported success.
 

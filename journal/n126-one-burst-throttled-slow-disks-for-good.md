@@ -2,6 +2,8 @@
 
 Bug: N126
 
+Found by: an independent check of the fix of N106, in the simulator.
+
 **How it showed.** In the simulator, three nodes whose disks took about 300 ms for a write kept up with 120 messages a second. After one burst had made their heartbeats late, they logged under 50 a second for as long as the run lasted, with idle links and heartbeats of 3 ms.
 
 **Cause.** The [limit for thin links](n106-a-surge-put-every-relay-out-of-touch.md) lets a shard have uncommitted what it has committed in 500 ms. If a commit takes longer than that, the window shrinks to its least, and each refusal prolongs the limit.

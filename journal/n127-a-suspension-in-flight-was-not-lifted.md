@@ -2,6 +2,8 @@
 
 Bug: N127
 
+Found by: not recorded.
+
 **How it showed.** A leader had proposed a suspension and not yet committed it, as when `hawser admin suspend` gives up waiting. An order to lift it was answered as done, and the suspension then took effect.
 
 **Cause.** The leader compared the order only with the state that it had applied.

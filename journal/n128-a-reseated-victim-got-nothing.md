@@ -2,6 +2,8 @@
 
 Bug: N128
 
+Found by: an independent check of the promises, at `51231dd`.
+
 **How it showed.** On real relays ([`removed_victim.sh`](../audit/promises/removed_victim.sh)), victims of poison that were removed before they returned lost every message from the poison to the reseat, although that was only two epochs.
 
 **Cause.** [The commit that removes a device](x3-a-poisoned-epoch-cannot-be-read.md#a-victim-that-is-removed) gave only the masks of epochs in which it had its present leaf. One victim that is online has everybody reseated

@@ -2,6 +2,8 @@
 
 Bug: N129
 
+Found by: an independent check of the fix of N107, with random runs on real files.
+
 **How it showed.** On real files, one seed of random cuts, trims, purges and restarts ended with a write that failed, on which a node exits. Nothing had been written, so the next process would have found the same log.
 
 **Cause.** A long uncommitted tail was replaced by fewer entries, and all of those were trimmed. `raft-engine` forgets such a cut when it opens the log, and finds the part of the old tail whose file has not been purged.

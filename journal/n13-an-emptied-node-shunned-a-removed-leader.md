@@ -2,6 +2,8 @@
 
 Bug: N13
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In a simulated run, two nodes were emptied just as the removal of three others was completed. They never caught up, and the votes never moved.
 
 **Cause.** Removed nodes [keep their votes](r2-voters-were-a-mixture-of-two-lists.md) until a majority of the new list keeps up, and one of them may lead meanwhile. A node links

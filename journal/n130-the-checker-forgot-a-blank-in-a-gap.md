@@ -2,6 +2,8 @@
 
 Bug: N130
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** With `HAWSER_HARSH=replace,io,days,edge` and `--small-disks`, seeds 56155812918302 and 56155812919263 failed P3: a reader had a message one record later than its sender was said to have it.
 
 **Cause.** The sender's records had expired before it saw them, so it named no record, and the check counted them out from the log. One was the blank in place of a file for which the relays had no room, and the check did not count that. The devices were right.

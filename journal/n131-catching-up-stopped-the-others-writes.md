@@ -2,6 +2,8 @@
 
 Bug: N131
 
+Found by: a run of `workloads/flood-tide.toml` on forty relays; by whom is not recorded.
+
 Open: When several relays come back after an outage and the links between relays are thin, feeding them can put the healthy relays out of touch, so that messages wait and new connections are refused for minutes; nothing is lost, but in one simulated run the backlog had not cleared five minutes after traffic ended.
 
 **How it showed.** In [`flood-tide.toml`](../docs/reliability.md#forty-relays-on-thin-links) most of forty real relays were out of touch for about two minutes after a region came back. In one run none was ready for about a minute, and the cluster

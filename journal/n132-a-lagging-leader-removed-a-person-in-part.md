@@ -2,6 +2,8 @@
 
 Bug: N132
 
+Found by: not recorded.
+
 **How it showed.** An admin signed the removal of a person, who added a tablet before it arrived. The group's shard then changed leader, to a node that had yet to apply the tablet's enrolment from another shard.
 Its Turn removed the phone alone. If the person had already dropped the phone, it ignored the request. The admin was not told that the removal was done, and asked again once she had read the log.
 But if she had gone offline, the tablet stayed and read on, although [a removal is meant to cover it](removals-cover-siblings.md).

@@ -2,6 +2,8 @@
 
 Bug: N133
 
+Found by: an independent attack on the fix of N115.
+
 **How it showed.** It is the sibling of [N115](n115-a-new-home-was-not-synced.md). A trace of a relay's first start showed a sync of its `data_dir`, but of none of the folders that it had made above that.
 Nor did `hawser init` sync the parents of the folders that it made. POSIX then lets a power cut lose all of a new node's data, or the authority's keys. No such loss was seen on a real file system.
 

@@ -2,6 +2,8 @@
 
 Bug: N134
 
+Found by: an independent check of the fix of N128.
+
 **How it showed.** A phone was copied, and then added a newcomer. That commit changed its key, so the copy had only the epoch before. The newcomer read in silence, was stolen, and was removed without being revoked.
 With its leaf's key and that commit, the holder of the copy opened the epoch of the addition, and so any message in it that had disappeared. The stolen disk had no mask for that epoch.
 

@@ -2,6 +2,8 @@
 
 Bug: N135
 
+Found by: a soak of the simulator with restored phones; by whom is not recorded.
+
 Open: If a phone is put back from a backup that is older than its recovery from a faulty or hostile member's key change, or lacks the key package of that recovery, it cannot read again what its original read in that gap once the original has spoken; it shows those messages as undecryptable, and their senders' later ones wait for about a day.
 
 **How it showed.** In two seeds of [the soak with restored phones](checking-that-poison-loses-nothing.md#with-restored-phones). In 42599085791951 a phone got its gap's keys, sent a message, and was put back to a backup from before it had asked.

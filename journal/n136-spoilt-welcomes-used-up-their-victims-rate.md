@@ -2,6 +2,8 @@
 
 Bug: N136
 
+Found by: a soak of the simulator with restored phones; by whom is not recorded.
+
 **How it showed.** In seed 205424088380992 of [the soak with restored phones](checking-that-poison-loses-nothing.md#with-restored-phones), an attacker kept adding a person's phones with spoilt Welcomes. The relay then refused
 their rejoins, as that person changed the group too often, and one waited for over 10 s.
 

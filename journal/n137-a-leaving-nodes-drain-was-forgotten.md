@@ -2,6 +2,8 @@
 
 Bug: N137
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator, a node that was leaving was drained. When its removal was called off, it became active, though nobody had added it.
 
 **Cause.** A leaving node already behaves as a drained one, so neither the command nor the list recorded the drain.

@@ -2,6 +2,8 @@
 
 Bug: N138
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator, an `add` that ends a drain waited on a node that was cut off. It was not withdrawn, and took effect when the node returned.
 And a node that was asking to undo a withdrawn `move` dropped that request if it was told to withdraw again, so the move stood.
 

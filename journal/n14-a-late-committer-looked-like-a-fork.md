@@ -2,6 +2,8 @@
 
 Bug: N14
 
+Found by: an overloaded run of `scripts/operate`; by whom is not recorded.
+
 **How it showed.** An overloaded run of `scripts/operate` failed P5, P9 and P12: a group's roster did not follow from its commits, although all members had the same secrets.
 Pausing a minority of relays for the last half second of a run with heavy churn and no drain gave the same finding.
 

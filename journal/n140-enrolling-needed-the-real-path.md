@@ -2,6 +2,8 @@
 
 Bug: N140
 
+Found by: a failure of the first fix of N133, whose code the device shared; by whom is not recorded.
+
 **How it showed.** The first fix for [N133](n133-a-new-data-folder-was-not-synced-in-its-parent.md) failed on folders in another mount namespace, and the device had the same code. In a test, it could not make a home whose real path is longer than the system allows.
 
 **Cause.** The fix for [N115](n115-a-new-home-was-not-synced.md) resolved the folder's real path before it synced those above it.

@@ -2,6 +2,8 @@
 
 Bug: N141
 
+Found by: a run of `workloads/flood-tide.toml` on forty relays; by whom is not recorded.
+
 **How it showed.** In [`flood-tide.toml`](../docs/reliability.md#forty-relays-on-thin-links), on a release build of `ee4eeaf`, the checker failed P9. A device that was added in epoch 3 read a sender's messages 24 and 25, which were
 of that epoch. Messages 26 and 27 were of epoch 2, and it showed them as undecryptable. It read 28 and the rest.
 

@@ -2,6 +2,8 @@
 
 Bug: N142
 
+Found by: a second independent check of the fix of N125.
+
 **How it showed.** On real relays, a `drain`, a `move` and an `add` waited on a node that was cut off. The operator had second thoughts, and ran `add`, `move` to the old address and `remove` through the others.
 Each reported success. When the first node returned, all three old orders were carried out. That breaks promise D102.
 

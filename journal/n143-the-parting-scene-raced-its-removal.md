@@ -2,6 +2,8 @@
 
 Bug: N143
 
+Found by: a run of the audit's `parting` scene on a loaded machine; by whom is not recorded.
+
 **How it showed.** At a load of about 130, `parting` (seed 319342511) did not finish, because a `send --no-wait` exited with 3: "this device is no longer in the group".
 
 **Cause.** The fault was the scene's. It removes a device, and then has that device queue a line before it knows. But every command dials as it starts, also with `--no-wait`.

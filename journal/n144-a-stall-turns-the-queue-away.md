@@ -2,6 +2,8 @@
 
 Bug: N144
 
+Found by: a run of a stampede on thin links; by whom is not recorded.
+
 Open: If a relay on a full link loses touch with the others, even for a moment, every device that is waiting to connect to it must dial again, which adds to the load and can pile them on a few relays for minutes; nothing is lost.
 
 **How it showed.** In [one run of a stampede](handshakes-are-paced.md) on links of 7,000 packets a second, relays that stalled turned their queues away. Three others got 5,000 devices each while six stood empty, and delivery p99 was 96 s.

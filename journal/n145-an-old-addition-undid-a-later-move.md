@@ -2,6 +2,8 @@
 
 Bug: N145
 
+Found by: an independent check of the fix of N142.
+
 **How it showed.** On real relays, an order to add a node that had been removed waited on a node that was cut off. The operator gave the removed node a new address through the others, and `move` reported success.
 When the first node returned, the node was added at its old address. That breaks promise D102.
 

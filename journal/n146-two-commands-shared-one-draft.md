@@ -2,6 +2,8 @@
 
 Bug: N146
 
+Found by: an independent check of the fix of N142.
+
 **How it showed.** On real relays, five `hawser admin` commands ran at once from one folder. The cluster carried out every order, but some of the commands ended with "cannot write federation.toml: No such file or directory".
 
 **Cause.** A file is replaced by writing a draft and renaming it, and every command used the same name for the draft. One deleted or renamed another's. By reading, one could also put another's unfinished draft in the file's place.

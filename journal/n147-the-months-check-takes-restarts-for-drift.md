@@ -2,6 +2,8 @@
 
 Bug: N147
 
+Found by: a run of `make month`; by whom is not recorded.
+
 Open: `make month` can fail its check of p99, and did when last run, on a cluster whose latency does not rise with age, because the 30 s or so for which devices stay in another region after a restart last for more than a day of its accelerated time.
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 Bug: N15
 
+Found by: not recorded.
+
 **How it showed.** With the disks nearly full and 200 silent groups' checkpoints lost, history that was due had not expired 15 hours later. A lost tree should hold it back for 12.
 That can follow `declare-dead --accept-loss`, when expiry is all that can free the disks.
 

@@ -2,6 +2,8 @@
 
 Bug: N16
 
+Found by: not recorded.
+
 **How it showed.** One person opened 512 connections to each gateway thread, sent each a frame of 19,000 Pings but for its last byte, and then sent the last bytes together.
 A bystander's message took 3.1 s on a real relay, on a loaded machine. Every stated limit was kept.
 

@@ -2,6 +2,8 @@
 
 Bug: N17
 
+Found by: not recorded.
+
 **How it showed.** A revoked phone certified 2,000 keys, and sent a Hello with 2,000 cursors for each. The owner's other device, which was in 4,096 groups, was then refused as `OVERLOADED`
 three times in six on a real relay. A thief who had not been revoked yet could do the same with unread Pongs, and so end the connection that would have carried the revocation.
 

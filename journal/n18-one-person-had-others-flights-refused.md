@@ -2,6 +2,8 @@
 
 Bug: N18
 
+Found by: not recorded.
+
 A device sends up to 128 messages before it waits for a record. The tests of floods sent one at a time, and so missed two ways in which one person could have most of such a flight refused.
 Both were shown on a gateway with a pretend node, and neither was tried on real relays.
 

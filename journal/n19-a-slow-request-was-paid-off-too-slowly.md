@@ -2,6 +2,8 @@
 
 Bug: N19
 
+Found by: a test of the fair queue; by whom is not recorded.
+
 **How it showed.** In a test of the [fair queue](h6-searches-kept-out-messages.md), a person whose request took 200 ms waited about 1,000 rounds for the next one, while the thread did one small request in each.
 A request's time includes any for which the thread was not running, so this can happen to anyone.
 

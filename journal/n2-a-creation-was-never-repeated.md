@@ -2,6 +2,8 @@
 
 Bug: N2
 
+Found by: a run of the simulator; by whom is not recorded.
+
 ## How it showed
 
 A simulated run ended with a group still being created, 90 s after the last fault.

@@ -2,6 +2,8 @@
 
 Bug: N20
 
+Found by: a test of the administrative port's places; by whom is not recorded.
+
 **How it showed.** In a test of the administrative port's places, one address held all 32 with whole requests, such as those for `/healthz`, which anyone may send and which wait for the node's thread.
 An operator at another address was hung up on, and one who was already in the TLS handshake had to make way. It was not tried on a real relay.
 

@@ -2,6 +2,8 @@
 
 Bug: N21
 
+Found by: a soak of the simulator with hostile members; by whom is not recorded.
+
 **How it showed.** A hostile soak reported that an addition had been refused without reason. The device had in fact been removed after the
 addition was asked for, so the refusal was right.
 

@@ -2,6 +2,8 @@
 
 Bug: N22
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In a simulated run, a backup from beyond retention said that a message had been saved in epoch 2. The log had it in another.
 A test then had it call a message saved that nobody ever received.
 

@@ -2,6 +2,8 @@
 
 Bug: N23
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In two simulated runs a phone repeated a refused Follow until the end. One stayed a member of a group that it had been removed from.
 The other, a backup that was made just as it founded a group, stayed in the state `creating`, and its messages never ended.
 

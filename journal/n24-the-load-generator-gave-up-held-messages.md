@@ -2,6 +2,8 @@
 
 Bug: N24
 
+Found by: an independent check of the promises, at `ec9fca3`.
+
 **How it showed.** `SEED=936844019 audit/promises/load.sh BINARIES tiny-and-split` failed P9, P10 and P12. No message that had been acknowledged was missing.
 
 **Cause.** The plan counts a device as a member from the moment that its addition is asked for, so it may ask for a removal before that addition is committed.

@@ -2,6 +2,8 @@
 
 Bug: N25
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In a simulated run, one node of three went down just after the founding. The other two acknowledged messages, and then both lost their disks. The cold start
 resumed from the first node's log, and said nothing. No rule can save those messages, but the cluster should have waited for the operator.
 

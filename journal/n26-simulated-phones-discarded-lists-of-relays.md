@@ -2,6 +2,8 @@
 
 Bug: N26
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** After eight nodes had shrunk to one and that one had lost power, an idle phone took minutes to find it again. The run failed P4, as the phone never heard that it had been added to a group.
 
 **The cause.** The simulator's federation named no regions. A device ignores a listed relay whose region it does not know, so the first list made it retire them all. It then searched eleven dead addresses

@@ -2,6 +2,8 @@
 
 Bug: N27
 
+Found by: not recorded.
+
 **How it showed.** An admin queued the removal of two people while offline. Each of them left and was added again by the other. The removal was then refused,
 as it "would undo a change that came after it", and both stayed. One person could do the same by first adding a go-between.
 

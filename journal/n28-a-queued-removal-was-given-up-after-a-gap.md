@@ -2,6 +2,8 @@
 
 Bug: N28
 
+Found by: not recorded.
+
 **How it showed.** `hawser remove` exited with 4, and the device next connected 35 days later. A key change had expired unread meanwhile, so the removal was refused,
 and the person stayed. `audit/promises/absences.py all_away` showed it.
 

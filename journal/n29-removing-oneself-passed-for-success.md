@@ -2,6 +2,8 @@
 
 Bug: N29
 
+Found by: not recorded.
+
 **How it showed.** `hawser remove` with the user's own name exited with 0, and the user stayed in the group.
 
 **Cause.** A removal of people spares the device that asks for it, so there was nothing to do.

@@ -2,6 +2,8 @@
 
 Bug: N3
 
+Found by: a run of the simulator; by whom is not recorded.
+
 ## How it showed
 
 In a simulated run, a group's last member had left with 91 messages queued, on a link with about 1 KB of credit a round trip. For 36 s it read none of the records that would have told it that the group was over.

@@ -2,6 +2,8 @@
 
 Bug: N30
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator's seed 78000302, a device asked to leave a group that it was still joining. The leave ended as moot, and the device entered the group.
 
 **Cause.** A leave is not about a seat that is given after it, and that was judged by the clock alone. The device had slept since it last learnt the relays' time, so the

@@ -2,6 +2,8 @@
 
 Bug: N31
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator, a device was restored from a backup with a message in flight, after that message's record had expired. It reported the message as saved in the epoch
 of its own ciphertext, but the original had encrypted it again in the next.
 

@@ -2,6 +2,8 @@
 
 Bug: N33
 
+Found by: an independent check of the promises, at `ec9fca3`.
+
 **How it showed.** On an overloaded machine, `scripts/operate` ended with "Broken: P5 (forked)" for two groups. In its record all devices agreed on the commit and the secret of each of 666 epochs.
 
 **Cause.** The checker replays rosters from what committers record. In both groups another member had entered an epoch by the drain's limit, and its committer had not. The checker

@@ -2,6 +2,8 @@
 
 Bug: N34
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator, a device whose clock was 40 days ahead was restored from a backup in which it was still making a group. The original had made the group and left it,
 and those records had expired. The device asked to create it over and over, and its messages and wishes did not end.
 

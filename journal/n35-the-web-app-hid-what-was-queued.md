@@ -2,6 +2,8 @@
 
 Bug: N35
 
+Found by: not recorded.
+
 **How it showed.** Someone who left a group while offline saw nothing change. She could not tell that the others had not heard of it, and the box for a message stayed, although the
 device would take none. A queued rule, name or topic was not shown either: the switch stayed as it was, and the form closed on the old words.
 

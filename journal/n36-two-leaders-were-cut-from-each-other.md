@@ -2,6 +2,8 @@
 
 Bug: N36
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In a simulated run, the link between two nodes of three failed for good. The third served all devices, but a revocation was never confirmed.
 
 **Cause.** A group's leader learns of a revocation from the account's log, and the account's leader confirms it from the group's log. Each of the two nodes led one shard, with

@@ -2,6 +2,8 @@
 
 Bug: N37
 
+Found by: a test that failed on a busy machine; by whom is not recorded.
+
 ## How it showed
 
 `no_leap_of_a_minority_of_clocks_expires_anything` failed once on a saturated machine. A relay whose monotonic clock had gone back exited about 5 s after another that was struck with it, which is the time for which a failed relay waits for a thread that is stuck.

@@ -2,6 +2,8 @@
 
 Bug: N38
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator, a founder was restored from before it made its group, and the group's one commit expired just as the device entered. It then asked to rejoin without end,
 and its messages and wishes waited.
 

@@ -2,6 +2,8 @@
 
 Bug: N39
 
+Found by: not recorded.
+
 **How it showed.** A phone was backed up while a removal was queued. It then made the removal, and an admin added that person again. The backup was put back, and
 removed the person a second time.
 

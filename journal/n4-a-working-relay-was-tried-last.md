@@ -2,6 +2,8 @@
 
 Bug: N4
 
+Found by: not recorded.
+
 ## How it showed
 
 A phone that woke after an outage waited on silent relays, although the relay that it had last used was running.

@@ -2,6 +2,8 @@
 
 Bug: N40
 
+Found by: a run of the simulator with harsher faults; by whom is not recorded.
+
 **How it showed.** In a simulation with `HAWSER_HARSH=churn,people,strict,days,backups`, a phone was backed up with messages queued for a seat that was on offer. It entered, sent them, and was
 removed. Months later the backup was put back, and reported that those messages had never been sent.
 

@@ -2,6 +2,8 @@
 
 Bug: N41
 
+Found by: a run of the simulator with harsher faults; by whom is not recorded.
+
 **How it showed.** In a simulation with `HAWSER_HARSH=churn,people,strict,days,backups`, a phone sent Asks without end, and each was refused as `NOT_A_MEMBER`.
 
 **Cause.** A departure had expired unread, so the phone did not know that the next one ended the group. The relay logs the end again for a member that asks, but a month passed first. The phone's Follow was

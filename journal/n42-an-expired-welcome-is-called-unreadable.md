@@ -2,6 +2,8 @@
 
 Bug: N42
 
+Found by: a run of the simulator with harsher faults; by whom is not recorded.
+
 **How it showed.** In a simulation with `HAWSER_HARSH=churn,people,strict,days,backups`, a phone reported an unreadable Welcome although every member was honest.
 
 **Cause.** The Welcome was 31 days old, and the phone had rightly erased its key package's secret. It then moved to a node whose time lagged by a month. That node still served the Welcome, and by its time the Welcome

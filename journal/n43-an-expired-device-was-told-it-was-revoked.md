@@ -2,6 +2,8 @@
 
 Bug: N43
 
+Found by: a test that failed now and then; by whom is not recorded.
+
 ## How it showed
 
 `a_connected_device_is_cut_off_when_its_term_ends` failed now and then: the expired device's new Hello was refused as revoked.

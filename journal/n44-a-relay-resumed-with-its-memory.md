@@ -2,6 +2,8 @@
 
 Bug: N44
 
+Found by: the simulator, during the fix of R21; by whom is not recorded.
+
 Open: If a relay's machine is resumed from a snapshot that includes its memory, the relay cannot read a `/dev/vmclock0` that reports this, and its vote is needed before any leader has reached it, acknowledged messages can be lost and a group can fork; boot from the snapshot's disk instead.
 
 **How it shows.** It was found in the simulator, while [making restarts safe](r21-a-restart-stops-a-bare-majority.md). Two nodes of three hold the latest entries. One goes down, and the other is put back

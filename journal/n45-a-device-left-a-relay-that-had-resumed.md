@@ -2,6 +2,8 @@
 
 Bug: N45
 
+Found by: a test that failed when an unrelated change shifted its random numbers; by whom is not recorded.
+
 **How it showed.** `a_stall_of_every_node_costs_few_dials_and_no_connection` failed when an unrelated change shifted the devices' random numbers.
 
 **The cause.** A device leaves a relay that has ignored four repeats of a request, unless that relay is stalled. The repeats were counted during the stall all the same.

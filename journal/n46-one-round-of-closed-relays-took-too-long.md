@@ -2,6 +2,8 @@
 
 Bug: N46
 
+Found by: a test that failed when an unrelated change shifted its random numbers; by whom is not recorded.
+
 **How it showed.** `closed_and_retired_relays_do_not_keep_an_idle_device_from_the_one_that_is_back` allows 70 s, and failed when an unrelated change shifted
 the devices' random numbers.
 

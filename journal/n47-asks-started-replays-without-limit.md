@@ -2,6 +2,8 @@
 
 Bug: N47
 
+Found by: not recorded.
+
 **How it showed.** After a change of leader, one device sent an empty Ask to each of 1,500 groups, and the leader began to read and replay the tree of every one. Replays go ahead of other jobs,
 and a node refuses everybody's commits once it has 2,048 jobs.
 

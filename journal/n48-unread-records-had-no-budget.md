@@ -2,6 +2,8 @@
 
 Bug: N48
 
+Found by: not recorded.
+
 **How it showed.** A hundred people each followed a group and read nothing, and a gateway kept a record of 4 MiB alive for each. Four hundred did the same with 1 MiB of small records each.
 One person has up to 512 connections to a gateway thread, and a record can have 12 MiB.
 

@@ -2,6 +2,8 @@
 
 Bug: N49
 
+Found by: runs under load; by whom is not recorded.
+
 ## How it showed
 
 Under load, single leaves took 67 to 131 s, and in a drain by shifts five were never answered. A device that left, or was revoked, while nobody else was online stayed in the

@@ -2,6 +2,8 @@
 
 Bug: N5
 
+Found by: a soak of the simulator with hostile members; by whom is not recorded.
+
 ## How it showed
 
 Soaks with hostile members left honest removals, additions and rejoins waiting for longer than their bounds.

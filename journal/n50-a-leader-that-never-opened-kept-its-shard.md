@@ -2,6 +2,8 @@
 
 Bug: N50
 
+Found by: a soak of the simulator with harsher faults; by whom is not recorded.
+
 **How it showed.** In 2 of 4,000 simulations with `HAWSER_HARSH=wide,replace,calloff,tiny,lasting,pounce,finale`, a node's archive hung, and a shard was handed to it before it knew.
 The shard then took nothing for as long as the fault lasted.
 

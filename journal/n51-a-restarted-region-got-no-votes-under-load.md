@@ -2,6 +2,8 @@
 
 Bug: N51
 
+Found by: a run on 40 machines at the peak's rate; by whom is not recorded.
+
 **How it showed.** On 40 machines at the peak's rate, a node never got its vote back after a region's power cut, and [one cause](n6-one-node-took-a-whole-regions-shards.md) was removed.
 The log's simulator now has bottlenecks. Nine nodes were offered 3 MB/s, and a region lost power for 10 s. Where the links carried 110% of the load or more, it had its votes back in 2 to 111 s.
 Where they carried 90% or less, it had not in two minutes, whether the bottleneck was the region's way in, each node's way in, or each leader's way out.

@@ -2,6 +2,8 @@
 
 Bug: N52
 
+Found by: not recorded.
+
 **How it showed.** The web app said "Not done: this device was out of the group by then". A user who had queued a removal and a new topic could not tell which of them that was.
 
 **Cause.** An entry that ends an errand names it only by its number, and by then the device has forgotten what was asked.

@@ -2,6 +2,8 @@
 
 Bug: N53
 
+Found by: not recorded.
+
 **How it showed.** Once a member's messages had used up the browser's quota, the next save failed and the app stopped. At every start it fetched the same messages and stopped again. Nothing in the app
 could free room, so the only way on was to erase the device.
 

@@ -2,6 +2,8 @@
 
 Bug: N54
 
+Found by: a soak of the simulator with harsher faults; by whom is not recorded.
+
 **How it showed.** Seed 38085031014089 of `e314436`, with `HAWSER_HARSH=wide,replace,calloff,tiny,lasting,pounce,finale`, lost history. Four nodes of ten were destroyed, and two more were emptied four seconds later,
 before the newest three had rebuilt their fragments.
 

@@ -2,6 +2,8 @@
 
 Bug: N55
 
+Found by: reading; by whom is not recorded.
+
 **How it showed.** It was found by reading, and the test then showed a device keeping all 128 KB of such a reason. The web app shows it whole, in a banner or in the list of groups, and one letter
 with 64,000 combining marks takes Chromium about 9 s to lay out. So a hostile relay could freeze the page at every start.
 

@@ -2,6 +2,8 @@
 
 Bug: N56
 
+Found by: not recorded.
+
 **How it showed.** A stranger sent PNGs of a few kilobytes and 51 megapixels each. Opening the request, which is the way to decline it, brought three into view and took Chromium's renderer from 197 MB to a peak of 665 MB.
 A phone may end a page for less. No real phone was tried.
 

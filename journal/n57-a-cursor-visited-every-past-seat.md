@@ -2,6 +2,8 @@
 
 Bug: N57
 
+Found by: reading, while the worst cost of each request was being tabulated; by whom is not recorded.
+
 **How it showed.** It was found by reading, while the worst cost of each request was being tabulated. Members can remove and add a device about once a second, and each seat is kept for the retention period.
 A Follow, an Enter, a Fetch and a Create then visited all of them on the node's thread, and so did every node for each further addition.
 

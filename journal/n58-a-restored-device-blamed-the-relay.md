@@ -2,6 +2,8 @@
 
 Bug: N58
 
+Found by: a run of the simulator with harsher faults; by whom is not recorded.
+
 ## How it showed
 
 In one of 10,000 simulations with `HAWSER_HARSH=churn,people,strict,days,backups`, a phone gave up messages that had waited for a failed removal, and was then put back from a backup that

@@ -2,6 +2,8 @@
 
 Bug: N59
 
+Found by: two runs of `workloads/poison.toml`; by whom is not recorded.
+
 **How it showed.** In two runs of `workloads/poison.toml` with `--spoil membership-tag` on a busy machine, every member had keys again in about 30 s. But in the one with the full drain,
 31 of 39 rotations had no answer 200 s later, and the group had one commit in that time.
 

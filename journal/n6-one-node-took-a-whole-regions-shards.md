@@ -2,6 +2,8 @@
 
 Bug: N6
 
+Found by: a run on 40 machines at the peak's rate; by whom is not recorded.
+
 ## How it showed
 
 After a region's power cut on 40 machines at the peak's rate, with a development version, the first of its 13 nodes to be ready led all 14 of its shards and had to feed the other twelve. It never recovered, and one node never got its vote back.

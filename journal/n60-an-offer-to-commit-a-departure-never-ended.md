@@ -2,6 +2,8 @@
 
 Bug: N60
 
+Found by: tests of the fix of N49; by whom is not recorded.
+
 **How it showed.** Tests of the fix for [N49](n49-a-leave-waited-for-a-long-visit.md) found three faults.
 
 - On full disks, a member that connected briefly did not commit a waiting leave.

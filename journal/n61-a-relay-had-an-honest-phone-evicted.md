@@ -2,6 +2,8 @@
 
 Bug: N61
 
+Found by: an independent attack on the fix of A25.
+
 Open: After a phone is revoked, a captured relay can make others distrust a phone that it had honestly linked, or with the revoked phone's keys any phone of that person; they do not add it, and hold their messages until it is removed, so its owner must enrol it afresh.
 
 **How it showed.** Ana's first phone linked a second, and the operator later revoked the first. The relay showed that revocation in a list from which it had cut the second phone, and then showed the true list.

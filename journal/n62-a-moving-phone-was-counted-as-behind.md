@@ -2,6 +2,8 @@
 
 Bug: N62
 
+Found by: a test that failed on a busy machine; by whom is not recorded.
+
 ## How it showed
 
 `a_loss_in_one_part_is_caught_by_the_merge` failed in 3 of about 80 runs on a busy machine. The planted loss was caught, but was reported as a device that was still behind (P12), and not as a loss (P9).

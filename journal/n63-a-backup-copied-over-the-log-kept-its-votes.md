@@ -2,6 +2,8 @@
 
 Bug: N63
 
+Found by: a trial on real files; by whom is not recorded.
+
 **How it showed.** On real files, an older copy of the log was put back with the newer files left beside it, as `cp` and `tar` leave them. A shard had lost its last
 entry, and the process would have kept its replica ids all the same. Such a voter can fork a shard.
 

@@ -2,6 +2,8 @@
 
 Bug: N64
 
+Found by: a trial on real files; by whom is not recorded.
+
 **How it showed.** On real files, a backup held both the data directory and the [witness](r21-a-restart-stops-a-bare-majority.md), as one of the whole file tree does. Both were put back
 with no reboot since. The node kept its votes, without the entries that it had acknowledged after the backup.
 

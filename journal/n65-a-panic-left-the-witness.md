@@ -2,6 +2,8 @@
 
 Bug: N65
 
+Found by: a trial on real relays; by whom is not recorded.
+
 **How it showed.** A real relay's `fdatasync` was made to fail. It exited, and the next process kept its votes on a log that might be only in the page cache.
 
 **Cause.** The log's engine panics when a sync fails. The log's thread would have caught that and destroyed the [witness](r21-a-restart-stops-a-bare-majority.md), but the relay's panic hook

@@ -2,6 +2,8 @@
 
 Bug: N66
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator, a cluster was put back from a backup that held a revocation which its shard had yet to acknowledge. A phone that connected as soon as the relay was ready
 was not told that the log had lost a record which it had read.
 

@@ -2,6 +2,8 @@
 
 Bug: N67
 
+Found by: a soak of the simulator with harsher faults; by whom is not recorded.
+
 **How it showed.** In seed 208988268469788, with `HAWSER_HARSH=witness,members,replace,calloff,long,pounce`, a joiner installed a snapshot from when the cluster had one node. That node's clock was
 40 days ahead, and the joiner believed it. A restarted node did the same with its own clock while it replayed a log that began when it was alone.
 

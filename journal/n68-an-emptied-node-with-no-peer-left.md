@@ -2,6 +2,8 @@
 
 Bug: N68
 
+Found by: a soak of the simulator with harsher faults; by whom is not recorded.
+
 Open: A relay whose disk is emptied does not rejoin if every other relay in its `federation.toml` has since been replaced, until it is restarted with today's file; nothing is lost, but it counts as down until then.
 
 **How it shows.** In seed 208988268470158, with `HAWSER_HARSH=witness,members,replace,calloff,long,pounce`, a node was emptied, and both of its configured peers were replaced before it had a log. It waits for them for good.

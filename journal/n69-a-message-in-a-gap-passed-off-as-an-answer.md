@@ -2,6 +2,8 @@
 
 Bug: N69
 
+Found by: not recorded.
+
 **How it showed.** A member cut a device off. The relay then served that device one of another member's messages with the byte of authenticated data that marks an
 [Answer](../docs/protocol.md#delayed-messages). The device got the gap's keys and showed the sender's other messages, with no alarm and no notice of the missing one.
 Outside a gap, the same change makes the message undecryptable, and that is shown.

@@ -2,6 +2,8 @@
 
 Bug: N7
 
+Found by: a run of the simulator; by whom is not recorded.
+
 ## How it showed
 
 Seed 556000580 of `88f2c6b` could not read from a node in its final check. In another run a phone seemed to enter an epoch in which it had no seat.

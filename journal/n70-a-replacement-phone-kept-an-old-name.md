@@ -2,6 +2,8 @@
 
 Bug: N70
 
+Found by: an independent attack on the fix of A25.
+
 **How it showed.** A group was renamed just as a new phone was added, whose owner had once revoked another. The phone kept the name from its Welcome.
 
 **Cause.** Members repeat a name that has crossed a Welcome. Since the fix for [A25](a25-a-captured-relay-can-revive-a-revoked-phone.md), they write nothing to such a phone until they have looked its owner up,

@@ -2,6 +2,8 @@
 
 Bug: N71
 
+Found by: a test that failed now and then; by whom is not recorded.
+
 ## How it showed
 
 `a_removed_nodes_certificate_introduces_no_list_under_another_id` failed once in a full run, with "Address already in use", when it started a node that had been stopped for some seconds.

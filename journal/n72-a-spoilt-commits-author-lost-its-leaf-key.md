@@ -2,6 +2,8 @@
 
 Bug: N72
 
+Found by: an independent check of the promises, at `f76e966`.
+
 **How it showed.** On real relays, `audit/promises/poison.sh` flipped a bit in one commit's membership tag, while devices came and went and the leader was killed. The commit's author went offline, and
 five others rejoined one by one before the group was reseated. Of the 40 members, the author alone never read the 100 messages of those epochs, nor 87 later ones that waited behind them.
 

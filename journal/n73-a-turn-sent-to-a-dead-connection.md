@@ -2,6 +2,8 @@
 
 Bug: N73
 
+Found by: a run of the simulator with hostile members; by whom is not recorded.
+
 **How it showed.** In seed 91200575 of `HAWSER_HARSH=gang --hostile`, an honest phone's rotation waited for over 10 s, while a hostile member committed several times a second.
 
 **Cause.** The phone dialled again while it waited in the queue, and the leader sent its Turn to the old connection. The phone asked on the new one during its lease, but was not sent the Turn again. So the lease

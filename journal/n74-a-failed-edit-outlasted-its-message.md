@@ -2,6 +2,8 @@
 
 Bug: N74
 
+Found by: reading; by whom is not recorded.
+
 **How it showed.** It was found by reading. If an edit was refused, or its outcome was unknown, its words stayed on the device's disk for good, although the message that it was for
 had disappeared or been deleted. An edit usually repeats most of its message. The web app never showed those words, so its user could not know that they were there.
 

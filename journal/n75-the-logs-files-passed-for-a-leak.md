@@ -2,6 +2,8 @@
 
 Bug: N75
 
+Found by: a run of `steady-month`; by whom is not recorded.
+
 ## How it showed
 
 `steady-month` (seed 112095527) failed with "the number of open files still grows". The five relays had between 75 and 82 all month, rising and falling with the size of their logs, and 83 on day 34.

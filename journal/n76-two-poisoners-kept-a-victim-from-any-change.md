@@ -2,6 +2,8 @@
 
 Bug: N76
 
+Found by: a run of the simulator with hostile members; by whom is not recorded.
+
 **How it showed.** In seed 91300688 of `HAWSER_HARSH=gang,poison --hostile`, an admin's addition waited for over 10 s. Its phone rejoined twice meanwhile, and was cut off again each time before its turn came.
 
 **Cause.** A victim's rejoin holds back the author of the commit that it reported, for long enough to make a change. It did not hold back that author's accomplice. A device needs about a second after its rejoin

@@ -2,6 +2,8 @@
 
 Bug: N77
 
+Found by: a run of the simulator with harsher faults; by whom is not recorded.
+
 **How it showed.** With `HAWSER_HARSH=churn,people,strict,days,backups`, 121 of 1,500 seeds failed P9, as a phone reported an honest member's message as undecryptable.
 
 **Cause.** A restored phone cannot use a commit or Welcome whose secret only its original had. It used to skip the messages of that gap in silence. It now holds them, as it does after poison, and

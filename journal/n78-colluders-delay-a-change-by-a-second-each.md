@@ -2,6 +2,8 @@
 
 Bug: N78
 
+Found by: a run of the simulator with hostile members; by whom is not recorded.
+
 Open: Several hostile members who act together can delay another member's addition or key change by about a second each, or a rejoin by about three, and so by over 10 s, though they cannot delay a removal in that way.
 
 **How it showed.** In seed 97000796 of `HAWSER_HARSH=gang --hostile`, an admin's addition waited for over 10 s while hostile devices rejoined one after another.

@@ -2,6 +2,8 @@
 
 Bug: N79
 
+Found by: a soak of the simulator with hostile members; by whom is not recorded.
+
 **How it showed.** In `--hostile` seed 78475521922766, a phone in an honest group asked to add a device that had been revoked. It had not been told of the refusal 5 s later.
 
 **Cause.** It had to make a commit to take back its Addition. That arrived a tenth of a second after its lease had run out. A late commit can still win, but the leader kept only one turn for each person,

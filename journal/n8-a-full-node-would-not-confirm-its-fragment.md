@@ -2,6 +2,8 @@
 
 Bug: N8
 
+Found by: not recorded.
+
 **How it showed.** A leader asks again for a fragment if the answer was lost, and a new leader always does. If the disks had filled in between, every node declined, and the segment stayed in the log.
 
 **The cause.** A node answered each request by writing the fragment afresh, which needs room for a second copy.

@@ -2,6 +2,8 @@
 
 Bug: N80
 
+Found by: a soak of the simulator with hostile members; by whom is not recorded.
+
 **How it showed.** In `--hostile` seed 78475521934742, a phone's message waited for over 10 s while an attacker kept committing. The commits had nothing to do with it. The phone never posted the message,
 and would have refused every later one, although it was a member.
 

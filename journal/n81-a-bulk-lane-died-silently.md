@@ -2,6 +2,8 @@
 
 Bug: N81
 
+Found by: a trial on real relays; by whom is not recorded.
+
 **How it showed.** Two real nodes were linked through a stand-in for a firewall, which forgot the connection of their bulk lane and passed that of their log lane. Each went on calling the other live, and no
 datagram on that lane arrived in 90 s. Snapshots, the archive's messages, files and large commits all go that way, so a node that needed any of them could not catch up.
 

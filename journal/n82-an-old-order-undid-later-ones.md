@@ -2,6 +2,8 @@
 
 Bug: N82
 
+Found by: a run of the simulator; by whom is not recorded.
+
 **How it showed.** In the simulator, a node was given an order just as it was cut off. The operator repeated it through another node, as the commands do, and later gave the opposite order. When the first node returned, the old order was carried out again.
 So a removed node was added again, a node that had been added again was removed, one that was back in service was drained, and a node got its old address back. An order that had been withdrawn likewise called off a later removal.
 

@@ -2,6 +2,8 @@
 
 Bug: N83
 
+Found by: not recorded.
+
 **How it showed.** A lane was given a snapshot of one byte over 1 GiB, and its receiver called the first frame malformed. Between nodes that closes the connection, and the leader then sends the same snapshot again.
 So a node that was new, emptied or far behind would never have caught up with that shard, or served. [A month of the full population](a-month-of-churn.md) takes 3.6 GB, so a cluster with few shards could come to that.
 

@@ -2,6 +2,8 @@
 
 Bug: N84
 
+Found by: a soak of the simulator with harsher faults; by whom is not recorded.
+
 Open: After every relay has been down for minutes, a device with nothing to send can take half a minute for each address that it knows to find one that is back; nothing is lost, and writing a message hastens it.
 
 **How it showed.** With `HAWSER_HARSH=members,replace,calloff,long` and `--small-disks`, seeds 150436038607964 and 150436038609497 failed the simulator's drain of 90 s. An idle phone knew six or seven addresses, of which one still had a relay.

@@ -2,6 +2,8 @@
 
 Bug: N85
 
+Found by: a run of the simulator with hostile members; by whom is not recorded.
+
 Open: If you queue several additions with messages between them, they are made one after another, so on a slow link the last can take over 5 s; nothing is lost.
 
 **How it showed.** With `HAWSER_HARSH=gang,stormy,strict,people,churn`, hostile seed 91200239 had an addition in an honest group wait for over 5 s. No attacker had a part in it. It was the third that its user had queued, and each took about 1.5 s.

@@ -2,6 +2,8 @@
 
 Bug: N86
 
+Found by: an attack on the fix of N61; by whom is not recorded.
+
 **How it showed.** It was found by attacking the fix for [N61](n61-a-relay-had-an-honest-phone-evicted.md), in three ways.
 
 - A relay alone told Ana's phone that her tablet had expired, in an entry dated years ahead, and then showed the true list. The phone revoked the tablet.

@@ -2,6 +2,8 @@
 
 Bug: N87
 
+Found by: not recorded.
+
 **How it showed.** Ana queued the revocation of a stolen phone, and the app was closed. At its next start a lying relay refused the revocation. Her next message was encrypted to the stolen phone, which read it.
 
 **Cause.** A refusal ended the revocation, and with it the hold on messages. Only a caller that was still waiting heard of that.

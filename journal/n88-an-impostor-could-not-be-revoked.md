@@ -2,6 +2,8 @@
 
 Bug: N88
 
+Found by: not recorded.
+
 **How it showed.** The relays were restored from before the operator's revocation of a stolen phone, and the thief linked a new one before that was repeated. Ana was told to run `hawser devices revoke` if the new phone was not hers.
 That command said that it was not one of her devices, and exited with 2.
 

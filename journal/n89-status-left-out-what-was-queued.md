@@ -2,6 +2,8 @@
 
 Bug: N89
 
+Found by: not recorded.
+
 **How it showed.** With no relay running, `hawser create` and `hawser name` exited with 4, and `hawser status` then said "Nothing is queued". When a queued display name was refused later, no command said so.
 
 **Cause.** The count and the report of failures both went by a group's messages and wishes.

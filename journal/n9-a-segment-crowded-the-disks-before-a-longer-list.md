@@ -2,6 +2,8 @@
 
 Bug: N9
 
+Found by: not recorded.
+
 **How it showed.** While three nodes grew to nine, a new segment was stored whole on every node, and took most of the room that was left. Replacing dead nodes does the same, [now that they are not written off](r1-cut-off-nodes-were-written-off.md).
 
 **The cause.** During a change a segment must outlast a minority of both lists, and the present one may call for far larger fragments than the next.

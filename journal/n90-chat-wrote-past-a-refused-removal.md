@@ -2,6 +2,8 @@
 
 Bug: N90
 
+Found by: not recorded.
+
 **How it showed.** A member who may not remove pasted `/remove ana` and, on the next line, a message that was not for Ana. The removal was refused, and Ana read the message.
 
 **Cause.** A failed removal fails the messages that it holds, and stops later ones until the user is told only if nobody was waiting for it. The chat counted as waiting, like any command, but it takes the next line before it shows what has happened.

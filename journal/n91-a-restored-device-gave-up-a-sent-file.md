@@ -2,6 +2,8 @@
 
 Bug: N91
 
+Found by: not recorded.
+
 **How it showed.** A device was backed up with a file queued, and then sent it. Put back from that backup, it cancelled the file and said that it was given up. The group had it already.
 
 **Cause.** A file counted as unsent if this copy of the device had not encrypted its message.

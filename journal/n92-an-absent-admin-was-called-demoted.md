@@ -2,6 +2,8 @@
 
 Bug: N92
 
+Found by: not recorded.
+
 **How it showed.** A founder listed an admin whom it had not added, which only the library can do. A later edit that demoted this person ended as already so, and the policy still listed them.
 
 **Cause.** An edit names handles, and a policy names accounts. Only a member's leaf ties the two together, so the edit saw no such admin.

@@ -2,6 +2,8 @@
 
 Bug: N93
 
+Found by: a test that failed now and then; by whom is not recorded.
+
 **How it showed.** A test of the witness waited in vain for a lone node, which had set its sound log aside as damaged. Of 40 runs that each opened eight logs in turn on one thread, 10 failed so. With a thread for each log, none of 40 did.
 
 **Cause.** `raft-engine` caches the last block that each thread has read, by its file's number, its offset and its length, and not by its log. The first blocks of two new logs often agree in all three.

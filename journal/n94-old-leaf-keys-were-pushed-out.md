@@ -2,6 +2,8 @@
 
 Bug: N94
 
+Found by: an independent check of the fixes of X3.
+
 **How it showed.** A device had used 4,000 one-time key packages within 90 days, as a few people together can make it do. While it was offline, a member added it to a group by the first of those, which was still valid.
 The device rejoined, but never read what had been sent meanwhile.
 

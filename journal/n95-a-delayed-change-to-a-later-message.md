@@ -2,6 +2,8 @@
 
 Bug: N95
 
+Found by: not recorded.
+
 **How it showed.** A member sent an edit for a record that did not exist yet, in an epoch that was poisoned for one reader. Its other device then sent "I vote yes" in that record. Everybody else read that, and the victim
 read "I vote no". A deletion or a reaction worked in the same way. So a member could have chosen readers see other words than the rest.
 

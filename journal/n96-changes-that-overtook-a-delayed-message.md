@@ -2,6 +2,8 @@
 
 Bug: N96
 
+Found by: not recorded.
+
 **How it showed.** A reader whose copy of a message was [delayed](x3-a-poisoned-epoch-cannot-be-read.md) ended up reading it otherwise than the other members, in three ways.
 
 - It showed an earlier edit and reaction in place of the latest, if those were delayed too, but for less long than the message.

@@ -2,6 +2,8 @@
 
 Bug: N97
 
+Found by: not recorded.
+
 **How it showed.** Someone wrote a message offline, and was removed before it could go. Its words stayed in the notice of its failure. She was then added again and declined, and that notice was gone with them.
 
 **Cause.** Declining erases all that follows the notice of the last removal, and the failures that a removal causes were listed just after that notice.

@@ -2,6 +2,8 @@
 
 Bug: N98
 
+Found by: not recorded.
+
 **How it showed.** A poisoner can give up the keys of missed epochs one at a time, and fill a segment of the [history](h16-a-long-history-stops-the-web-app.md) in between. In a test that listed messages in that order, one reaction
 had all 500 segments read into memory together. A browser's segments have 128 KiB or more. The reaction is saved before it is applied, so a page that ran out of memory would do so at every start. That last step was not reproduced.
 

@@ -2,6 +2,8 @@
 
 Bug: N99
 
+Found by: not recorded.
+
 **How it showed.** Someone began to edit a message of hers that was to disappear. When it did, or when the page was reloaded, the edit became the group's draft. It stayed in the browser's store for good, with most of the message's words.
 
 **Cause.** Since [M10](m10-typed-words-were-dropped.md), all typed words are saved as a draft until the device has taken them, and an edit begins as a copy of its message.

@@ -2,6 +2,8 @@
 
 Bug: R1
 
+Found by: the independent review of `48cb672` (stored history; the promises, checked from outside; the simulators). A soak of the simulator had shown one case before.
+
 ## How it showed
 
 Three of nine relays were cut off on tight disks, 200 messages were acknowledged, and four other relays crashed. A member then read 512 of 800

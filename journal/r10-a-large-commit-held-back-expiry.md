@@ -2,6 +2,8 @@
 
 Bug: R10
 
+Found by: the independent review of `48cb672` (stored history; the sequencer).
+
 ## How it showed
 
 A group was silent for 29 days, and then made one commit of over 1 MiB. Another group's record in the same shard was kept for 58 days. Any member could do that with an empty commit and

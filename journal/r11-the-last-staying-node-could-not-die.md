@@ -2,6 +2,8 @@
 
 Bug: R11
 
+Found by: the independent review of `48cb672` (the simulators).
+
 **How it showed.** Two of three nodes were being replaced, the third was lost, and the others restarted. The cold start waited for the
 lost node, `declare-dead` was refused as no other node was staying, and `call-off` needs a leader.
 

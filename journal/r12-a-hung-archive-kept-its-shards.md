@@ -2,6 +2,8 @@
 
 Bug: R12
 
+Found by: the independent review of `48cb672` (the simulators; consensus).
+
 **How it showed.** When a leader's reads and writes of fragments hung while its log went on, its shards stopped taking messages
 as soon as their backlog was full. And a relay whose sync hung left the cluster after a minute, but never exited.
 

@@ -2,6 +2,8 @@
 
 Bug: R13
 
+Found by: the independent review of `48cb672` (consensus).
+
 **How it showed.** A read of old entries failed with "file seqno out of range" on a sound disk. A relay exits on that, saying
 that its log is damaged.
 

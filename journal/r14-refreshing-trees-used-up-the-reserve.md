@@ -2,6 +2,8 @@
 
 Bug: R14
 
+Found by: the independent review of `48cb672` (stored history).
+
 ## How it showed
 
 Three full disks of 32 MiB held 9 MB of silent groups' trees, and had a reserve of 8 MiB. When those trees went stale together, the relays wrote the last free byte themselves. No node served, and ten

@@ -2,6 +2,8 @@
 
 Bug: R15
 
+Found by: the independent review of `48cb672` (stored history).
+
 ## How it showed
 
 A follower whose workers were slow held 7 MB of unarchived records in memory, with a limit of 256 KiB, and went on growing for as long as messages came.

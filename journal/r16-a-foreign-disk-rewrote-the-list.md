@@ -2,6 +2,8 @@
 
 Bug: R16
 
+Found by: the independent review of `48cb672` (consensus).
+
 **How it showed.** One node was restored from an earlier founding of the same federation, whose list had a higher version. A healthy
 node was then struck off as dead on the sound leader.
 

@@ -2,6 +2,8 @@
 
 Bug: R17
 
+Found by: the independent review of `48cb672` (consensus).
+
 **How it showed.** After a restart, a log ended in entries of term 1 that had never been committed, behind a snapshot of term 2.
 
 **Cause.** A purge had copied an uncommitted tail to `raft-engine`'s rewrite queue. That a later append cut it off was recorded only

@@ -2,6 +2,8 @@
 
 Bug: R18
 
+Found by: the independent review of `48cb672` (the sequencer).
+
 **How it showed.** After one clean restart of a relay, any device could make `admin status` say that the logs had been rolled back.
 
 **Cause.** A node gave the same MAC key to every shard that it was the first to lead, and the MAC covers only a record's time. So a

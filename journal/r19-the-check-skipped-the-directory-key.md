@@ -2,6 +2,8 @@
 
 Bug: R19
 
+Found by: the independent review of `48cb672` (the relay's edges; the promises, checked from outside).
+
 With `directory.key` missing, unreadable or another federation's, `hawser relay --check` exited 0, and the next start failed.
 The check repeats what a start loads, and left that file out. It now loads the key as a start does. The fix costs nothing.
 

@@ -2,6 +2,8 @@
 
 Bug: R2
 
+Found by: the independent review of `48cb672` (consensus; the simulators).
+
 **How it showed.** Two of three relays were replaced by relays with slow disks. The one that stayed was left as the only voter, and
 losing it lost acknowledged messages.
 

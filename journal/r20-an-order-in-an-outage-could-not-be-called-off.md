@@ -2,6 +2,8 @@
 
 Bug: R20
 
+Found by: the independent review of `48cb672` (the relay's edges). Its ledger of known faults lists all or part of it too. An [earlier check of the promises](checking-the-promises-again.md) had seen one case.
+
 **How it showed.** `replace` was interrupted while a majority was away. `call-off` said that no node was joining or leaving, and the old node
 was removed ten seconds after the majority came back.
 

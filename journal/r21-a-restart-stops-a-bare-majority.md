@@ -2,6 +2,8 @@
 
 Bug: R21
 
+Found by: the independent review of `48cb672` (consensus; the promises, checked from outside).
+
 Open: While the largest minority of relays is down, rebooting one more (or restarting it without its `run_dir`, as `systemctl stop` and containers do) stops reads and writes until the missing relays are back or are declared dead, and so does one relay that stays down after a power cut to all; nothing is lost.
 
 **How it showed.** With one relay of three down, `systemctl restart` of another left both waiting for the first.

@@ -2,6 +2,8 @@
 
 Bug: R3
 
+Found by: the independent review of `48cb672` (consensus). Its ledger of known faults lists all or part of it too.
+
 Open: If all the relays of an earlier list are restored together, their `federation.toml` names no relay that is new to them, and no other relay can reach any of them in their first two seconds, they form a second cluster in which groups can fork; `hawser admin status` then fails.
 
 **How it showed.** Three relays were backed up, the cluster grew to seven, and the three were put back with their configurations. They

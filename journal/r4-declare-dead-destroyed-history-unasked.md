@@ -2,6 +2,8 @@
 
 Bug: R4
 
+Found by: the independent review of `48cb672` (the relay's edges; the promises, checked from outside).
+
 ## How it showed
 
 Of seven relays, three were declared dead, then a fourth, and then one that was only stopped. The last command exited with 0 and said that history stayed readable. A member received

@@ -2,6 +2,8 @@
 
 Bug: R5
 
+Found by: the independent review of `48cb672` (stored history).
+
 ## How it showed
 
 Nineteen of 40 nodes were declared dead, on the guide's disks. Ten days later a record was stored, 9 of the 21 crashed, and it could not be read.

@@ -2,6 +2,8 @@
 
 Bug: R6
 
+Found by: the independent review of `48cb672` (stored history).
+
 ## How it showed
 
 One of nine nodes was cut off while a record was stored, and four running nodes were removed. The absent node returned, two others of the five were lost, and the record was gone.

@@ -2,6 +2,8 @@
 
 Bug: R7
 
+Found by: the independent review of `48cb672` (consensus; the simulators). A soak of the simulator had shown one case before.
+
 **How it showed.** A leader whose monotonic clock leapt by 350 ms each second put the log's time 195 s ahead in ten minutes, and
 history expires by that time. In seed 555001441 of the simulator, two leaps put one node's time 274 ms ahead.
 

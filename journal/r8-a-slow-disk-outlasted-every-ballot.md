@@ -2,6 +2,8 @@
 
 Bug: R8
 
+Found by: the independent review of `48cb672` (consensus).
+
 **How it showed.** After a power cut, one relay of five whose syncs took 2 s kept the whole cluster down, through 88 ballots in 120 s.
 
 **Cause.** The summoner looked at pledges only for the 2.4 to 3 s that a ballot is given. The slow node's pledge came later, and only

@@ -2,6 +2,8 @@
 
 Bug: R9
 
+Found by: the independent review of `48cb672` (consensus).
+
 **How it showed.** After ten seconds of full disks or of a one-way partition, with no restart at all, the death of one node of three
 stopped a shard until that node was declared dead.
 

@@ -2,6 +2,8 @@
 
 Bug: X1
 
+Found by: the independent review of `48cb672` (the promises, checked from outside).
+
 **How it showed.** On real relays, `audit/promises/poison.sh` spoilt the commit for epoch 2 in a group of 40. Five honest messages
 of epoch 1 were acknowledged just after it, and nobody read them.
 

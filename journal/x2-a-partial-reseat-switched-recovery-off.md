@@ -2,6 +2,8 @@
 
 Bug: X2
 
+Found by: the independent review of `48cb672` (keys).
+
 **How it showed.** In a group of 110, Mallory poisoned a commit, reported it herself and rejoined first. The relay invited her
 to reseat the others, and she reseated one. The 100 who were online then rejoined one by one, which took 95 s. The ten who were
 offline read none of the seven messages that were sent in the week after her removal.

@@ -2,6 +2,8 @@
 
 Bug: X3
 
+Found by: the independent review of `48cb672` (the sequencer; the simulators). Its ledger of known faults lists all or part of it too.
+
 **How it showed.** One member spoilt the path secret for half of the tree, while those members were offline. Nobody reported it. The author was removed, and
 the admin wrote on each of seven days. The four victims returned, rejoined, and read none of the seven. A spoilt Welcome did the same to a newcomer.
 

@@ -2,6 +2,8 @@
 
 Bug: X4
 
+Found by: the independent review of `48cb672` (keys).
+
 **How it showed.** Each of 62 spare devices stocked a last resort whose leaf key was the present leaf key of the device before it. In a group of 1,000, the
 reseat then took 14 s instead of 1.2 s, against a lease of 2.1 s. Each honest reseater would be overtaken by the next.
 

@@ -2,6 +2,8 @@
 
 Bug: X5
 
+Found by: the independent review of `48cb672` (keys).
+
 **How it showed.** Mallory stocked a last resort with the leaf key of an offline victim's, and poisoned a commit. The honest reseater's engine refused the
 victim's package as a duplicate, so the victim lost every message until it returned.
 

@@ -2,6 +2,8 @@
 
 Bug: X6
 
+Found by: the independent review of `48cb672` (the sequencer).
+
 **How it showed.** The remedy for a member that keeps poisoning is to remove it. The apps said only "a member's key change could not be read", and
 show no commit that only changes keys, so nobody knew whom to remove.
 
