@@ -1,0 +1,17 @@
+# A stranger's backlog delays the first change after accepting
+
+Bug: N148
+
+Found by: the control run of `make mutants`.
+
+Open: If you accept a group in which a stranger has posted many megabytes, your first change to it waits until your device has read them all, which can take over 10 s; nothing is lost, but one seed of `make mutants` fails on this.
+
+**How it showed.** Hostile seed 868 fails P16, and with it the control of `make mutants`. A phone accepted a stranger's group, which it had paused for its quota, and its user at once asked for an addition there. That waited for over 10 s.
+
+**Cause.** The stranger had posted about 160 large messages, and a device must read the log to its end before it can commit. A gateway asks for one page of 128 KiB at a time. In that seed nothing recent is kept in memory and each disk job takes up to 50 ms,
+so the phone read about ten records a second. It was catching up, and its other groups were not held up.
+
+**Why it is not fixed.** Reading ahead would shorten the wait, and was not tried. It could not bound it, since the stranger can post for 30 days, and a device that skipped the backlog would lose messages that it is owed.
+The check was not eased, so the seed still fails.
+
+**Test.** `an_addition_just_after_accepting_a_flooded_request_is_made_within_ten_seconds` is expected to fail. It first shows that the addition is in time after a short flood.
