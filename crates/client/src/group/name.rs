@@ -5,7 +5,8 @@
 //! Only admins may name a group, but any member may be the one that adds a newcomer. So each
 //! travels with the signature of the member that set it, and the newcomer checks that. A Welcome
 //! may have been built before a change, which the newcomer cannot read either. The member that
-//! made the change and the one that built the Welcome then both repeat it.
+//! made the change and the one that built the Welcome then both repeat it. The first also does so
+//! whenever another device rejoins.
 
 use hawser_mls::Extensions;
 use hawser_protocol::wire::{GroupName, Message};
@@ -117,6 +118,13 @@ impl Name {
         for half in self.halves.iter_mut().filter(|it| it.repeat == Repeat::IfNextCommitAdds) {
             half.repeat = if adds { Repeat::Due } else { Repeat::No };
         }
+    }
+
+    /// Notes that another device has rejoined. It may have missed what this one last set.
+    pub(super) fn note_rejoin(&mut self, cx: &Scope) {
+        // The founder's first label has no record, so its repeat would pass for a change.
+        let is_own = |it: &Half| it.signed.signer == cx.device.id && it.signed.record > 0;
+        self.halves.iter_mut().filter(|it| is_own(it)).for_each(|it| it.repeat = Repeat::Due);
     }
 
     pub(super) fn is_repeat_due(&self) -> bool {

@@ -76,3 +76,35 @@ fn a_repeat_undoes_no_later_name() {
     world.settle();
     (0..=eve).for_each(|phone| assert_eq!(label(&world, phone, group).0, "dock 9"));
 }
+
+/// What a phone holds after it has missed a new name and topic of phone 0's, and has rejoined.
+fn label_after_restoring(phone: usize) -> [String; 2] {
+    let mut world = World::new(1);
+    let group = world.form_group(3, Policy { admins: vec![account("p0")], ..Policy::open() });
+    let backup = world.phones[phone].disk.clone();
+    world.grant(phone, group, Wish::Rotate);
+    edit(&mut world, 0, group, Some("dock 9"), Some("Muster at gate 4"));
+    world.settle();
+    world.restore(phone, backup);
+    world.settle();
+    world.send(2, group, "welcome back");
+    world.settle();
+    assert_eq!(world.view(phone, group).epoch(), world.view(2, group).epoch());
+    <[&str; 2]>::from(label(&world, phone, group)).map(String::from)
+}
+
+#[test]
+fn a_device_that_rejoins_is_told_the_name_and_topic_that_it_missed() {
+    assert_eq!(label_after_restoring(1), ["dock 9", "Muster at gate 4"]);
+}
+
+/// Bug N152. No other member can show that this name is later than the one in the backup.
+#[test]
+#[should_panic(expected = "it has the backup's name")]
+fn a_restored_device_learns_the_name_and_topic_that_its_original_set() {
+    assert_eq!(
+        label_after_restoring(0),
+        ["dock 9", "Muster at gate 4"],
+        "it has the backup's name"
+    );
+}
