@@ -396,3 +396,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The month's check takes recovery from restarts for a rise in latency](n147-the-months-check-takes-restarts-for-drift.md)
 - [N145: An addition that had waited on a cut-off node undid a later move](n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
+- [N148: A stranger's backlog delays the first change after accepting](n148-a-backlog-delays-the-first-change.md)
+- [N152: A restored device kept an old name and topic, and gave them to newcomers](n152-a-restored-device-kept-an-old-name.md)
+- [N156: A waiting addition undid a later move or forget of a node that was never added](n156-an-addition-undid-a-move-or-forget.md)
+- [N159: A waiting addition undid a move that was made while the node was leaving](n159-an-addition-undid-a-move-of-a-leaving-node.md)

@@ -13,4 +13,6 @@ When the first node returned, the node was added at its old address. That breaks
 
 **Cost.** The operator must give that addition again. No format or protocol has changed.
 
-**Test.** `an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move` fails without the fix. The fix has had no independent check.
+**Test.** `an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move` fails without the fix.
+
+**Attacked independently** on real relays, which found [N156](n156-an-addition-undid-a-move-or-forget.md) and [N159](n159-an-addition-undid-a-move-of-a-leaving-node.md).

@@ -241,6 +241,9 @@ impl Context {
                     && stands
                     && roster.granting(change, self.config.id).is_some()
             });
+            for change in requests.iter_mut().chain(&mut self.undoings) {
+                roster.apply_later_move(change, known);
+            }
             // A leader takes a request only as the version after the one under which it was sent.
             // If another node asked, the operator may have given the order again.
             let own = Some((known + 1, Some(self.config.id)));
@@ -273,6 +276,7 @@ impl Context {
             {
                 true
             }
+            (Err(ChangeError::Unknown(_)), Change::Move(_)) if since.is_some() => is_due,
             (next, _) => {
                 next?.is_some() || is_due && self.roster.granting(&change, self.config.id).is_some()
             }

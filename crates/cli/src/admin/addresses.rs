@@ -8,7 +8,7 @@ use hawser_relay::admin::{Order, Status};
 use hawser_relay::federation::{Federation, Member, NodePlan};
 use serde_json::json;
 
-use super::console::{Console, member};
+use super::console::{Console, Survey, member};
 use super::nodes::give;
 use crate::exit::usage;
 use crate::init;
@@ -22,28 +22,7 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
     // The cluster would take addresses that no `federation.toml` could then hold.
     console.directory.clone().update(&moved)?;
 
-    let mut since = None;
-    for attempt in 0.. {
-        let survey = console.checked_survey(&[])?;
-        let (asked, view) = survey.best()?;
-        let mut is_done = view.ready;
-        // The list of a node that is not ready may be out of date.
-        since = since.or(view.ready.then_some(view.list_version));
-        // A node that was never added is not on the list.
-        for node in moved.iter().filter(|node| view.nodes.iter().any(|it| it.entry.uid == node.uid))
-        {
-            let order = Order::Since(since.unwrap_or(0), Order::Move(node.clone()).into());
-            is_done &= give(&console, asked, node, &order)? && shows(view, node);
-        }
-        if is_done {
-            break;
-        }
-        if attempt == 10 {
-            eprintln!("Waiting: the cluster has yet to record the change, which takes a majority.");
-        }
-        sleep(PAUSE);
-    }
-
+    record(&mut console, &moved, Console::checked_survey)?;
     console.directory.update(&moved)?;
     console.directory.save()?;
     for Member { name, address, peer_address, admin_address, .. } in &moved {
@@ -57,6 +36,41 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
          Copy federation.toml to every node, which finds the others by it if it loses its disk."
     );
     Ok(())
+}
+
+/// Has the cluster record these nodes' addresses. For a node that is not on its list, that only
+/// cancels an addition which waits on a node that is cut off.
+pub(super) fn record(
+    console: &mut Console,
+    nodes: &[Member],
+    survey: fn(&mut Console, &[String]) -> Result<Survey>,
+) -> Result<()> {
+    let mut since = None;
+    for attempt in 0.. {
+        let survey = survey(console, &[])?;
+        let (asked, view) = survey.best()?;
+        let mut is_done = view.ready;
+        // The list of a node that is not ready may be out of date.
+        since = since.or(view.ready.then_some(view.list_version));
+        for node in nodes.iter().filter(|node| !is_taken(view, node)) {
+            let order = Order::Since(since.unwrap_or(0), Order::Move(node.clone()).into());
+            is_done &= give(console, asked, node, &order)? && shows(view, node);
+        }
+        if is_done {
+            break;
+        }
+        if attempt == 10 {
+            eprintln!("Waiting: the cluster has yet to record the change, which takes a majority.");
+        }
+        sleep(PAUSE);
+    }
+    Ok(())
+}
+
+/// Whether another node has this one's id or name, so that it can never be added.
+fn is_taken(view: &Status, node: &Member) -> bool {
+    let mut others = view.nodes.iter().map(|it| &it.entry).filter(|it| it.uid != node.uid);
+    others.any(|it| it.id == node.id || it.name == node.name)
 }
 
 /// The node that `NAME,HOST[:PORT]` names, with those addresses.

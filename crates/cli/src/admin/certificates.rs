@@ -1,11 +1,12 @@
-//! `hawser admin certify`, `forget` and `renew`, which only write to the federation's directory.
+//! `hawser admin certify`, `forget` and `renew`, which change the federation's directory.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_relay::federation::Directory;
+use hawser_relay::federation::{Directory, Member};
 use serde_json::json;
 
+use super::addresses;
 use super::console::{Console, member};
 use crate::init;
 
@@ -33,13 +34,10 @@ pub(super) fn certify(
 }
 
 pub(super) fn forget(mut console: Console, names: &[String]) -> Result<()> {
-    let survey = console.reconcile(&[])?;
-    let (_, view) = survey.best().context("only the cluster knows which nodes it has had")?;
-    for name in names {
-        let node = member(&console.directory.federation, name)?;
-        let was_added = node.listed || view.nodes.iter().any(|it| it.entry.uid == node.uid);
-        ensure!(!was_added, "{name} is or was a member, so its name and id stay taken");
-    }
+    let nodes = never_added(&mut console, names)?;
+    addresses::record(&mut console, &nodes, Console::reconcile)?;
+    // An addition that was waiting has now been either recorded or cancelled.
+    never_added(&mut console, names)?;
     for name in names {
         console.directory.forget(name)?;
         console.say(
@@ -48,6 +46,18 @@ pub(super) fn forget(mut console: Console, names: &[String]) -> Result<()> {
         )?;
     }
     console.reconcile(&[]).map(drop)
+}
+
+fn never_added(console: &mut Console, names: &[String]) -> Result<Vec<Member>> {
+    let survey = console.reconcile(&[])?;
+    let (_, view) = survey.best().context("only the cluster knows which nodes it has had")?;
+    let check = |name: &String| {
+        let node = member(&console.directory.federation, name)?;
+        let was_added = node.listed || view.nodes.iter().any(|it| it.entry.uid == node.uid);
+        ensure!(!was_added, "{name} is or was a member, so its name and id stay taken");
+        Ok(node.clone())
+    };
+    names.iter().map(check).collect()
 }
 
 pub(super) fn renew(directory: &Directory, names: &[String], lifetime: Duration) -> Result<()> {

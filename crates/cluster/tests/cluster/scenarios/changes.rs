@@ -239,6 +239,28 @@ fn an_addition_that_waited_on_a_cut_off_node_does_not_undo_a_later_move() {
     }
 }
 
+/// Node 4 hears of each version but is not heard, so it learns of the move before the removal ends.
+#[test]
+fn an_addition_that_waited_does_not_undo_a_move_that_was_made_while_the_node_was_leaving() {
+    let mut world = World::serving(27, 5, 1);
+    world.holds_changes = true;
+    world.cluster(NodeId(0)).change_nodes(Change::Remove(NodeId(1))).unwrap();
+    world.run(secs(10));
+    world.partition(&[NodeId(4)], true, false);
+    world.cluster(NodeId(4)).change_nodes(Change::Add(node(1))).unwrap();
+    let moved = Change::Move(Node { address: "new".into(), ..node(1) });
+    world.cluster(NodeId(0)).change_nodes(moved).unwrap();
+    world.run(secs(10));
+    world.holds_changes = false;
+    world.run(secs(10));
+    let entry = world.cluster(NodeId(0)).status().nodes.remove(1);
+    assert_eq!((entry.node.address.as_str(), entry.standing), ("new", Standing::Removed));
+    world.hardware.heal();
+    world.run(secs(10));
+    let entry = world.cluster(NodeId(0)).status().nodes.remove(1);
+    assert_eq!(entry.node.address, "new", "the old addition undid the move");
+}
+
 /// The list shows the operator's last word already, and has even had it confirmed before.
 #[test]
 fn an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_recorded_once() {
