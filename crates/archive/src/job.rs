@@ -101,6 +101,12 @@ impl Job {
         matches!(self.0, Work::Serve { .. } | Work::Assemble(_))
     }
 
+    /// Whether it only decodes fragments for a read. That must not wait for a disk, as it is how
+    /// a node reads past its own.
+    pub fn is_decoding(&self) -> bool {
+        matches!(self.0, Work::Assemble(_))
+    }
+
     /// Whether this job is part of sealing a shard's records, which the log holds safely meanwhile.
     pub fn is_sealing(&self) -> bool {
         match &self.0 {

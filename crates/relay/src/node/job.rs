@@ -24,7 +24,7 @@ pub struct Done(pub(super) Outcome);
 pub enum Class {
     /// Computing that a group is waiting for, such as judging a commit.
     Sequencing,
-    /// Computing that can wait, such as checking key packages.
+    /// Computing that no group is waiting for, such as checking key packages or decoding history.
     Checking,
     /// Disk work that a reader is waiting for.
     Reading,
@@ -89,6 +89,7 @@ impl Job {
             Work::Sequencer(job) if job.is_urgent() => Class::Sequencing,
             Work::Sequencer(job) if job.is_background() => Class::Storing,
             Work::Sequencer(_) | Work::Digest(..) => Class::Checking,
+            Work::Archive(_, job) if job.is_decoding() => Class::Checking,
             Work::Archive(_, job) if job.is_urgent() => Class::Reading,
             Work::Archive(..) | Work::Snapshot(..) | Work::Decode { .. } | Work::Discard(_) => {
                 Class::Storing
