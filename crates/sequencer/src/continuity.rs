@@ -126,10 +126,12 @@ impl Continuity {
         self.intervals.iter_mut().filter(known).for_each(|it| it.loss = Loss::Acknowledged);
     }
 
-    /// The latest loss that the operator has not acknowledged.
+    /// The period that spans all the losses that the operator has not acknowledged.
     pub(crate) fn rollback(&self) -> Option<Rollback> {
-        let latest = self.intervals.iter().rfind(|it| it.loss == Loss::Proven)?;
-        Some(Rollback { from_ms: latest.from_ms, until_ms: latest.until_ms })
+        let mut proven = self.intervals.iter().filter(|it| it.loss == Loss::Proven);
+        let first = proven.next()?;
+        let last = proven.next_back().unwrap_or(first);
+        Some(Rollback { from_ms: first.from_ms, until_ms: last.until_ms })
     }
 
     fn find(&self, time_ms: u64) -> Option<usize> {
@@ -179,6 +181,14 @@ mod tests {
         log.acknowledge(2000);
         log.note_lost(600);
         assert_eq!((log.rollback(), log.judge(stamp(600))), (None, Lost));
+    }
+
+    #[test]
+    fn the_report_covers_every_rollback_that_acknowledging_it_would_end() {
+        let mut log = resumed();
+        log.note_leader(KEY, 1000, 2000);
+        [500, 1500].into_iter().for_each(|time_ms| log.note_lost(time_ms));
+        assert_eq!(log.rollback(), Some(Rollback { from_ms: 200, until_ms: 2000 }));
     }
 
     #[test]
