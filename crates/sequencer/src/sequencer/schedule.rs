@@ -148,7 +148,7 @@ impl Sequencer {
         asker: DeviceId,
         mut removal: Removal,
     ) -> Result<(), Denial> {
-        let now = self.now.instant;
+        let now = self.now;
         let (desk, state) = self.desk_and_state(id)?;
         find_siblings(&mut removal, &desk.tip, state);
         // A device that is on its way out removes nobody: of two that name each other, one stays.
