@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -13,6 +12,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::limits::FILE_BYTES;
 use hawser_protocol::wire::{Attachment, Text};
 use serde_json::json;
+use tempfile::NamedTempFile;
 
 use super::groups::Which;
 use super::send::Manner;
@@ -37,7 +37,7 @@ pub(crate) struct Attach {
 }
 
 pub(super) async fn attach(args: Attach, session: &Session) -> Result<()> {
-    let (group, path, mut bytes) = (args.which.find(session).await?, &args.path, Vec::new());
+    let (group, path, mut bytes) = (args.which.find_seat(session).await?, &args.path, Vec::new());
     let reading =
         File::open(path).and_then(|it| it.take(FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
     reading.with_context(|| format!("cannot read {}", path.display()))?;
@@ -152,9 +152,13 @@ fn write_in(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<PathBuf> {
     }
 }
 
-/// Follows no link, and leaves no part of a file that it could not finish.
+/// Follows no link, replaces nothing, and gives the name only to a whole file.
 fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    let written = file.write_all(bytes).and_then(|()| file.sync_all());
-    written.inspect_err(|_| drop(std::fs::remove_file(path)))
+    if path.symlink_metadata().is_ok() {
+        return Err(io::ErrorKind::AlreadyExists.into());
+    }
+    let mut draft = NamedTempFile::with_prefix_in("hawser-partial-", path.with_file_name(""))?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    Ok(draft.persist_noclobber(path).map(drop)?)
 }

@@ -4,6 +4,7 @@ mod rules;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::Value;
 
@@ -147,6 +148,24 @@ fn an_upload_goes_on_from_where_it_was_when_its_leader_and_then_its_sender_are_k
         13,
         "each part is stored once"
     );
+}
+
+#[test]
+fn a_save_that_is_killed_leaves_nothing_under_the_files_name() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = crew(&fleet, ["ada", "bram"]);
+    let (path, bytes) = make_file(&fleet, 8 * MIB);
+    attach(&ada, &path, &[]);
+    let (record, to) = (number(&bram), fleet.dir.path().join("saved"));
+    assert!(save(&bram, &record) == bytes);
+    let args = ["save", "Quay", &record, to.to_str().unwrap()];
+    // SIGXFSZ ends it once it has written 2 or 4 MiB, as shells differ in their units.
+    let (saving, mut shell) = (bram.command(&args), Command::new("/bin/sh"));
+    shell.args(["-c", r#"ulimit -c 0; ulimit -f 4096; exec "$0" "$@""#]).arg(saving.get_program());
+    shell.args(saving.get_args()).envs(saving.get_envs().map(|(key, it)| (key, it.unwrap())));
+    assert!(!shell.output().unwrap().status.success());
+    bram.ok(&args);
+    assert!(fs::read(to).unwrap() == bytes);
 }
 
 #[test]
