@@ -26,7 +26,7 @@ can continue that prefix, and only the relay says which list is the latest. Devi
 - A leaf does not say who enrolled its device. So before a member encrypts to a device of such an account that it has not seen listed, it looks the account up. If the device is an impostor,
   the member raises an alarm, holds its messages, and removes the device if the policy lets it. If the list only lacks the device, it does the same but for the removal, which the relay's word must not cause.
 - The owner's other devices revoke an impostor as soon as they are shown one. Neither that nor the removal happens [if a relay alone could have made it look like one](n61-a-relay-had-an-honest-phone-evicted.md).
-- A member that reads of a revocation in a group's log fetches the owner's list, so it is protected in all its groups from then on. In a group of more than 256 it does so when it next writes there, unless it restarts first.
+- A member that reads of a revocation in a group's log fetches the owner's list, so it is protected in all its groups once that lookup has been answered, which a captured relay need not do. In a group of more than 256 it does so when it next writes there, unless it restarts first.
 
 Pinning each list's head would have been simpler. But a list also forks when the relays are restored from a backup, and its owner could then never be added again.
 A shorter or forked list in which no dead credential is valid or has acted gains a thief nothing.
