@@ -400,3 +400,10 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N152: A restored device kept an old name and topic, and gave them to newcomers](n152-a-restored-device-kept-an-old-name.md)
 - [N156: A waiting addition undid a later move or forget of a node that was never added](n156-an-addition-undid-a-move-or-forget.md)
 - [N159: A waiting addition undid a move that was made while the node was leaving](n159-an-addition-undid-a-move-of-a-leaving-node.md)
+- [N163: Commands refused a member by what its device last knew](n163-a-member-was-refused-by-stale-state.md)
+- [N164: A suspended holder of the device made exit codes 4 and 6 false](n164-a-suspended-holder-made-exit-codes-false.md)
+- [N165: `leave` took an earlier departure for its own](n165-leave-took-an-old-departure-for-its-own.md)
+- [N167: A person whom the operator had suspended could remove everybody else](n167-a-suspended-person-removed-everybody.md)
+- [N169: Of two rollbacks, only the later was reported](n169-an-earlier-rollback-went-unreported.md)
+- [N173: A node whose fragment reads hung never gave its devices their history](n173-a-hung-disk-kept-history-from-its-devices.md)
+- [N175: A `save` that was killed left part of a file under its name](n175-a-killed-save-left-a-cut-file.md)

@@ -59,10 +59,10 @@ pub(crate) fn printed(result: std::io::Result<()>, only_prints: bool) -> anyhow:
     }
 }
 
-/// Puts `stop` in the place of a failure of the device's database.
+/// Puts `stop` in the place of a failure of the device's database, or of its loss to another process.
 pub(crate) fn if_unsaved(error: anyhow::Error, stop: fn(Error) -> Stop) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(cause @ Error::Database(_)) => stop(cause.clone()).into(),
+        Some(cause @ (Error::Database(_) | Error::Busy)) => stop(cause.clone()).into(),
         _ => error,
     }
 }
@@ -118,6 +118,12 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
         ),
         (Some(Stop::Unheard(_)), _) => {
             (8, "What it had queued may or may not have been done. Another member can tell you.")
+        }
+        (Some(Stop::Stranded(Error::Busy)), _) => {
+            (4, "Resume or end the other `hawser`, and it goes out. Do not repeat it.")
+        }
+        (Some(Stop::Unsure(Error::Busy)), _) => {
+            (8, "Resume or end the other `hawser`, and see `hawser read` before repeating it.")
         }
         (Some(Stop::Stranded(_)), _) => (
             4,

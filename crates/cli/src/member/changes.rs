@@ -35,7 +35,7 @@ impl Targets {
             self.people
                 .extend(list.lines().map(str::trim).filter(|it| !it.is_empty()).map(Into::into));
         }
-        Ok((self.which.find(session).await?, self.people))
+        Ok((self.which.find_seat(session).await?, self.people))
     }
 }
 
@@ -111,10 +111,15 @@ pub(super) async fn check_known(
 /// Only another member can commit a leave. Once the log holds the request, that is as good as done.
 pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
     let client = &session.client;
+    let departing =
+        move |it: &Device| it.group(group).is_some_and(|group| group.is_departing(it.id()));
+    // An earlier departure says nothing if the device has been added again since.
+    if client.inspect(departing).await? {
+        session.ask(client.catch_up()).await?;
+    }
     let ticket = client.wish(group, Wish::Leave).await?;
     let logged = async {
-        let departing =
-            move |it: &Device| it.group(group).is_some_and(|group| group.is_departing(it.id()));
+        client.catch_up().await?;
         while !client.inspect(departing).await? {
             tokio::time::sleep(Duration::from_millis(250)).await;
         }
@@ -152,6 +157,7 @@ pub(crate) struct Rename {
 
 pub(super) async fn rename(args: Rename, session: &Session) -> Result<()> {
     let group = args.which.find(session).await?;
+    session.freshen().await?;
     let ticket = relabel(group, Some(&args.name), None, session).await?;
     session.announce(ticket, &format!("It is \"{}\"", line(&args.name)), "").await
 }

@@ -84,7 +84,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         }
         Command::Revoke { device } => {
             let device = other(&me, &device, listed(&me, session).await?)?;
-            session.finish(session.client.revoke(device)).await?;
+            session.queue_and_finish(session.client.revoke(device)).await?;
             see_out(device, session).await?;
             let text = format!(
                 "Revoked {}. It cannot connect, and is being removed from its groups.",
@@ -278,7 +278,7 @@ pub(crate) struct Name {
 }
 
 pub(super) async fn name(Name { name }: Name, session: &Session) -> Result<()> {
-    session.finish(session.client.set_display_name(name.trim())).await?;
+    session.queue_and_finish(session.client.set_display_name(name.trim())).await?;
     session.say(json!({ "display_name": name.trim() }), "Your display name is set.")
 }
 

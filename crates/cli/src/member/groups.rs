@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use hawser_client::habits::Unread;
-use hawser_client::{Device, GroupView, Wish};
+use hawser_client::{Device, GroupView, Status, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who};
 use serde_json::json;
@@ -44,6 +44,17 @@ impl Which {
                 )))
             }
         }
+    }
+
+    /// The same, for a command that needs a seat. A device that has lost its own may have been
+    /// added again, so it asks the relays before the command is refused.
+    pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
+        let (group, me) = (self.find(session).await?, session.client.inspect(Device::id).await?);
+        let is_out = move |it: GroupView| it.status() == Status::Removed || it.is_departing(me);
+        if session.view(group, is_out).await? {
+            session.freshen().await?;
+        }
+        Ok(group)
     }
 }
 

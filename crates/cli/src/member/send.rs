@@ -81,7 +81,7 @@ impl Manner {
 }
 
 pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
-    let (group, client) = (args.which.find(session).await?, &session.client);
+    let (group, client) = (args.which.find_seat(session).await?, &session.client);
     let (mut lines, mut tickets) = (lines(args.text), Vec::new());
     let blank = args.manner.blank(group, session).await?;
     let payload = |body| Text { body, ..blank.clone() }.into();

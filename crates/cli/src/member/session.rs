@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::options::{Options, passphrase};
-use crate::exit::Stop;
+use crate::exit::{Stop, is_queued};
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
@@ -39,7 +39,9 @@ impl Session {
         };
         let session = Self { client: client?, options };
         // Another process may have the device, and a person should see why nothing happens.
-        session.wait(PATIENCE, session.client.inspect(|_| ())).await.transpose()?;
+        if session.wait(PATIENCE, session.client.inspect(|_| ())).await.transpose()?.is_none() {
+            session.client.inspect(|_| ()).await?;
+        }
         Ok(session)
     }
 
@@ -72,6 +74,20 @@ impl Session {
             Err(error @ Error::Rejected(_)) => Err(Stop::Unheard(error).into()),
             ended => Ok(ended?),
         }
+    }
+
+    /// The same, if `work` also does the queuing, for which it may have had to wait.
+    pub(super) async fn queue_and_finish(
+        &self,
+        work: impl Future<Output = Result<(), Error>>,
+    ) -> Result<()> {
+        let mut work = std::pin::pin!(work);
+        let outcome = self.finish(&mut work).await;
+        if outcome.as_ref().is_err_and(is_queued) {
+            // The device takes its commands in order.
+            self.client.inspect(|_| ()).await?;
+        }
+        outcome
     }
 
     /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.

@@ -54,6 +54,48 @@ fn sharing_that_is_said_to_be_queued_is_queued_for_every_group() {
 }
 
 #[test]
+fn a_member_is_not_refused_for_what_its_device_last_knew() {
+    let fleet = Fleet::start(1, "");
+    let (ada, bram) = (Member::enrol(&fleet, "ada", 0), Member::enrol(&fleet, "bram", 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    for command in [&["rotate", "Quay"][..], &["send", "Quay", "back"], &["leave", "Quay"]] {
+        ada.ok(&["remove", "Quay", "bram"]);
+        bram.sees("Quay", "status", "removed");
+        ada.ok(&["add", "Quay", "bram"]);
+        bram.ok(command);
+    }
+    ada.ok(&["create", "Dock", "bram"]);
+    bram.ok(&["accept", "Dock"]);
+    ada.ok(&["policy", "Dock", "--promote", "bram"]);
+    bram.ok(&["rename", "Dock", "Berth"]);
+}
+
+#[test]
+fn leave_does_not_take_an_earlier_departure_for_this_one() {
+    let mut fleet = Fleet::start(1, "");
+    let (ada, bram) = (Member::enrol(&fleet, "ada", 0), Member::enrol(&fleet, "bram", 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["leave", "Quay"]);
+    ada.ok(&["add", "Quay", "bram"]);
+    fleet.end(0, "TERM");
+    bram.fails(&["leave", "Quay", "--timeout=1s"], 5, "no relay answered");
+    fleet.launch(0);
+    bram.ok(&["leave", "Quay"]);
+    ada.ok(&["send", "Quay", "he has gone"]);
+    assert_eq!(ada.ok(&["show", "Quay"])[0]["members"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_command_that_never_had_the_device_does_not_say_that_it_is_queued() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    // This is what a holder that has been suspended looks like.
+    let lock = File::open(ada.home.join("device.lock")).unwrap();
+    lock.lock().unwrap();
+    ada.fails(&["name", "Ada L", "--timeout=1s"], 6, "another process is using this device");
+}
+
+#[test]
 fn a_closed_pipe_changes_no_exit_code() {
     let mut fleet = Fleet::start(3, "");
     let ada = Member::enrol(&fleet, "ada", 0);
