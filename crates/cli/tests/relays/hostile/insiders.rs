@@ -424,6 +424,8 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
         quay.handsets[ana].events.contains(&Event::Revoked { device, result: Ok(()) })
             && quay.handsets[0].device.group(other).unwrap().member(device).is_none()
     });
+    // The departure has that member look up the true list. If it gets no answer, that is A25.
+    quay.settle();
     quay.set_online(ana, false);
     copy_folders(&mut quay.fleet, &[0, 1, 2], "backup", "data");
     quay.set_online(stolen, true);
@@ -473,6 +475,7 @@ fn a_device_that_is_misled_about_seniority_as_it_rejoins_shows_another_code() {
         let forger = quay.enrol("forger");
         quay.settle();
         quay.grant(0, Wish::Add(vec![quay.id(forger)]));
+        quay.run_until("a Welcome", |it| it.handsets[forger].device.group(it.group).is_some());
         quay.agree(0..3);
         quay.set_online(senior, false);
         quay.grant(forger, Wish::Rotate);
