@@ -59,7 +59,13 @@ impl Retention {
     /// The unsigned change that follows this one.
     pub(crate) fn successor(&self, days: u32, shortening: Shortening, now_ms: u64) -> Self {
         let (in_force, spread_ms) = (self.days_at(now_ms), now_ms + SPREAD_MS);
-        let waits = days < in_force && shortening == Shortening::KeepPromise;
+        let keeps_promise = shortening == Shortening::KeepPromise;
+        // A repeat must not put off a change that is waiting to take effect, and has nothing to spread.
+        if days == self.target_days() && (keeps_promise || days == in_force) {
+            let (serial, floor_ms) = (self.serial + 1, self.horizon_ms(now_ms));
+            return Self { serial, days, floor_ms, signature: Bytes::new(), ..*self };
+        }
+        let waits = days < in_force && keeps_promise;
         Self {
             serial: self.serial + 1,
             days,
@@ -110,6 +116,19 @@ mod tests {
         assert_eq!(quarter.horizon_ms(day(100)), day(10));
         // The allowance is for devices. It never makes a relay drop anything early.
         assert_eq!(quarter.cutoff_ms(day(90)), day(0));
+    }
+
+    #[test]
+    fn a_repeat_takes_a_serial_and_changes_nothing_else() {
+        let week = Retention::default().successor(7, KeepPromise, day(0));
+        for (first, days) in [(Retention::default(), 30), (week, 7)] {
+            let repeat = first.successor(days, KeepPromise, day(10));
+            assert_eq!(repeat.serial, first.serial + 1);
+            for time_ms in [10, 30, 31, 100].map(day) {
+                assert_eq!(repeat.cutoff_ms(time_ms), first.cutoff_ms(time_ms));
+                assert_eq!(repeat.horizon_ms(time_ms), first.horizon_ms(time_ms));
+            }
+        }
     }
 
     #[test]

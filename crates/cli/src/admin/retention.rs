@@ -31,11 +31,9 @@ pub(super) fn change(console: &Console, days: u32, shortening: Shortening) -> Re
         let verified = authority.trust().verify_retention(&current);
         verified.context("the relay's present setting is not the authority's")?;
     }
-    // Repeating the command must not put off a change that is waiting to take effect.
-    let is_set = current.target_days() == days
-        && (shortening == Shortening::KeepPromise || current.days_at(time_ms) == days);
-    let wanted =
-        if is_set { current } else { authority.retain(&current, days, shortening, time_ms) };
+    // Even a period that is set already takes the next serial. That cancels any change which is
+    // still on its way, and a relay that is cut off cannot confirm it.
+    let wanted = authority.retain(&current, days, shortening, time_ms);
 
     let (order, began) = (Order::Retain(wanted.clone()), Instant::now());
     loop {

@@ -2,6 +2,10 @@
 
 use std::time::SystemTime;
 
+use hawser_protocol::Shortening;
+use hawser_protocol::wire::Retention;
+use hawser_relay::admin::{Operator, Order};
+use hawser_relay::federation::{Directory, load_authority};
 use serde_json::Value;
 
 use crate::fleet::{FORGETFUL, Fleet, eventually};
@@ -213,4 +217,24 @@ fn a_shorter_period_drops_nothing_early_unless_told_to_and_then_raises_no_alarm(
     let has = |kind| timeline.iter().any(|entry| entry["kind"] == kind);
     assert_eq!([has("gap"), has("alarm")], [true, false]);
     assert_eq!(said(&timeline), ["ada: one", "ada: two", "chidi: back"]);
+}
+
+/// The shortening was signed first, but reaches the cluster only after the second command has ended.
+#[test]
+fn a_command_that_changes_no_period_cancels_a_shortening_that_is_on_its_way() {
+    let fleet = Fleet::start(3, "");
+    let directory = Directory::open(fleet.dir.path()).unwrap();
+    let operator = Operator::load(&directory).unwrap();
+    let authority = load_authority(&directory.path, &directory.federation).unwrap();
+    let now_ms = fleet.status(0)["time_ms"].as_u64().unwrap();
+    let shorter = authority.retain(&Retention::default(), 2, Shortening::AcceptLoss, now_ms);
+    assert_eq!(fleet.admin(&["retention", "30"]), "Messages are kept for 30 days.\n");
+
+    let days = eventually("the serial to be taken", || {
+        operator.order::<()>(&fleet.federation.nodes[0], &Order::Retain(shorter.clone())).ok()?;
+        let setting = fleet.status(0)["retention"].take();
+        let setting: Retention = serde_json::from_value(setting).unwrap();
+        (setting.serial >= shorter.serial).then(|| setting.days_at(now_ms))
+    });
+    assert_eq!(days, 30);
 }
