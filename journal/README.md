@@ -397,3 +397,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N145: An addition that had waited on a cut-off node undid a later move](n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
 - [N157: Setting the retention that was already set did not cancel a shortening](n157-a-repeated-period-cancelled-no-shortening.md)
+- [N155: A command erased what another had written in the operator's folder](n155-a-command-erased-what-another-wrote.md)

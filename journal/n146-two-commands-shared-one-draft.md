@@ -8,6 +8,6 @@ Bug: N146
 
 **Fix.** A command holds an advisory lock on the folder while it replaces a file there. On a file system without such locks it goes on as before.
 
-**Cost.** A command may wait while another writes one file. Each still writes the whole file as it has it, so the last to save decides what the file says.
+**Cost.** A command may wait while another writes one file. Each still wrote the whole file as it had it, so the last to save decided what the file said. That was [N155](n155-a-command-erased-what-another-wrote.md).
 
 **Test.** `commands_that_save_one_folder_at_once_all_succeed_and_leave_it_whole` failed in five runs of five without the fix. The fix has had no independent check.

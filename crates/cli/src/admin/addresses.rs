@@ -17,8 +17,10 @@ const PAUSE: Duration = Duration::from_millis(300);
 
 pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
     console.checked_survey(&[])?;
-    let moved = specs.iter().map(|spec| moved(&console.directory.federation, spec));
-    let moved = moved.collect::<Result<Vec<_>>>()?;
+    let all_moved = |console: &Console| -> Result<Vec<_>> {
+        specs.iter().map(|spec| moved(&console.directory.federation, spec)).collect()
+    };
+    let moved = all_moved(&console)?;
     // The cluster would take addresses that no `federation.toml` could then hold.
     console.directory.clone().update(&moved)?;
 
@@ -44,6 +46,9 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
         sleep(PAUSE);
     }
 
+    // Other commands may have added, moved or forgotten these nodes during the wait.
+    console.directory.save()?;
+    let moved = all_moved(&console)?;
     console.directory.update(&moved)?;
     console.directory.save()?;
     for Member { name, address, peer_address, admin_address, .. } in &moved {

@@ -1,8 +1,9 @@
 //! The operator's folder, and copies of it that have fallen behind the cluster.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output, Stdio};
 
 use hawser_relay::admin::{Operator, Order, OrderError};
 use hawser_relay::federation::{Directory, Federation};
@@ -193,4 +194,69 @@ fn commands_that_save_one_folder_at_once_all_succeed_and_leave_it_whole() {
     let fleet = Fleet::init(1, "");
     let save = || (0..25).for_each(|_| Directory::open(fleet.dir.path()).unwrap().save().unwrap());
     std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(save))));
+}
+
+/// The `move` reads the folder, and then waits for a majority while other commands change it.
+#[test]
+fn a_command_that_has_waited_keeps_what_others_wrote_in_the_folder_meanwhile() {
+    let mut fleet = Fleet::start(3, "");
+    fleet.admin(&["certify", "mistake,r0,127.0.0.1:1"]);
+    let mut command = Command::new("timeout");
+    command.args([&(3 * PATIENCE).as_secs().to_string(), HAWSER, "admin", "move"]);
+    command.arg(format!("n0,{}", fleet.address(0))).arg("--federation").arg(fleet.dir.path());
+    [1, 2].into_iter().for_each(|node| _ = fleet.end(node, "KILL"));
+    let mut waiting = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(waiting.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("Waiting")));
+
+    fleet.admin(&["certify", "late,r0,127.0.0.1:11"]);
+    fleet.admin(&["forget", "mistake"]);
+    [1, 2].into_iter().for_each(|node| fleet.launch(node));
+    assert!(waiting.wait().unwrap().success());
+    let nodes = Directory::open(fleet.dir.path()).unwrap().federation.nodes;
+    assert_eq!(Vec::from_iter(nodes.iter().map(|it| &it.name)), ["n0", "n1", "n2", "late"]);
+}
+
+/// Starts commands while the folder is locked, as by another that is writing, and keeps it so
+/// until each waits for the lock or has ended.
+fn held_up<const N: usize>(fleet: &Fleet, commands: [[&str; 2]; N]) -> (fs::File, [Child; N]) {
+    let lock = fs::File::open(fleet.dir.path()).unwrap();
+    lock.lock().unwrap();
+    let start = |args| {
+        let mut command = Command::new(HAWSER);
+        command.arg("admin").args(args).arg("--federation").arg(fleet.dir.path());
+        let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        eventually("the command to reach the lock", || {
+            let (locks, id) = (fs::read_to_string("/proc/locks").unwrap(), child.id());
+            let waits =
+                locks.lines().any(|it| it.contains("->") && it.contains(&format!(" {id} ")));
+            (waits || child.try_wait().unwrap().is_some()).then_some(())
+        });
+        child
+    };
+    (lock, commands.map(start))
+}
+
+#[test]
+fn commands_that_certify_at_once_give_out_different_ids_and_never_one_name_twice() {
+    let fleet = Fleet::init(1, "");
+    let specs = ["x,r0,127.0.0.1:1", "y,r0,127.0.0.1:11", "x,r0,127.0.0.1:21"];
+    let (lock, commands) = held_up(&fleet, specs.map(|spec| ["certify", spec]));
+    lock.unlock().unwrap();
+    let [x, y, other_x] = commands.map(|mut it| it.wait().unwrap().success());
+    let nodes = Directory::open(fleet.dir.path()).unwrap().federation.nodes;
+    assert_eq!(Vec::from_iter(nodes.iter().map(|it| it.id)), [0, 1, 2]);
+    assert!(y && x != other_x);
+}
+
+/// Otherwise the key could be one command's, and the certificate the other's.
+#[test]
+fn a_renewal_waits_for_another_that_is_under_way() {
+    let fleet = Fleet::init(1, "");
+    let key = || fs::read(fleet.path(0, "node.key")).unwrap();
+    let before = key();
+    let (lock, [mut renewal]) = held_up(&fleet, [["renew", "n0"]]);
+    assert!(key() == before, "it did not wait");
+    lock.unlock().unwrap();
+    assert!(renewal.wait().unwrap().success() && key() != before);
 }

@@ -21,12 +21,17 @@ const HEADER: &str =
 # `name`, `regions` and `shards_per_region` must never change.\n\n";
 
 /// The directory that [`found`](super::found()) made. Certifying needs its `authority` folder.
+///
+/// Several commands may have it open at once. Each writes under a lock on the folder, and only
+/// after it has merged its own changes with what the file says by then.
 #[derive(Debug, Clone)]
 pub struct Directory {
     /// Where it is.
     pub path: PathBuf,
     /// What its `federation.toml` says.
     pub federation: Federation,
+    /// The file's nodes when it was last read or written. Any difference is this command's change.
+    base: Vec<Member>,
 }
 
 /// Why a federation's directory was not made or changed.
@@ -52,7 +57,11 @@ pub enum DirectoryError {
 impl Directory {
     /// Reads the public file.
     pub fn open(path: &Path) -> Result<Self, FileError> {
-        Ok(Self { path: path.into(), federation: Federation::load(&path.join(FILE))? })
+        Ok(Self::new(path, Federation::load(&path.join(FILE))?))
+    }
+
+    pub(super) fn new(path: &Path, federation: Federation) -> Self {
+        Self { path: path.into(), base: federation.nodes.clone(), federation }
     }
 
     /// The folder that holds all that a node needs.
@@ -72,6 +81,7 @@ impl Directory {
         nodes: &[NodePlan],
         lifetime: Duration,
     ) -> Result<Vec<PathBuf>, DirectoryError> {
+        let _lock = self.lock_and_merge()?;
         self.edit(|members| {
             let last = members.iter().map(|node| node.id).max().unwrap_or(0);
             let new =
@@ -80,12 +90,13 @@ impl Directory {
         })?;
         let configs = nodes.iter().map(|node| self.equip(node, lifetime));
         let configs = configs.collect::<Result<_, _>>()?;
-        self.save()?;
+        self.publish()?;
         Ok(configs)
     }
 
     /// Drops a node that the cluster has never had, and deletes the files that were made for it.
     pub fn forget(&mut self, name: &str) -> Result<(), DirectoryError> {
+        let _lock = self.lock_and_merge()?;
         self.edit(|members| members.retain(|node| node.name != name))?;
         let folder = self.folder(name);
         for path in ["node.key", "node.crt", "relay.toml", FILE].map(|file| folder.join(file)) {
@@ -98,7 +109,7 @@ impl Directory {
         }
         // The folder stays if it holds anything else.
         drop(fs::remove_dir(folder));
-        self.save()
+        self.publish()
     }
 
     /// Adds nodes, or replaces their descriptions, in memory. [`Directory::save`] writes them.
@@ -112,13 +123,31 @@ impl Directory {
 
     /// Notes whether a node is in the cluster, for invitations and for nodes that start.
     pub fn set_listed(&mut self, name: &str, listed: bool) -> Result<(), DirectoryError> {
+        let _lock = self.lock_and_merge()?;
         let nodes = self.federation.nodes.iter_mut().filter(|node| node.name == name);
         nodes.for_each(|node| node.listed = listed);
-        self.save()
+        self.publish()
     }
 
     /// Gives a node's folder a new key and certificate.
     pub fn renew(&self, node: &Member, lifetime: Duration) -> Result<(), DirectoryError> {
+        let _lock = lock(&self.path)?;
+        self.issue(node, lifetime)
+    }
+
+    /// Gives the operator a new key and certificate.
+    pub fn renew_operator(&self, lifetime: Duration) -> Result<(), DirectoryError> {
+        let _lock = lock(&self.path)?;
+        self.issue_operator(lifetime)
+    }
+
+    /// Writes this command's changes to the public file, and takes up those of other commands.
+    pub fn save(&mut self) -> Result<(), DirectoryError> {
+        let _lock = self.lock_and_merge()?;
+        self.publish()
+    }
+
+    fn issue(&self, node: &Member, lifetime: Duration) -> Result<(), DirectoryError> {
         // Peers and operators are known by name, so no node may be certified for another's.
         let names = || self.federation.nodes.iter().map(|it| it.name.as_str()).chain([OPERATOR]);
         let host = split_address(&node.address).map(|(host, _)| host);
@@ -127,8 +156,7 @@ impl Directory {
         write_pair(&files, &self.root()?.certify(&node.name, host, lifetime)?)
     }
 
-    /// Gives the operator a new key and certificate.
-    pub fn renew_operator(&self, lifetime: Duration) -> Result<(), DirectoryError> {
+    pub(super) fn issue_operator(&self, lifetime: Duration) -> Result<(), DirectoryError> {
         write_pair(&self.operator_files(), &self.root()?.certify(OPERATOR, None, lifetime)?)
     }
 
@@ -138,7 +166,7 @@ impl Directory {
         lifetime: Duration,
     ) -> Result<PathBuf, DirectoryError> {
         let config = self.folder(&node.name).join("relay.toml");
-        self.renew(self.federation.node(&node.name).expect("it was just described"), lifetime)?;
+        self.issue(self.federation.node(&node.name).expect("it was just described"), lifetime)?;
         let authority = load_authority(&self.path, &self.federation)?;
         let key = authority.endorse(SigningKey::from_seed(&rand::random())).to_bytes();
         write(&config.with_file_name("directory.key"), &(hex::encode(key) + "\n"), SECRET)?;
@@ -146,13 +174,33 @@ impl Directory {
         Ok(config)
     }
 
+    /// Takes the lock, reads the file again, and makes in it the changes that are not yet saved.
+    fn lock_and_merge(&mut self) -> Result<File, DirectoryError> {
+        let lock = lock(&self.path)?;
+        let mut merged = Self::open(&self.path)?;
+        merged.edit(|members| {
+            for ours in self.federation.nodes.iter().filter(|node| !self.base.contains(node)) {
+                if let Some(theirs) = members.iter_mut().find(|node| node.uid == ours.uid) {
+                    *theirs = ours.clone();
+                } else if !members.iter().any(|node| node.clashes_with(ours)) {
+                    // One that clashes is a conflict with the cluster, and is reported as such.
+                    members.insert(members.partition_point(|it| it.id < ours.id), ours.clone());
+                }
+            }
+        })?;
+        *self = merged;
+        Ok(lock)
+    }
+
     /// Writes the public file here, and in the folder of every node that still has one here.
-    pub fn save(&self) -> Result<(), DirectoryError> {
+    pub(super) fn publish(&mut self) -> Result<(), DirectoryError> {
         let text =
             HEADER.to_owned() + &toml::to_string(&self.federation).expect("it is plain data");
         let folders = self.federation.nodes.iter().map(|node| self.folder(&node.name));
         let mut folders = [self.path.clone()].into_iter().chain(folders).filter(|it| it.is_dir());
-        folders.try_for_each(|folder| write(&folder.join(FILE), &text, PUBLIC))
+        folders.try_for_each(|folder| write(&folder.join(FILE), &text, PUBLIC))?;
+        self.base = self.federation.nodes.clone();
+        Ok(())
     }
 
     /// Changes the nodes in memory, if the result makes sense.
@@ -169,27 +217,34 @@ impl Directory {
     }
 }
 
+/// Makes the folder if need be, and keeps other commands from writing anywhere in it until the
+/// result is dropped, unless the file system has no locks.
+pub(super) fn lock(folder: &Path) -> Result<File, DirectoryError> {
+    let made = DirBuilder::new().recursive(true).mode(0o755).create(folder);
+    let opened = made.and_then(|()| File::open(folder.join(".")));
+    let lock = opened.map_err(|error| DirectoryError::Write(folder.into(), error))?;
+    drop(lock.lock());
+    Ok(lock)
+}
+
 fn write_pair([certificate, key]: &[PathBuf; 2], pem: &Pem) -> Result<(), DirectoryError> {
     write(key, &pem.key, SECRET)?;
     write(certificate, &pem.certificate, PUBLIC)
 }
 
-/// Makes or replaces a file, all at once.
+/// Makes or replaces a file, all at once. Commands share the draft's name, so hold the [`lock`].
 pub(super) fn write(path: &Path, text: &str, mode: u32) -> Result<(), DirectoryError> {
     let (folder, draft) = (path.parent().unwrap_or(path), path.with_added_extension("new"));
     let attempt = || {
         DirBuilder::new().recursive(true).mode(0o755).create(folder)?;
         file::sync_above(folder)?;
-        // Commands that run at once take turns with the draft, unless the file system has no locks.
-        let folder = File::open(folder)?;
-        drop(folder.lock());
         // One left by an interrupted run could have another mode.
         drop(fs::remove_file(&draft));
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
-        folder.sync_all()
+        File::open(folder)?.sync_all()
     };
     attempt().map_err(|error| DirectoryError::Write(path.into(), error))
 }

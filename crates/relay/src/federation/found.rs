@@ -6,7 +6,9 @@ use hawser_mls::SigningKey;
 use hawser_protocol::Authority;
 
 use super::certificates::Root;
-use super::directory::{Directory, DirectoryError, LIFETIME, PUBLIC, ROOT_KEY, SECRET, write};
+use super::directory::{
+    Directory, DirectoryError, LIFETIME, PUBLIC, ROOT_KEY, SECRET, lock, write,
+};
 use super::node_plan::NodePlan;
 use super::{AUTHORITY_KEY, FILE, Federation};
 use crate::founding;
@@ -43,6 +45,7 @@ pub fn found(dir: &Path, plan: &Plan) -> Result<Founded, DirectoryError> {
     let root = Root::generate(&plan.name)?;
     let federation = describe(plan, &authority, root.certificate);
     federation.check().map_err(DirectoryError::Plan)?;
+    let _lock = lock(dir)?;
     if [FILE, AUTHORITY_KEY, ROOT_KEY].iter().any(|file| dir.join(file).exists()) {
         return Err(DirectoryError::Exists(dir.into()));
     }
@@ -50,14 +53,14 @@ pub fn found(dir: &Path, plan: &Plan) -> Result<Founded, DirectoryError> {
     write(&dir.join(AUTHORITY_KEY), &format!("{}\n", hex::encode(seed)), SECRET)?;
     write(&dir.join(ROOT_KEY), &root.key, SECRET)?;
     write(&dir.join("tls-root.crt"), &federation.tls_root, PUBLIC)?;
-    let directory = Directory { path: dir.into(), federation };
-    directory.renew_operator(LIFETIME)?;
+    let mut directory = Directory::new(dir, federation);
+    directory.issue_operator(LIFETIME)?;
     let configs = plan.nodes.iter().map(|node| directory.equip(node, LIFETIME));
     let configs: Vec<_> = configs.collect::<Result<_, _>>()?;
     for config in &configs {
         write(&config.with_file_name(founding::FILE), founding::TEXT, PUBLIC)?;
     }
-    directory.save()?;
+    directory.publish()?;
     Ok(Founded { federation: directory.federation, authority, configs })
 }
 
