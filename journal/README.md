@@ -398,3 +398,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
 - [N157: Setting the retention that was already set did not cancel a shortening](n157-a-repeated-period-cancelled-no-shortening.md)
 - [N155: A command erased what another had written in the operator's folder](n155-a-command-erased-what-another-wrote.md)
+- [N160: A replacement left no node to take devices](n160-a-replacement-left-no-node-to-take-devices.md)

@@ -287,15 +287,36 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
             Goal::Kept { .. } | Goal::Drained | Goal::Removed => {}
         }
     }
+    // A node's own word is newer than what its peers have heard.
+    let is_ready = |node: &NodeStatus| survey.of(&node.name).map_or(node.serving, |it| it.ready);
+    let begins_to_leave = |node: &&NodeStatus| {
+        goal_of(&node.name) == Some(Goal::Removed)
+            && matches!(node.standing, Standing::Active | Standing::Draining)
+    };
     if goals.iter().all(|(_, goal)| matches!(goal, Goal::Drained | Goal::Removed)) {
         let staying = members.iter().filter(|node| goal_of(&node.name).is_none_or(Goal::stays));
         let live = staying.clone().filter(|node| node.live).count();
         ensure!(2 * live > staying.count(), "a majority of the nodes that stay must be up");
-        // A node's own word is newer than what its peers have heard.
-        let is_ready =
-            |node: &NodeStatus| survey.of(&node.name).map_or(node.serving, |it| it.ready);
         let serves = |node: &&NodeStatus| is_ready(node) && goal_of(&node.name).is_none();
         ensure!(members.iter().any(serves), "no node would be left to take devices");
+    } else if members.iter().any(begins_to_leave) {
+        // Neither the old nodes nor the new take devices until history has been rebuilt.
+        // A replacement may be ordered in an outage, when no node is ready.
+        let is_outage = !members.iter().any(|node| is_ready(node));
+        let serves = |node: &&NodeStatus| {
+            let is_up = node.live || survey.of(&node.name).is_some();
+            match (node.standing, goal_of(&node.name)) {
+                (_, Some(Goal::Removed)) | (Standing::Joining, _) => false,
+                (Standing::Active, _) => is_ready(node) || is_outage && is_up,
+                // Named as a new node, it comes back from draining or leaving at once.
+                (_, goal) => goal.is_some() && is_up,
+            }
+        };
+        ensure!(
+            members.iter().any(serves),
+            "no node would be left to take devices until the new ones have joined; \
+             replace fewer at a time, or `add` the new ones first and then `remove` the old"
+        );
     }
     Ok(())
 }

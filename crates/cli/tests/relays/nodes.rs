@@ -81,6 +81,34 @@ fn a_node_that_has_failed_is_replaced_and_one_that_is_drained_comes_back() {
 }
 
 #[test]
+fn a_replacement_that_would_leave_no_node_to_take_devices_is_refused_before_it_begins() {
+    let mut fleet = Fleet::start(3, "");
+    (3..6).for_each(|_| fleet.spare());
+    let refuses = |fleet: &Fleet, pairs: &[&str]| {
+        for mode in [&["--dry-run"][..], &[]] {
+            fleet.admin_refuses(&[&["replace"], pairs, mode].concat(), "no node would be left");
+        }
+        assert_eq!(fleet.status(0)["nodes"].as_array().unwrap().len(), 3);
+    };
+    let two = ["n0", "n3", "n1", "n4"];
+    refuses(&fleet, &[&two[..], &["n2", "n5"]].concat());
+    fleet.admin(&["drain", "n2"]);
+    refuses(&fleet, &two);
+    fleet.admin(&["add", "n2"]);
+    fleet.end(2, "KILL");
+    let is_down = |asked| fleet.status(asked)["nodes"][2]["live"] == false;
+    eventually("the loss to be noticed", || (0..2).all(is_down).then_some(()));
+    refuses(&fleet, &two);
+
+    fleet.launch(2);
+    fleet.admin(&["wait"]);
+    fleet.await_ready(2);
+    fleet.admin(&[&["replace"], &two[..]].concat());
+    fleet.await_ready(3);
+    fleet.admin(&["replace", "n2", "n5"]);
+}
+
+#[test]
 fn a_device_learns_of_new_relays_and_outlives_all_that_it_was_invited_to() {
     let mut fleet = Fleet::start(1, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
