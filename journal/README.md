@@ -399,3 +399,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N157: Setting the retention that was already set did not cancel a shortening](n157-a-repeated-period-cancelled-no-shortening.md)
 - [N155: A command erased what another had written in the operator's folder](n155-a-command-erased-what-another-wrote.md)
 - [N160: A replacement left no node to take devices](n160-a-replacement-left-no-node-to-take-devices.md)
+- [N158: `relay --check` missed a widened address, and a log that it could not write](n158-the-check-missed-a-wider-address-and-the-logs-owner.md)

@@ -1,13 +1,14 @@
 //! Finding out whether a relay could start, without disturbing one that is running.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
 use hawser_archive::FileDisk;
 use hawser_cluster::Driver;
 use rustix::fs::{Access, access};
+use rustix::io::Errno;
 use rustls::pki_types::UnixTime;
 
 use super::devices::Site;
@@ -22,6 +23,8 @@ const DAY_S: u64 = 86_400;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The file in `data_dir` that names the addresses on which the last relay to start listened.
 const LISTENING: &str = "listening";
+/// How far below the log's directory its files lie.
+const LOG_DEPTH: u32 = 3;
 
 pub(super) const NO_SPARE_NODE: &str = "the cluster has no node to spare, so it stops while \
     this one is down. After a reboot, or if `cluster.run_dir` is lost, it stays stopped until the \
@@ -42,6 +45,9 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         .and_then(|()| check_writable(&archive))
         .and_then(|()| FileDisk::check(&archive))
         .map_err(|error| RelayError::Data(file.data_dir.clone(), error))?;
+    // A start opens none of the archive's fragments, which are too many to look at.
+    check_contents(&archive, 1)?;
+    check_contents(&config.log_dir(), LOG_DEPTH)?;
     Driver::check(&config.cluster(), &config.log_dir())?;
 
     let running = running_status(file.listen.admin).filter(|it| it.uid == member.uid);
@@ -65,7 +71,7 @@ pub fn check(config: &Config) -> Result<Vec<String>, RelayError> {
         // Other errors are not counted, as the relay may have the right to a low port, and we not.
         if let Err(error) = TcpListener::bind(listen)
             && error.kind() == io::ErrorKind::AddrInUse
-            && !ours.iter().any(|held| overlap(*held, listen))
+            && !is_held_only_by(&ours, listen)
         {
             return Err(failure(error));
         }
@@ -121,7 +127,61 @@ fn check_writable(dir: &Path) -> io::Result<()> {
     Ok(access(nearest, Access::WRITE_OK | Access::EXEC_OK)?)
 }
 
+/// Checks that this user could read and write whatever is at a path, and so many levels below it.
+fn check_contents(path: &Path, depth: u32) -> Result<(), RelayError> {
+    let is_dir = path.is_dir();
+    let search = if is_dir { Access::EXEC_OK } else { Access::empty() };
+    match access(path, Access::READ_OK | Access::WRITE_OK | search) {
+        // A running relay deletes files, and a new one has none.
+        Ok(()) | Err(Errno::NOENT) => {}
+        Err(error) => return Err(RelayError::Data(path.into(), error.into())),
+    }
+    let Some(depth) = depth.checked_sub(1) else { return Ok(()) };
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    // These are the file system's own folder, and a log that has been set aside.
+    let mut used =
+        entries.filter(|it| it.file_name() != "lost+found" && it.file_name() != "damaged");
+    used.try_for_each(|entry| check_contents(&entry.path(), depth))
+}
+
+/// Whether an address that is in use will be free once the running relay's ports are.
+fn is_held_only_by(ours: &[SocketAddr], listen: SocketAddr) -> bool {
+    let is_in_the_way = |other: &SocketAddr| {
+        // An IPv6 socket that shares its port with one of ours takes no IPv4 addresses.
+        !ours.contains(other) && overlap(*other, listen) && (listen.is_ipv6() || other.is_ipv4())
+    };
+    ours.iter().any(|held| covers(*held, listen))
+        || ours.iter().any(|held| covers(listen, *held)) && !listeners().iter().any(is_in_the_way)
+}
+
+/// The addresses on which any program listens, as Linux lists them (proc_net(5)).
+fn listeners() -> Vec<SocketAddr> {
+    let parse = |line: &str| {
+        let [_, local, _, "0A", ..] = Vec::from_iter(line.split_whitespace())[..] else {
+            return None;
+        };
+        let (ip, port) = local.split_once(':')?;
+        // Each four bytes of the address are printed as a number in the machine's byte order.
+        let words = hex::decode(ip).ok()?;
+        let words = words.as_chunks::<4>().0.iter().map(|word| u32::from_be_bytes(*word));
+        let bytes = Vec::from_iter(words.flat_map(u32::to_ne_bytes));
+        let ip = match <[u8; 4]>::try_from(&bytes[..]) {
+            Ok(four) => IpAddr::from(four),
+            Err(_) => IpAddr::from(<[u8; 16]>::try_from(bytes).ok()?),
+        };
+        Some(SocketAddr::new(ip.to_canonical(), u16::from_str_radix(port, 16).ok()?))
+    };
+    let tables = ["/proc/net/tcp", "/proc/net/tcp6"].map(std::fs::read_to_string);
+    tables.iter().flatten().flat_map(|table| table.lines().filter_map(parse)).collect()
+}
+
 fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
-    let shared = one.ip() == other.ip() || one.ip().is_unspecified() || other.ip().is_unspecified();
-    shared && one.port() == other.port()
+    covers(one, other) || covers(other, one)
+}
+
+/// Whether a socket at the first address takes the second too. `[::]` takes both families.
+fn covers(wide: SocketAddr, narrow: SocketAddr) -> bool {
+    let (ip, other) = (wide.ip().to_canonical(), narrow.ip().to_canonical());
+    let takes = ip == other || ip.is_unspecified() && (ip.is_ipv6() || other.is_ipv4());
+    takes && wide.port() == narrow.port()
 }
