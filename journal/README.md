@@ -407,3 +407,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N169: Of two rollbacks, only the later was reported](n169-an-earlier-rollback-went-unreported.md)
 - [N173: A node whose fragment reads hung never gave its devices their history](n173-a-hung-disk-kept-history-from-its-devices.md)
 - [N175: A `save` that was killed left part of a file under its name](n175-a-killed-save-left-a-cut-file.md)
+- [N157: Setting the retention that was already set did not cancel a shortening](n157-a-repeated-period-cancelled-no-shortening.md)
+- [N155: A command erased what another had written in the operator's folder](n155-a-command-erased-what-another-wrote.md)
+- [N160: A replacement left no node to take devices](n160-a-replacement-left-no-node-to-take-devices.md)
+- [N158: `relay --check` missed a widened address, and a log that it could not write](n158-the-check-missed-a-wider-address-and-the-logs-owner.md)
