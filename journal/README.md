@@ -411,3 +411,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N155: A command erased what another had written in the operator's folder](n155-a-command-erased-what-another-wrote.md)
 - [N160: A replacement left no node to take devices](n160-a-replacement-left-no-node-to-take-devices.md)
 - [N158: `relay --check` missed a widened address, and a log that it could not write](n158-the-check-missed-a-wider-address-and-the-logs-owner.md)
+- [N171: The load generator's full disk also refused writes to the witness](n171-a-full-disk-fault-struck-the-witness.md)

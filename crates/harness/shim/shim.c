@@ -128,6 +128,14 @@ static int watched(int fd, struct stat *file) {
   return journal >= 0 && fd > STDERR_FILENO && !fstat(fd, file) && S_ISREG(file->st_mode);
 }
 
+// A relay's witness is in memory that it has claimed already, so no full disk can refuse a write to it.
+static int is_witness(int fd) {
+  char link[32], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  const char *name = readlink(link, path, sizeof path - 1) > 0 ? strrchr(path, '/') : NULL;
+  return name && !strncmp(name, "/witness-", strlen("/witness-"));
+}
+
 static uint64_t journal_end(void) {
   struct stat file;
   if (fstat(journal, &file)) fail("shim journal");
@@ -173,7 +181,7 @@ static size_t total(const struct iovec *parts, int count) {
   ssize_t name parameters {                                                                        \
     struct stat file;                                                                              \
     if (!watched(fd, &file)) return REAL(name) arguments;                                          \
-    if (ailments->full_disk) return errno = ENOSPC, -1;                                            \
+    if (ailments->full_disk && !is_witness(fd)) return errno = ENOSPC, -1;                         \
     int flags = fcntl(fd, F_GETFL);                                                                \
     off_t start = flags & O_APPEND ? file.st_size : at == AT_CURSOR ? lseek(fd, 0, SEEK_CUR) : at; \
     keep(fd, &file, start, start + length);                                                        \

@@ -105,6 +105,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_full_disk_fails_every_write_but_to_the_witness() {
+        let directory = tempfile::tempdir().unwrap();
+        let (shim, at) = (Shim::new(directory.path()).unwrap(), |it| directory.path().join(it));
+        File::create(at("journal")).unwrap();
+        let can_write = |name| {
+            let mut tee = Command::new("tee");
+            tee.arg(at(name)).stdin(File::open(at("shim.so")).unwrap());
+            shim.watch_disk(&mut tee, &at("journal"));
+            shim.follow_ailments(&mut tee, &at("ailments")).unwrap();
+            Ailment::FullDisk.set(true, &at("ailments")).unwrap();
+            tee.output().unwrap().status.success()
+        };
+        assert_eq!(["entries", "witness-01"].map(can_write), [false, true]);
+    }
+
+    #[test]
     fn a_process_sees_the_clock_set_back() {
         let directory = tempfile::tempdir().unwrap();
         let shim = Shim::new(directory.path()).unwrap();
