@@ -130,7 +130,7 @@ export type Notice = Placed &
     | { kind: "overtaken"; count: number }
     | { kind: "unknown"; reason: string; text: string | null; file: Enclosure | null }
     | { kind: "undecryptable"; from: string }
-    | { kind: "gap" | "delayed" | "alarm"; reason: string }
+    | { kind: "partial" | "gap" | "delayed" | "alarm"; reason: string }
   );
 
 export type Row = Message | Notice;

@@ -19,7 +19,8 @@ Exit codes:
   6  the device cannot be opened
   7  the agreement codes differ
   8  unknown: what was asked for may or may not be done, and this device cannot find out
-  9  `admin status`: the cluster takes no writes, or some of its shards take none";
+  9  `admin status`: the cluster takes no writes, or some of its shards take none
+ 10  done in part: some of it was done, and the rest was refused";
 
 /// Failures that are the command line's own.
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +43,8 @@ pub(crate) enum Stop {
     Unsure(#[source] Error),
     #[error("writes have stopped: {0}")]
     WritesStopped(String),
+    #[error("this was done only in part")]
+    Partial,
 }
 
 /// Whoever was reading has seen enough, as with `hawser read | head`.
@@ -65,6 +68,12 @@ pub(crate) fn if_unsaved(error: anyhow::Error, stop: fn(Error) -> Stop) -> anyho
         Some(cause @ Error::Database(_)) => stop(cause.clone()).into(),
         _ => error,
     }
+}
+
+/// For a command that has done some of its work, so that a refusal of the rest does not say that
+/// nothing was done.
+pub(crate) fn in_part(error: anyhow::Error) -> anyhow::Error {
+    if judge(&error).0 == 3 { error.context(Stop::Partial) } else { error }
 }
 
 pub(crate) fn usage(problem: impl Into<String>) -> anyhow::Error {
@@ -129,6 +138,7 @@ fn judge(error: &anyhow::Error) -> (u8, Option<&'static str>) {
             "Check that this device's disk has room, and see `hawser read` before repeating it.",
         ),
         (Some(Stop::WritesStopped(_)), _) => (9, ""),
+        (Some(Stop::Partial), _) => (10, ""),
         (None, Some(error)) => judge_client(error),
         (None, None) => (1, ""),
     };
@@ -166,6 +176,7 @@ fn judge_client(error: &Error) -> (u8, &'static str) {
         Error::Unknown(_) => {
             (8, "It is not tried again. Look at the group, or ask another member.")
         }
+        Error::Partial(_) => (10, "`hawser show` lists who is in the group now."),
         Error::Command(_) | Error::Refused(_) => (3, ""),
         Error::Stopped => (1, ""),
     }

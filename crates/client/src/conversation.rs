@@ -310,7 +310,8 @@ impl Conversation {
                     said.sources.into_iter().for_each(|it| self.erase(it, BLANK));
                 }
                 // It says how something that the user asked for ended, which may be waited for.
-                Body::Notice(Kind::Failed { .. } | Kind::Unknown { .. }) => {}
+                Body::Notice(Kind::Failed { .. } | Kind::Partial { .. } | Kind::Unknown { .. }) => {
+                }
                 Body::Notice(_) => self.erase(Source { position, time_ms, ends: None }, BLANK),
             }
         }

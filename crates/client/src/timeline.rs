@@ -144,6 +144,11 @@ pub enum Kind {
     /// An edit, deletion or reaction that has had its entry, again, now that the delayed message which
     /// it is about has come.
     Reapplied(Message),
+    /// Some of an addition or a removal was done, which has an entry of its own, and the rest failed.
+    Partial {
+        /// Why the rest failed, for people.
+        reason: String,
+    },
 }
 
 /// A message that the log holds.

@@ -21,7 +21,8 @@ pub type WishId = u64;
 /// ones that its sender expects.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Wish {
-    /// Add these devices. If some cannot be added the rest still are, and the wish ends refused.
+    /// Add these devices. If some cannot be added the rest still are, and the wish ends as
+    /// [partial](Outcome::Partial).
     Add(Vec<DeviceId>),
     /// Add every device that the directory lists for these handles.
     AddPeople(Vec<String>),
@@ -90,8 +91,10 @@ pub enum Outcome {
     },
     /// There was nothing to do, as the group was as wished already.
     Moot,
-    /// It cannot be done, or some of it cannot. This includes the loss of this device's seat.
+    /// It cannot be done. This includes the loss of this device's seat.
     Refused(Denial),
+    /// Some of an addition or a removal was done, and the rest cannot be.
+    Partial(Denial),
     /// It may have been done, in records that this device will never read. It is not tried again.
     Unknown,
 }

@@ -109,6 +109,7 @@ fn notice(kind: &Kind) -> Value {
             let file = payload.as_ref().and_then(Payload::as_file).map(file);
             json!({ "kind": kind, "reason": reason, "text": text, "file": file })
         }
+        Kind::Partial { reason } => json!({ "kind": "partial", "reason": reason }),
         Kind::Overtaken { count } => json!({ "kind": "overtaken", "count": count }),
         Kind::Undecryptable { sender, .. } => {
             json!({ "kind": "undecryptable", "from": sender.person })

@@ -105,6 +105,8 @@ export function notice(row: Notice): string {
       return `${row.by} changed the name or topic. The name is “${row.name}”${row.topic && `, and the topic “${row.topic}”`}`;
     case "failed":
       return `Not ${row.text === null ? "done" : "sent"}: ${row.reason}`;
+    case "partial":
+      return `Done only in part: ${row.reason}`;
     case "unknown":
       return `Perhaps ${row.text === null ? "done" : "sent"}, but ${row.reason}`;
     case "overtaken":

@@ -16,6 +16,7 @@ const SPECIALS = 100;
 const ALARMS: Notice["kind"][] = [
   "removed",
   "failed",
+  "partial",
   "unknown",
   "overtaken",
   "undecryptable",

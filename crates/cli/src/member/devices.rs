@@ -11,7 +11,7 @@ use serde_json::json;
 use super::json as shape;
 use super::session::{Session, queued};
 use super::text::{count, line, short, table, time};
-use crate::exit::{Stop, is_queued, usage};
+use crate::exit::{Stop, in_part, is_queued, usage};
 
 /// After this, a revoked device's removal is left to whoever sends next.
 const SEEING_OUT: Duration = Duration::from_secs(10);
@@ -192,7 +192,7 @@ async fn share(device: DeviceId, session: &Session) -> Result<()> {
     for tries_left in (0..TRIES).rev() {
         let Err(error) = add_to_all(device, &mut left, session).await else { break };
         if tries_left == 0 || error.is::<Stop>() {
-            return Err(error);
+            return Err(if left.len() < groups.len() { in_part(error) } else { error });
         }
         tokio::time::sleep(GLANCE).await;
     }

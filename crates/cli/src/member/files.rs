@@ -18,7 +18,7 @@ use super::groups::Which;
 use super::send::Manner;
 use super::session::Session;
 use super::text::count;
-use crate::exit::usage;
+use crate::exit::{in_part, usage};
 
 /// Send a photo or any other file of up to 25 MiB, and wait until the relays have saved it
 ///
@@ -126,8 +126,9 @@ pub(super) async fn cancel(group: GroupId, session: &Session) -> Result<()> {
         return Ok(());
     }
     let late = count(tickets.len() - cancelled, "file");
-    Err(Error::Refused(format!("it is too late to give up {late}, which the relays may have"))
-        .into())
+    let why = format!("it is too late to give up {late}, which the relays may have");
+    let error = Error::Refused(why).into();
+    Err(if cancelled > 0 { in_part(error) } else { error })
 }
 
 /// Only the last part of the path is told to the group.

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::json as shape;
 use super::session::Session;
 use super::text::{self, BOLD, count, line, names, short, table};
-use crate::exit::usage;
+use crate::exit::{in_part, usage};
 
 #[derive(clap::Args)]
 pub(crate) struct Which {
@@ -88,7 +88,7 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
     let mut company = String::new();
     if let Some(addition) = addition {
         let added = session.finish(client.outcome(addition)).await;
-        added.context("the group is made, but not everyone is in it")?;
+        added.map_err(in_part).context("the group is made, but not everyone is in it")?;
         company = format!(" with {}", names(&args.people));
     }
     let text = format!("Made \"{}\" ({}){company}.", line(name), short(group));

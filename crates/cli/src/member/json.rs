@@ -74,6 +74,7 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
         Kind::Failed { reason, payload } => {
             json!({ "kind": "failed", "reason": reason, "text": payload.as_deref().and_then(text) })
         }
+        Kind::Partial { reason } => json!({ "kind": "partial", "reason": reason }),
         Kind::Unknown { reason, payload } => {
             json!({ "kind": "unknown", "reason": reason, "text": payload.as_deref().and_then(text) })
         }

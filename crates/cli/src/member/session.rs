@@ -121,7 +121,7 @@ impl Session {
             }
             match self.wait(SHORT_PATIENCE, self.client.outcome(ticket)).await {
                 // The user is told of a failure when the command ends.
-                Some(Ok(_) | Err(Error::Refused(_) | Error::Unknown(_))) => {}
+                Some(Ok(_) | Err(Error::Refused(_) | Error::Partial(_) | Error::Unknown(_))) => {}
                 Some(Err(error)) => return Err(error.into()),
                 None => break,
             }
@@ -144,13 +144,14 @@ impl Session {
             for (_, Entry { group, ends, kind, .. }) in page {
                 let (fate, reason) = match kind {
                     Kind::Failed { reason, .. } => ("has failed", reason),
+                    Kind::Partial { reason } => ("was done only in part", reason),
                     Kind::Unknown { reason, .. } => ("may have failed", reason),
                     _ => continue,
                 };
                 let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
                 let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
                 let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-                if !matches!(gives, Some(Error::Refused(it) | Error::Unknown(it)) if *it == reason)
+                if !matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason)
                 {
                     eprintln!("hawser: {}", super::text::line(&notice));
                 }

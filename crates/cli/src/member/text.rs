@@ -111,6 +111,7 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             (ALERT, format!("! Not sent, as {}: {}", line(reason), payload(bytes)))
         }
         Kind::Failed { reason, .. } => (ALERT, format!("! Not done: {}", line(reason))),
+        Kind::Partial { reason } => (ALERT, format!("! Done only in part: {}", line(reason))),
         Kind::Unknown { reason, payload: Some(bytes) } => {
             (ALERT, format!("! Perhaps sent, but {}: {}", line(reason), payload(bytes)))
         }

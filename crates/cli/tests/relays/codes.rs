@@ -99,3 +99,24 @@ fn a_send_whose_own_disk_fails_does_not_claim_to_have_done_nothing() {
     }
     assert!(codes.iter().any(|(_, code)| [4, 8].contains(code)), "{codes:?}");
 }
+
+#[test]
+fn an_addition_that_is_made_in_part_is_not_called_refused() {
+    let fleet = Fleet::start(1, "");
+    let [ada, _] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay"]);
+    ada.fails(&["add", "Quay", "nobody"], 3, "nobody has no device");
+    ada.sees("Quay", "devices", 1);
+    ada.fails(&["add", "Quay", "bram", "nobody"], 10, "only in part");
+    ada.sees("Quay", "devices", 2);
+    let ends = ada.timeline("Quay").into_iter().filter(|it| it["reason"].is_string());
+    assert_eq!(Vec::from_iter(ends.map(|mut it| it["kind"].take())), ["failed", "partial"]);
+}
+
+#[test]
+fn a_group_that_is_made_without_everyone_is_not_called_refused() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.fails(&["create", "Quay", "nobody"], 10, "the group is made");
+    ada.sees("Quay", "devices", 1);
+}

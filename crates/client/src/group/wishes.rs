@@ -388,9 +388,14 @@ impl Wishes {
     }
 
     fn end(&mut self, index: usize, outcome: Outcome, cx: &mut Scope) {
-        let Pending { id, aim, is_awaited, .. } = self.pending.remove(index);
+        let Pending { id, aim, is_awaited, done, .. } = self.pending.remove(index);
+        let is_partial = done.is_some() && matches!(aim, Aim::Add(_) | Aim::Remove(_));
+        let outcome = match outcome {
+            Outcome::Refused(denial) if is_partial => Outcome::Partial(denial),
+            outcome => outcome,
+        };
         let reason = match &outcome {
-            Outcome::Refused(denial) => Some(denial.reason),
+            Outcome::Refused(denial) | Outcome::Partial(denial) => Some(denial.reason),
             Outcome::Unknown => Some(Reason::Expired),
             Outcome::Done { .. } | Outcome::Moot => None,
         };
@@ -467,6 +472,7 @@ impl Pending {
 
     fn begin(&mut self, roster: &Roster, keyed_epoch: u64, cx: &mut Scope) {
         self.begun = Some(keyed_epoch);
+        let sent_targets = if self.may_be_sent { self.aim.targets() } else { 0 };
         // A gap hides the order of events, so a removal that was not sent before it wins, unless
         // another copy of the device has been at work since and so has dealt with it.
         let is_new = matches!(&self.aim, Aim::Remove(it) if !it.is_resolved());
@@ -480,6 +486,10 @@ impl Pending {
             Aim::Add(entrants) => entrants.devices.retain(|device| !roster.contains(*device)),
             Aim::Remove(leavers) => leavers.resolve(roster, cx.device.id),
             Aim::Leave | Aim::Rotate | Aim::Policy(_) => {}
+        }
+        // It must not end as refused if some of it was done inside the gap.
+        if self.snag.is_some() && self.aim.targets() < sent_targets {
+            self.done = Some(roster.epoch());
         }
     }
 

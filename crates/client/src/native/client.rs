@@ -207,6 +207,7 @@ impl Client {
         let ending = move |store: &Store| store.ending(ticket.group, ticket.errand);
         match self.handle.read_until(ending).await? {
             Entry { kind: Kind::Failed { reason, .. }, .. } => Err(Error::Refused(reason)),
+            Entry { kind: Kind::Partial { reason }, .. } => Err(Error::Partial(reason)),
             Entry { kind: Kind::Unknown { reason, .. }, .. } => Err(Error::Unknown(reason)),
             entry => Ok(entry),
         }

@@ -38,6 +38,9 @@ pub enum Error {
     /// The relay or the group's rules turned it down.
     #[error("{0}")]
     Refused(String),
+    /// Some of an addition or a removal was done, and the rest was turned down.
+    #[error("this was done only in part: {0}")]
+    Partial(String),
     /// It may or may not have been done, and the device will never know.
     #[error("this may or may not have been done: {0}")]
     Unknown(String),

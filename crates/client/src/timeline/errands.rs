@@ -58,7 +58,9 @@ impl Errands {
     pub fn explain(&mut self, entry: &mut Entry) {
         let purpose = entry.ends.and_then(|errand| self.0.remove(&key(entry.group, errand)));
         if let Some(purpose) = purpose
-            && let Kind::Failed { reason, .. } | Kind::Unknown { reason, .. } = &mut entry.kind
+            && let Kind::Failed { reason, .. }
+            | Kind::Partial { reason }
+            | Kind::Unknown { reason, .. } = &mut entry.kind
         {
             *reason = format!("{reason}. You had asked to {purpose}");
         }

@@ -58,7 +58,10 @@ impl Scribe {
             if let Some(entry) = self.entry(device, group, event, now_ms) {
                 // What a removal leaves undone is listed before it, as part of the membership that it
                 // ends. Declining a later request erases all that comes after.
-                let is_undone = matches!(entry.kind, Kind::Failed { .. } | Kind::Unknown { .. });
+                let is_undone = matches!(
+                    entry.kind,
+                    Kind::Failed { .. } | Kind::Partial { .. } | Kind::Unknown { .. }
+                );
                 let removal = entries.pop_if(|last: &mut Entry| {
                     is_undone && last.group == group && matches!(last.kind, Kind::Removed { .. })
                 });
@@ -133,6 +136,7 @@ impl Scribe {
                         let reason = "this device cannot read the records that would tell".into();
                         Kind::Unknown { reason, payload: None }
                     }
+                    Outcome::Partial(why) => Kind::Partial { reason: why.to_string() },
                     Outcome::Refused(why) => {
                         Kind::Failed { reason: why.to_string(), payload: None }
                     }

@@ -57,7 +57,7 @@ fn a_message_goes_once_the_addition_before_it_is_refused() {
     let wish = world.wish(0, group, Wish::AddPeople(vec!["bram".into(), "nobody".into()]));
     world.send(0, group, "hello");
     world.verify(group);
-    assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Refused(_))));
+    assert!(matches!(world.phones[0].outcome(group, wish), Some(Outcome::Partial(_))));
     assert_eq!(world.phones[1].heard(group), ["hello"]);
 }
 

@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod ordering;
+mod partial;
 mod reseats;
 mod revocations;
 

@@ -140,7 +140,7 @@ fn those_who_can_be_added_are_though_another_cannot() {
     world.enrol("bare");
     world.settle();
     let outcome = world.grant(0, group, Wish::AddPeople(vec!["good".into(), "bare".into()]));
-    assert_eq!(reason(&outcome), Some(Reason::NoKeyPackage));
+    assert!(matches!(outcome, Outcome::Partial(why) if why.reason == Reason::NoKeyPackage));
     assert_eq!(world.view(good, group).status(), Status::Member);
     let outcome = world.grant(0, group, Wish::AddPeople(vec!["nobody".into()]));
     assert_eq!(reason(&outcome), Some(Reason::UnknownDevice));
@@ -410,7 +410,8 @@ fn a_policy_that_overtakes_an_addition_refuses_only_what_it_forbids() {
     world.grant(0, group, Wish::SetPolicy(strict()));
     world.go_online(1);
     world.run(1000);
-    assert_eq!(world.phones[1].outcome(group, wish).and_then(reason), Some(Reason::Forbidden));
+    let outcome = world.phones[1].outcome(group, wish);
+    assert!(matches!(outcome, Some(Outcome::Partial(why)) if why.reason == Reason::Forbidden));
     let is_member = |phone| world.view(0, group).member(world.id(phone)).is_some();
     assert_eq!([own, other].map(is_member), [true, false]);
     world.verify(group);

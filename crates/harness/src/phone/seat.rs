@@ -205,7 +205,7 @@ impl Seat {
                 let removes = |&(id, request): &(WishId, RequestId)| {
                     id == wish && matches!(around.plan.request(request).change, Change::Remove(_))
                 };
-                if matches!(&outcome, Outcome::Refused(why) if why.reason == Reason::WrongEpoch)
+                if matches!(&outcome, Outcome::Refused(why) | Outcome::Partial(why) if why.reason == Reason::WrongEpoch)
                     && self.wishes.iter().any(removes)
                 {
                     self.again.get_or_insert_default();
@@ -215,12 +215,12 @@ impl Seat {
                         around.counters.epochs[self.group.index()].fetch_max(*epoch, Relaxed);
                     }
                     // The checker knows whether a seat was lost, or a later request came first.
-                    Outcome::Refused(why)
+                    Outcome::Refused(why) | Outcome::Partial(why)
                         if matches!(why.reason, Reason::NotAMember | Reason::WrongEpoch) => {}
                     // It knows too whether this phone spoilt its own commit.
-                    Outcome::Refused(why)
+                    Outcome::Refused(why) | Outcome::Partial(why)
                         if why.reason == Reason::Invalid && around.poison.is_some() => {}
-                    Outcome::Refused(why) => {
+                    Outcome::Refused(why) | Outcome::Partial(why) => {
                         self.note_failure(notes, format!("its request was refused: {why}"))
                     }
                     Outcome::Moot | Outcome::Unknown => {}

@@ -312,6 +312,17 @@ impl Wishes {
     }
 }
 
+impl Aim {
+    /// How many devices are still to be struck out.
+    pub(super) fn targets(&self) -> usize {
+        match self {
+            Self::Add(entrants) => entrants.devices.len(),
+            Self::Remove(leavers) => leavers.devices.len(),
+            Self::Leave | Self::Rotate | Self::Policy(_) => 0,
+        }
+    }
+}
+
 impl Pending {
     /// The targets of a removal that this copy of the device has yet to begin, and another may have.
     fn copied_removal(&self) -> Option<&Leavers> {
