@@ -397,3 +397,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N145: An addition that had waited on a cut-off node undid a later move](n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
 - [N150: An addition that was made in part was called refused](n150-a-partial-addition-was-called-refused.md)
+- [N149: A queued message failed, and no command said so](n149-a-queued-failure-was-hidden-by-another.md)

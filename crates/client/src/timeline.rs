@@ -41,7 +41,7 @@ pub struct Entry {
 }
 
 /// Something that a device was told to do in a group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Errand {
     /// To create it.
     Creation,

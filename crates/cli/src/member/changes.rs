@@ -122,7 +122,7 @@ pub(super) async fn leave(group: GroupId, session: &Session) -> Result<()> {
     };
     let either = async {
         tokio::select! {
-            ended = client.outcome(ticket) => ended.map(|_| true),
+            ended = session.outcome(ticket) => ended.map(|_| true),
             logged = logged => logged,
         }
     };

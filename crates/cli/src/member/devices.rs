@@ -215,7 +215,7 @@ async fn add_to_all(device: DeviceId, groups: &mut Vec<GroupId>, session: &Sessi
     for (group, ticket) in tickets {
         let outcome = match ticket {
             Ok(_) if queued.is_some() => continue,
-            Ok(ticket) => session.finish(session.client.outcome(ticket)).await.map(drop),
+            Ok(ticket) => session.finish(session.outcome(ticket)).await.map(drop),
             Err(error) => Err(error.into()),
         };
         match outcome {

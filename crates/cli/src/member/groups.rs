@@ -84,10 +84,10 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
         true => None,
         false => Some(client.wish(group, Wish::AddPeople(args.people.clone())).await?),
     };
-    session.finish(client.outcome(creation)).await?;
+    session.finish(session.outcome(creation)).await?;
     let mut company = String::new();
     if let Some(addition) = addition {
-        let added = session.finish(client.outcome(addition)).await;
+        let added = session.finish(session.outcome(addition)).await;
         added.map_err(in_part).context("the group is made, but not everyone is in it")?;
         company = format!(" with {}", names(&args.people));
     }

@@ -118,5 +118,5 @@ pub(super) async fn delete(target: Target, session: &Session) -> Result<()> {
 
 async fn post(group: GroupId, payload: Payload, session: &Session) -> Result<()> {
     let ticket = session.client.send(group, &payload).await?;
-    session.finish(session.client.outcome(ticket)).await.map(drop)
+    session.finish(session.outcome(ticket)).await.map(drop)
 }

@@ -74,7 +74,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
     });
     let edit = PolicyEdit { add, remove, post, promote: args.promote, demote: args.demote };
     let ticket = session.client.wish(group, Wish::EditPolicy(edit)).await?;
-    session.finish(session.client.outcome(ticket)).await?;
+    session.finish(session.outcome(ticket)).await?;
     // Others may have changed the rest of it meanwhile, or removed this device.
     let done = match shown(group, session).await {
         Ok((policy, admins)) => format!("Now {}", text::policy(&policy, &admins)),

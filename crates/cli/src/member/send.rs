@@ -61,7 +61,7 @@ impl Manner {
         if self.no_wait {
             return Ok(());
         }
-        let outcome = session.finish(session.client.outcome(ticket)).await;
+        let outcome = session.finish(session.outcome(ticket)).await;
         if let Kind::Message(message) = outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
             let (group, record, epoch) = (ticket.group.to_string(), message.record, message.epoch);
             session.say(json!({ "group": group, "record": record, "epoch": epoch }), "")?;

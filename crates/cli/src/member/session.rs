@@ -1,5 +1,7 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -27,6 +29,8 @@ const PAGE: usize = 256;
 pub(super) struct Session {
     pub(super) client: Client,
     pub(super) options: Options,
+    /// The requests of this command's own that it has seen fail.
+    failed: RefCell<HashSet<Ticket>>,
 }
 
 impl Session {
@@ -37,7 +41,7 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let session = Self { client: client?, options };
+        let session = Self { client: client?, options, failed: RefCell::default() };
         // Another process may have the device, and a person should see why nothing happens.
         session.wait(PATIENCE, session.client.inspect(|_| ())).await.transpose()?;
         Ok(session)
@@ -74,9 +78,17 @@ impl Session {
         }
     }
 
+    /// How one of this command's own requests ends.
+    pub(super) async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {
+        self.client
+            .outcome(ticket)
+            .await
+            .inspect_err(|_| _ = self.failed.borrow_mut().insert(ticket))
+    }
+
     /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.
     pub(super) async fn announce(&self, ticket: Ticket, done: &str, moot: &str) -> Result<()> {
-        let Entry { kind, .. } = self.finish(self.client.outcome(ticket)).await?;
+        let Entry { kind, .. } = self.finish(self.outcome(ticket)).await?;
         let epoch = if let Kind::Done { epoch } = kind { epoch } else { None };
         let text = epoch.map_or(moot.into(), |epoch| format!("{done}, as of epoch {epoch}."));
         let group = ticket.group.to_string();
@@ -130,7 +142,8 @@ impl Session {
     }
 
     /// Tells the user of each request that has failed since this was last done, as the command that
-    /// queued it may be long gone. Failures for the reason that this command `gives` are left to it.
+    /// queued it may be long gone. Those of this command's own that failed for the reason that it
+    /// `gives` are left to it.
     pub(super) async fn report_failures(&self, gives: Option<&Error>) -> Result<()> {
         if self.client.take_refused_name().await? {
             eprintln!("hawser: the display name that was queued has been refused");
@@ -151,8 +164,10 @@ impl Session {
                 let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
                 let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
                 let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-                if !matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason)
-                {
+                let is_own = ends
+                    .is_some_and(|errand| self.failed.borrow().contains(&Ticket { group, errand }));
+                let is_given = matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason);
+                if !(is_own && is_given) {
                     eprintln!("hawser: {}", super::text::line(&notice));
                 }
                 if let Some(Errand::Wish(_)) = ends {

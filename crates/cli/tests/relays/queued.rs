@@ -156,3 +156,18 @@ fn a_reaction_that_every_member_would_ignore_is_not_called_done() {
     ana.fails(&["react", "quay", &record, &"x".repeat(33)], 2, "at most 32 bytes");
     ana.ok(&["react", "quay", &record, &"x".repeat(32)]);
 }
+
+#[test]
+fn a_queued_message_is_reported_by_a_command_that_is_refused_for_the_same_reason() {
+    let (mut fleet, [ana, _, cho]) = scene();
+    cho.ok(&["accept", "quay"]);
+    fleet.end(0, "TERM");
+    cho.fails(&["send", "quay", "first", "--timeout=1s"], 4, "not confirmed");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    ana.ok(&["policy", "quay", "--post=admins"]);
+    let output = cho.command(&["send", "quay", "second"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    let notices = String::from_utf8_lossy(&output.stderr).matches("was queued for").count();
+    assert_eq!(notices, 1, "{output:?}");
+}

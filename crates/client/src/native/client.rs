@@ -27,7 +27,7 @@ pub struct Client {
 }
 
 /// Stands for something that is on disk and will be done. See [`Client::outcome`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Ticket {
     /// Where.
     pub group: GroupId,
