@@ -398,3 +398,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
 - [N150: An addition that was made in part was called refused](n150-a-partial-addition-was-called-refused.md)
 - [N149: A queued message failed, and no command said so](n149-a-queued-failure-was-hidden-by-another.md)
+- [N153: `read --follow` and `chat` printed messages that were gone before they began](n153-following-printed-what-was-gone.md)

@@ -6,6 +6,7 @@ mod confirm;
 mod devices;
 mod enrol;
 mod files;
+mod follow;
 mod groups;
 mod habits;
 mod json;

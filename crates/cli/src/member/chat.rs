@@ -1,6 +1,6 @@
 //! `hawser chat`: a group's timeline, with a line to type in below it.
 //!
-//! Nothing here waits for the relays. What is typed is queued, and shows once the log has it.
+//! Typing never waits for the relays. What is typed is queued, and shows once the log has it.
 
 use std::io::{IsTerminal, Write, stdin, stdout};
 
@@ -12,6 +12,7 @@ use hawser_protocol::GroupId;
 use hawser_protocol::wire::Text;
 use rustyline_async::{Readline, ReadlineEvent, SharedWriter};
 
+use super::follow::Follower;
 use super::groups::{Which, describe};
 use super::session::{Session, progress};
 use super::text::{self, ALERT, BOLD, DIM};
@@ -56,7 +57,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         (text::title(it), it.unsent().map(|(id, _)| (Errand::Message(id), "")).collect())
     };
     client.conversation(group).await?;
-    let mut reader = client.follow(Some(group), read::back(client, group, HISTORY).await?);
+    let mut reader = Follower::new(session, group, read::back(client, group, HISTORY).await?);
     let latest = client.entries_before(None, Position::MAX, 1).await?;
     let mut alerts = client.alerts(latest.first().map_or(0, |(position, _)| *position)).await?;
     let (name, pending) = session.view(group, look).await?;

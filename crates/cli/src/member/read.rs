@@ -6,6 +6,7 @@ use hawser_client::native::{Client, Habit};
 use hawser_client::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 
+use super::follow::Follower;
 use super::groups::Which;
 use super::json;
 use super::session::Session;
@@ -53,7 +54,7 @@ pub(super) async fn run(args: Args, session: &Session) -> Result<()> {
         session.say(json::entry(position, entry), text::entry(entry).unwrap_or_default())
     };
     if args.follow {
-        let mut reader = client.follow(Some(group), position);
+        let mut reader = Follower::new(session, group, position);
         loop {
             let (position, entry) = reader.next().await?;
             print(position, &entry)?;

@@ -18,7 +18,7 @@ use crate::exit::Stop;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
-const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 /// Quicker work than this shows no spinner.
 const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);

@@ -1,0 +1,147 @@
+//! Following a group's timeline, without the words that were gone before they could be shown.
+//!
+//! The timeline has a message's words until it is folded. So a backlog is held back until all of it
+//! has come, and folded first if it may hold a message that was deleted or has disappeared.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::time::SystemTime;
+
+use hawser_client::Device;
+use hawser_client::native::{Client, Error};
+use hawser_client::timeline::{Entry, Kind, Position};
+use hawser_protocol::GroupId;
+use hawser_protocol::wire::Payload;
+use hawser_protocol::wire::payload::Kind as Says;
+use tokio::time::timeout;
+
+use super::session::{PATIENCE, SHORT_PATIENCE, Session};
+
+const PAGE: usize = 256;
+/// A message whose time ran out while this was following is shown if that was no longer ago than
+/// this. Otherwise a little delay, or a fast clock, would hide every short-lived message.
+const GRACE_MS: u64 = 10_000;
+
+type Page = VecDeque<(Position, Entry)>;
+type Fetch = Pin<Box<dyn Future<Output = (Cursor, Result<Page, Error>)>>>;
+
+/// Yields each entry once and in order.
+pub(super) struct Follower {
+    page: Page,
+    /// It is kept between calls, so that a busy `select!` cannot make it start again and again.
+    fetch: Fetch,
+}
+
+struct Cursor {
+    client: Client,
+    group: GroupId,
+    began_ms: u64,
+    /// The last entry that has been fetched, and the last that has been checked for gone words.
+    fetched: Position,
+    checked: Position,
+}
+
+impl Follower {
+    pub(super) fn new(session: &Session, group: GroupId, after: Position) -> Self {
+        let (client, began_ms) = (session.client.clone(), now_ms());
+        let cursor = Cursor { client, group, began_ms, fetched: after, checked: after };
+        let patience = session.options.timeout.unwrap_or(SHORT_PATIENCE);
+        let first = async move {
+            // With no relay it shows what the device has. A lasting failure is met again below.
+            drop(timeout(patience, cursor.client.catch_up()).await);
+            cursor.fetch().await
+        };
+        Self { page: Page::new(), fetch: Box::pin(first) }
+    }
+
+    /// The next entry. Dropping the future loses none, so it can be used in `select!`.
+    pub(super) async fn next(&mut self) -> Result<(Position, Entry), Error> {
+        loop {
+            if let Some(next) = self.page.pop_front() {
+                return Ok(next);
+            }
+            let (cursor, page) = self.fetch.as_mut().await;
+            self.fetch = Box::pin(cursor.fetch());
+            self.page = page?;
+        }
+    }
+
+    /// Whether [`Self::next`] has an entry at hand.
+    pub(super) fn has_more(&self) -> bool {
+        !self.page.is_empty()
+    }
+}
+
+impl Cursor {
+    async fn fetch(mut self) -> (Self, Result<Page, Error>) {
+        let page = self.next_page().await;
+        (self, page)
+    }
+
+    async fn next_page(&mut self) -> Result<Page, Error> {
+        if self.fetched == self.checked {
+            self.client.follow(Some(self.group), self.fetched).next().await?;
+            self.await_backlog().await?;
+            self.check().await?;
+        }
+        let mut page = self.client.entries_after(Some(self.group), self.fetched, PAGE).await?;
+        page.retain(|(position, _)| *position <= self.checked);
+        self.fetched = page.last().map_or(self.checked, |(position, _)| *position);
+        Ok(page.into())
+    }
+
+    /// Waits for as long as more of a backlog is coming, as a deletion may be at its end.
+    async fn await_backlog(&self) -> Result<(), Error> {
+        let (group, mut state) = (self.group, self.client.state());
+        let is_coming = move |device: &Device| {
+            device.group(group).is_some_and(|group| {
+                group.trouble().is_none() && !group.request().is_some_and(|it| it.paused)
+            })
+        };
+        loop {
+            let progress = state.borrow().backlogs.get(&group).copied();
+            if progress.is_none() || !self.client.inspect(is_coming).await? {
+                return Ok(());
+            }
+            let moved = state.wait_for(|it| it.backlogs.get(&group).copied() != progress);
+            if !matches!(timeout(PATIENCE, moved).await, Ok(Ok(_))) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Erases what is gone from the entries that the device has now.
+    async fn check(&mut self) -> Result<(), Error> {
+        let stale_ms = self.began_ms.max(now_ms().saturating_sub(GRACE_MS));
+        let mut must_fold = false;
+        loop {
+            let page = self.client.entries_after(Some(self.group), self.checked, PAGE).await?;
+            must_fold |= page.iter().any(|(_, entry)| may_erase(entry, stale_ms));
+            self.checked = page.last().map_or(self.checked, |(position, _)| *position);
+            if page.len() < PAGE {
+                break;
+            }
+        }
+        if must_fold {
+            self.client.conversation(self.group).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether folding this entry may erase words. An edit may be of a message that is gone.
+fn may_erase(entry: &Entry, stale_ms: u64) -> bool {
+    let (Kind::Message(message) | Kind::Reapplied(message)) = &entry.kind else { return false };
+    match Payload::parse(&message.payload).and_then(|it| it.kind) {
+        Some(Says::Text(text)) => {
+            let lifetime_ms = u64::from(text.lifetime_s) * 1000;
+            lifetime_ms != 0 && entry.time_ms.saturating_add(lifetime_ms) <= stale_ms
+        }
+        Some(Says::Edit(_) | Says::Deletion(_)) => true,
+        Some(Says::Reaction(_)) | None => false,
+    }
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

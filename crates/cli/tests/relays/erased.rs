@@ -1,0 +1,77 @@
+//! What the command line prints of messages that have been deleted or have disappeared.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use crate::fleet::{Fleet, HAWSER, PATIENCE};
+use crate::member::{Member, Running};
+
+/// Bram has yet to fetch a message that has disappeared, one that is deleted far later in the log,
+/// and the deletion of one that he has. All three have the word "secret".
+fn scene() -> (Fleet, Member) {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["accept", "Quay"]);
+    let say = |words| ada.ok(&["send", "Quay", words])[0]["record"].to_string();
+    let fetched = say("a fetched secret");
+    bram.expect("Quay", &["ada: a fetched secret"]);
+    ada.ok(&["send", "Quay", "--disappear=1s", "a fleeting secret"]);
+    let unfetched = say("an unfetched secret");
+    let path = fleet.dir.path().join("lines");
+    fs::write(&path, "filler\n".repeat(600)).unwrap();
+    let filling = ada.command(&["send", "Quay"]).stdin(File::open(path).unwrap()).output();
+    assert!(filling.unwrap().status.success());
+    for record in [fetched, unfetched] {
+        ada.ok(&["delete", "Quay", &record]);
+    }
+    say("the end");
+    sleep(Duration::from_secs(1));
+    (fleet, bram)
+}
+
+fn secrets(reader: &Running) -> Vec<String> {
+    let lines = std::iter::repeat_with(|| reader.next().to_string());
+    lines.take_while(|it| !it.contains("the end")).filter(|it| it.contains("secret")).collect()
+}
+
+#[test]
+fn following_prints_nothing_that_was_gone_before_it_began() {
+    let (_fleet, bram) = scene();
+    assert_eq!(secrets(&bram.spawn(&["read", "Quay", "--follow"])), [""; 0]);
+}
+
+#[test]
+fn following_prints_nothing_that_went_while_it_had_no_relay() {
+    let (mut fleet, bram) = scene();
+    fleet.end(0, "TERM");
+    let reader = bram.spawn(&["read", "Quay", "--follow", "--timeout=1s"]);
+    // It cannot know of this one's deletion yet.
+    while reader.next()["text"] != "a fetched secret" {}
+    fleet.launch(0);
+    assert_eq!(secrets(&reader), [""; 0]);
+}
+
+#[test]
+fn chat_shows_nothing_that_was_gone_before_it_began() {
+    let (_fleet, bram) = scene();
+    let (plain, mut command) = (bram.plain(&[]), Command::new("script"));
+    command.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let line = format!("stty cols 200 rows 24 && exec '{HAWSER}' chat Quay");
+    command.args(["-qec", &line, "/dev/null"]).env("SHELL", "/bin/sh");
+    let mut chat = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (screen, (sender, shown)) = (BufReader::new(chat.stdout.take().unwrap()), mpsc::channel());
+    std::thread::spawn(move || {
+        screen.lines().map_while(Result::ok).try_for_each(|it| sender.send(it))
+    });
+    let lines = std::iter::repeat_with(|| shown.recv_timeout(PATIENCE).expect("another line"));
+    let lines = lines.take_while(|it| !it.contains("the end"));
+    let secrets = Vec::from_iter(lines.filter(|it| it.contains("secret")));
+    chat.stdin.as_mut().unwrap().write_all(b"/quit\r").unwrap();
+    assert!(chat.wait().unwrap().success());
+    assert_eq!(secrets, [""; 0]);
+}
