@@ -171,3 +171,18 @@ fn a_queued_message_is_reported_by_a_command_that_is_refused_for_the_same_reason
     let notices = String::from_utf8_lossy(&output.stderr).matches("was queued for").count();
     assert_eq!(notices, 1, "{output:?}");
 }
+
+#[test]
+fn status_counts_a_queued_name_and_a_queued_topic() {
+    let (mut fleet, [ana, ben, _]) = scene();
+    fleet.end(0, "TERM");
+    ana.fails(&["topic", "quay", "tides", "--timeout=1s"], 4, "not confirmed");
+    ana.fails(&["rename", "quay", "pier", "--timeout=1s"], 4, "not confirmed");
+    let output = ana.plain(&["status", "--timeout=1s"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("Queued: 2"), "{output:?}");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    assert_eq!(ana.ok(&["status"])[0]["queued"], 0);
+    ben.ok(&["status"]);
+    ben.sees("pier", "topic", "tides");
+}

@@ -274,6 +274,7 @@ impl Tenure {
             group.trouble().is_some()
                 || is_kept_out(group)
                 || group.unsent().next().is_some()
+                || group.is_renaming()
                 || group.wishes().next().is_some()
         };
         let device = &self.device;
