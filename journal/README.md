@@ -400,3 +400,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N149: A queued message failed, and no command said so](n149-a-queued-failure-was-hidden-by-another.md)
 - [N153: `read --follow` and `chat` printed messages that were gone before they began](n153-following-printed-what-was-gone.md)
 - [N151: `status` said that nothing was queued while a new name or topic was](n151-status-left-out-a-queued-name.md)
+- [N154: A repeated `send --once` printed no line for a message that had disappeared](n154-a-repeated-send-printed-no-line.md)

@@ -140,7 +140,10 @@ impl Conversation {
                 from: said.record.unwrap_or_default(),
                 reason: format!("one from {} disappeared before it was read", said.sender.person),
             });
-            self.erase(said.sources[0], gap.clone().unwrap_or(BLANK));
+            // Whoever sent it from this device may yet ask where it was saved.
+            let (record, epoch) = (said.record, said.epoch);
+            let own = said.sources[0].ends.map(|_| Kind::Disappeared { record, epoch });
+            self.erase(said.sources[0], gap.clone().or(own).unwrap_or(BLANK));
             said.sources[1..].iter().for_each(|edit| self.erase(*edit, BLANK));
             self.items.extend(gap.map(|gap| Item { body: Body::Notice(gap), ..item }));
         }
@@ -391,6 +394,6 @@ pub(crate) fn is_bookkeeping(kind: &Kind) -> bool {
         Kind::Epoch { cause: Cause::Commit { added, removed, policy, .. }, .. } => {
             added.is_empty() && removed.is_empty() && policy.is_none()
         }
-        kind => matches!(kind, Kind::Done { .. }),
+        kind => matches!(kind, Kind::Done { .. } | Kind::Disappeared { .. }),
     }
 }

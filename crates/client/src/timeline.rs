@@ -149,6 +149,13 @@ pub enum Kind {
         /// Why the rest failed, for people.
         reason: String,
     },
+    /// What is left of this device's own message once it has disappeared: where it was saved.
+    Disappeared {
+        /// See [`Message::record`].
+        record: Option<u64>,
+        /// See [`Message::epoch`].
+        epoch: Option<u64>,
+    },
 }
 
 /// A message that the log holds.

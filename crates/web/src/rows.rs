@@ -118,7 +118,11 @@ fn notice(kind: &Kind) -> Value {
         Kind::Delayed { reason, .. } => json!({ "kind": "delayed", "reason": reason }),
         Kind::Unconfirmed { .. } => json!({ "kind": "unconfirmed" }),
         Kind::Alarm { reason, .. } => json!({ "kind": "alarm", "reason": reason }),
-        Kind::Message(_) | Kind::Reapplied(_) | Kind::Done { .. } | Kind::Declined { .. } => {
+        Kind::Message(_)
+        | Kind::Reapplied(_)
+        | Kind::Done { .. }
+        | Kind::Disappeared { .. }
+        | Kind::Declined { .. } => {
             unreachable!("a conversation has no such notice")
         }
     }

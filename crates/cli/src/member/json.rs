@@ -71,6 +71,7 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             json!({ "kind": "renamed", "by": peer(by), "name": name, "topic": topic })
         }
         Kind::Done { epoch } => json!({ "kind": "done", "epoch": epoch }),
+        Kind::Disappeared { .. } => json!({ "kind": "done", "epoch": null }),
         Kind::Failed { reason, payload } => {
             json!({ "kind": "failed", "reason": reason, "text": payload.as_deref().and_then(text) })
         }

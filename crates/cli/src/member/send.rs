@@ -62,11 +62,13 @@ impl Manner {
             return Ok(());
         }
         let outcome = session.finish(session.outcome(ticket)).await;
-        if let Kind::Message(message) = outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
-            let (group, record, epoch) = (ticket.group.to_string(), message.record, message.epoch);
-            session.say(json!({ "group": group, "record": record, "epoch": epoch }), "")?;
-        }
-        Ok(())
+        let (record, epoch) = match outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
+            Kind::Message(message) => (message.record, message.epoch),
+            Kind::Disappeared { record, epoch } => (record, epoch),
+            _ => (None, None),
+        };
+        session
+            .say(json!({ "group": ticket.group.to_string(), "record": record, "epoch": epoch }), "")
     }
 }
 

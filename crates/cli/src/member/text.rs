@@ -97,7 +97,7 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             (Style::new(), format!("{ink}{name}:{ink:#} {number}{words}"))
         }
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
-        Kind::Done { .. } => return None,
+        Kind::Done { .. } | Kind::Disappeared { .. } => return None,
         Kind::Declined { .. } | Kind::Reapplied(_) => return None,
         Kind::Removed { .. } => {
             (ALERT, "* You are no longer in this group, and cannot read what follows".into())

@@ -285,3 +285,15 @@ fn every_command_warns_that_a_paused_request_will_lose_messages() {
     hand.ok(&["accept", text(&ninth["group"])]);
     assert!(!is_warned());
 }
+
+#[test]
+fn a_repeated_send_has_its_line_although_the_message_has_disappeared() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    let send = ["send", "Quay", "--once=code", "--disappear=1s", "the code is 7291"];
+    let first = ada.ok(&send);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(!json!(ada.timeline("Quay")).to_string().contains("code is"));
+    assert_eq!(ada.ok(&send), first);
+}
