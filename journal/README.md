@@ -412,3 +412,8 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N160: A replacement left no node to take devices](n160-a-replacement-left-no-node-to-take-devices.md)
 - [N158: `relay --check` missed a widened address, and a log that it could not write](n158-the-check-missed-a-wider-address-and-the-logs-owner.md)
 - [N171: The load generator's full disk also refused writes to the witness](n171-a-full-disk-fault-struck-the-witness.md)
+- [N150: An addition that was made in part was called refused](n150-a-partial-addition-was-called-refused.md)
+- [N149: A queued message failed, and no command said so](n149-a-queued-failure-was-hidden-by-another.md)
+- [N153: `read --follow` and `chat` printed messages that were gone before they began](n153-following-printed-what-was-gone.md)
+- [N151: `status` said that nothing was queued while a new name or topic was](n151-status-left-out-a-queued-name.md)
+- [N154: A repeated `send --once` printed no line for a message that had disappeared](n154-a-repeated-send-printed-no-line.md)

@@ -41,7 +41,7 @@ pub struct Entry {
 }
 
 /// Something that a device was told to do in a group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Errand {
     /// To create it.
     Creation,
@@ -144,6 +144,18 @@ pub enum Kind {
     /// An edit, deletion or reaction that has had its entry, again, now that the delayed message which
     /// it is about has come.
     Reapplied(Message),
+    /// Some of an addition or a removal was done, which has an entry of its own, and the rest failed.
+    Partial {
+        /// Why the rest failed, for people.
+        reason: String,
+    },
+    /// What is left of this device's own message once it has disappeared: where it was saved.
+    Disappeared {
+        /// See [`Message::record`].
+        record: Option<u64>,
+        /// See [`Message::epoch`].
+        epoch: Option<u64>,
+    },
 }
 
 /// A message that the log holds.

@@ -109,6 +109,7 @@ fn notice(kind: &Kind) -> Value {
             let file = payload.as_ref().and_then(Payload::as_file).map(file);
             json!({ "kind": kind, "reason": reason, "text": text, "file": file })
         }
+        Kind::Partial { reason } => json!({ "kind": "partial", "reason": reason }),
         Kind::Overtaken { count } => json!({ "kind": "overtaken", "count": count }),
         Kind::Undecryptable { sender, .. } => {
             json!({ "kind": "undecryptable", "from": sender.person })
@@ -117,7 +118,11 @@ fn notice(kind: &Kind) -> Value {
         Kind::Delayed { reason, .. } => json!({ "kind": "delayed", "reason": reason }),
         Kind::Unconfirmed { .. } => json!({ "kind": "unconfirmed" }),
         Kind::Alarm { reason, .. } => json!({ "kind": "alarm", "reason": reason }),
-        Kind::Message(_) | Kind::Reapplied(_) | Kind::Done { .. } | Kind::Declined { .. } => {
+        Kind::Message(_)
+        | Kind::Reapplied(_)
+        | Kind::Done { .. }
+        | Kind::Disappeared { .. }
+        | Kind::Declined { .. } => {
             unreachable!("a conversation has no such notice")
         }
     }

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::json as shape;
 use super::session::Session;
 use super::text::{self, BOLD, count, line, names, short, table};
-use crate::exit::usage;
+use crate::exit::{in_part, usage};
 
 #[derive(clap::Args)]
 pub(crate) struct Which {
@@ -95,11 +95,11 @@ pub(super) async fn create(args: Create, session: &Session) -> Result<()> {
         true => None,
         false => Some(client.wish(group, Wish::AddPeople(args.people.clone())).await?),
     };
-    session.finish(client.outcome(creation)).await?;
+    session.finish(session.outcome(creation)).await?;
     let mut company = String::new();
     if let Some(addition) = addition {
-        let added = session.finish(client.outcome(addition)).await;
-        added.context("the group is made, but not everyone is in it")?;
+        let added = session.finish(session.outcome(addition)).await;
+        added.map_err(in_part).context("the group is made, but not everyone is in it")?;
         company = format!(" with {}", names(&args.people));
     }
     let text = format!("Made \"{}\" ({}){company}.", line(name), short(group));

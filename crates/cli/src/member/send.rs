@@ -71,12 +71,14 @@ impl Manner {
         if self.no_wait {
             return Ok(());
         }
-        let outcome = session.finish(session.client.outcome(ticket)).await;
-        if let Kind::Message(message) = outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
-            let (group, record, epoch) = (ticket.group.to_string(), message.record, message.epoch);
-            session.say(json!({ "group": group, "record": record, "epoch": epoch }), "")?;
-        }
-        Ok(())
+        let outcome = session.finish(session.outcome(ticket)).await;
+        let (record, epoch) = match outcome.map_err(|it| if_unsaved(it, Stop::Stranded))?.kind {
+            Kind::Message(message) => (message.record, message.epoch),
+            Kind::Disappeared { record, epoch } => (record, epoch),
+            _ => (None, None),
+        };
+        session
+            .say(json!({ "group": ticket.group.to_string(), "record": record, "epoch": epoch }), "")
     }
 }
 

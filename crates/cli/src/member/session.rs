@@ -1,5 +1,7 @@
 //! An open device, and waiting for the relays on a person's behalf.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -16,7 +18,7 @@ use crate::exit::{Stop, is_queued};
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// How long to look for a relay when what the device already has would do.
-const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 /// Quicker work than this shows no spinner.
 const QUIET: Duration = Duration::from_millis(400);
 const SPIN: Duration = Duration::from_millis(100);
@@ -27,6 +29,8 @@ const PAGE: usize = 256;
 pub(super) struct Session {
     pub(super) client: Client,
     pub(super) options: Options,
+    /// The requests of this command's own that it has seen fail.
+    failed: RefCell<HashSet<Ticket>>,
 }
 
 impl Session {
@@ -37,7 +41,7 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let session = Self { client: client?, options };
+        let session = Self { client: client?, options, failed: RefCell::default() };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(PATIENCE, session.client.inspect(|_| ())).await.transpose()?.is_none() {
             session.client.inspect(|_| ()).await?;
@@ -90,9 +94,17 @@ impl Session {
         outcome
     }
 
+    /// How one of this command's own requests ends.
+    pub(super) async fn outcome(&self, ticket: Ticket) -> Result<Entry, Error> {
+        self.client
+            .outcome(ticket)
+            .await
+            .inspect_err(|_| _ = self.failed.borrow_mut().insert(ticket))
+    }
+
     /// Waits for a change to a group, and says `done`, or `moot` if there was nothing to do.
     pub(super) async fn announce(&self, ticket: Ticket, done: &str, moot: &str) -> Result<()> {
-        let Entry { kind, .. } = self.finish(self.client.outcome(ticket)).await?;
+        let Entry { kind, .. } = self.finish(self.outcome(ticket)).await?;
         let epoch = if let Kind::Done { epoch } = kind { epoch } else { None };
         let text = epoch.map_or(moot.into(), |epoch| format!("{done}, as of epoch {epoch}."));
         let group = ticket.group.to_string();
@@ -137,7 +149,7 @@ impl Session {
             }
             match self.wait(SHORT_PATIENCE, self.client.outcome(ticket)).await {
                 // The user is told of a failure when the command ends.
-                Some(Ok(_) | Err(Error::Refused(_) | Error::Unknown(_))) => {}
+                Some(Ok(_) | Err(Error::Refused(_) | Error::Partial(_) | Error::Unknown(_))) => {}
                 Some(Err(error)) => return Err(error.into()),
                 None => break,
             }
@@ -146,7 +158,8 @@ impl Session {
     }
 
     /// Tells the user of each request that has failed since this was last done, as the command that
-    /// queued it may be long gone. Failures for the reason that this command `gives` are left to it.
+    /// queued it may be long gone. Those of this command's own that failed for the reason that it
+    /// `gives` are left to it.
     pub(super) async fn report_failures(&self, gives: Option<&Error>) -> Result<()> {
         if self.client.take_refused_name().await? {
             eprintln!("hawser: the display name that was queued has been refused");
@@ -160,14 +173,17 @@ impl Session {
             for (_, Entry { group, ends, kind, .. }) in page {
                 let (fate, reason) = match kind {
                     Kind::Failed { reason, .. } => ("has failed", reason),
+                    Kind::Partial { reason } => ("was done only in part", reason),
                     Kind::Unknown { reason, .. } => ("may have failed", reason),
                     _ => continue,
                 };
                 let what = if let Some(Errand::Message(_)) = ends { "message" } else { "change" };
                 let name = self.view(group, |it| it.name().to_owned()).await.unwrap_or_default();
                 let notice = format!("a {what} that was queued for \"{name}\" {fate}: {reason}");
-                if !matches!(gives, Some(Error::Refused(it) | Error::Unknown(it)) if *it == reason)
-                {
+                let is_own = ends
+                    .is_some_and(|errand| self.failed.borrow().contains(&Ticket { group, errand }));
+                let is_given = matches!(gives, Some(Error::Refused(it) | Error::Partial(it) | Error::Unknown(it)) if *it == reason);
+                if !(is_own && is_given) {
                     eprintln!("hawser: {}", super::text::line(&notice));
                 }
                 if let Some(Errand::Wish(_)) = ends {
@@ -215,7 +231,7 @@ impl Session {
 pub(super) fn queued(device: &Device) -> Vec<Ticket> {
     let groups = device.groups().filter(|group| !group.is_departing(device.id()));
     let tickets = groups.flat_map(|view| {
-        let messages = view.unsent().map(|(id, _)| Errand::Message(id));
+        let messages = view.unsent().map(|(id, _)| id).chain(view.renames()).map(Errand::Message);
         let errands = messages.chain(view.wishes().map(Errand::Wish));
         errands.map(move |errand| Ticket { group: view.id(), errand })
     });

@@ -97,7 +97,7 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             (Style::new(), format!("{ink}{name}:{ink:#} {number}{words}"))
         }
         Kind::Epoch { cause, .. } => (DIM, format!("* {}", change(cause)?)),
-        Kind::Done { .. } => return None,
+        Kind::Done { .. } | Kind::Disappeared { .. } => return None,
         Kind::Declined { .. } | Kind::Reapplied(_) => return None,
         Kind::Removed { .. } => {
             (ALERT, "* You are no longer in this group, and cannot read what follows".into())
@@ -111,6 +111,7 @@ pub(super) fn entry(entry: &Entry) -> Option<String> {
             (ALERT, format!("! Not sent, as {}: {}", line(reason), payload(bytes)))
         }
         Kind::Failed { reason, .. } => (ALERT, format!("! Not done: {}", line(reason))),
+        Kind::Partial { reason } => (ALERT, format!("! Done only in part: {}", line(reason))),
         Kind::Unknown { reason, payload: Some(bytes) } => {
             (ALERT, format!("! Perhaps sent, but {}: {}", line(reason), payload(bytes)))
         }

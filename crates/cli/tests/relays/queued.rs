@@ -156,3 +156,33 @@ fn a_reaction_that_every_member_would_ignore_is_not_called_done() {
     ana.fails(&["react", "quay", &record, &"x".repeat(33)], 2, "at most 32 bytes");
     ana.ok(&["react", "quay", &record, &"x".repeat(32)]);
 }
+
+#[test]
+fn a_queued_message_is_reported_by_a_command_that_is_refused_for_the_same_reason() {
+    let (mut fleet, [ana, _, cho]) = scene();
+    cho.ok(&["accept", "quay"]);
+    fleet.end(0, "TERM");
+    cho.fails(&["send", "quay", "first", "--timeout=1s"], 4, "not confirmed");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    ana.ok(&["policy", "quay", "--post=admins"]);
+    let output = cho.command(&["send", "quay", "second"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    let notices = String::from_utf8_lossy(&output.stderr).matches("was queued for").count();
+    assert_eq!(notices, 1, "{output:?}");
+}
+
+#[test]
+fn status_counts_a_queued_name_and_a_queued_topic() {
+    let (mut fleet, [ana, ben, _]) = scene();
+    fleet.end(0, "TERM");
+    ana.fails(&["topic", "quay", "tides", "--timeout=1s"], 4, "not confirmed");
+    ana.fails(&["rename", "quay", "pier", "--timeout=1s"], 4, "not confirmed");
+    let output = ana.plain(&["status", "--timeout=1s"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("Queued: 2"), "{output:?}");
+    fleet.launch(0);
+    fleet.await_ready(0);
+    assert_eq!(ana.ok(&["status"])[0]["queued"], 0);
+    ben.ok(&["status"]);
+    ben.sees("pier", "topic", "tides");
+}
