@@ -396,3 +396,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The month's check takes recovery from restarts for a rise in latency](n147-the-months-check-takes-restarts-for-drift.md)
 - [N145: An addition that had waited on a cut-off node undid a later move](n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
+- [N162: One crash left no node that took devices](n162-one-crash-left-no-node-for-devices.md)
+- [N180: Drained nodes split the vote](n180-drained-nodes-split-the-vote.md)

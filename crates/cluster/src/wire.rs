@@ -60,7 +60,7 @@ pub(crate) struct Beacon {
     pub(crate) clock: Telling,
     /// Whether the sender votes in every shard, and is caught up.
     pub(crate) current: bool,
-    /// Whether the sender is serving, on a disk that keeps up.
+    /// Whether the sender is active and serving, on a disk that keeps up.
     pub(crate) fit: bool,
     pub(crate) roster_version: u64,
     /// The sender's [`Config::nodes_per_leader`](crate::Config::nodes_per_leader).

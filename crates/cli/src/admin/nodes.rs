@@ -97,6 +97,7 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     };
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
     check(&survey, &goals)?;
+    check_drain(&survey, &goals)?;
     let is_listed = |name| view.node(name).is_some_and(|it| it.standing.is_member());
     let mut dying = goals.iter().filter(|(_, goal)| *goal == Goal::Dead { accept_loss: false });
     if dying.any(|(node, _)| is_listed(&node.name)) {
@@ -155,6 +156,21 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
             "Copy federation.toml to every node, which finds the others by it if it loses its disk."
         );
     }
+    Ok(())
+}
+
+/// Drained nodes stand in while no active node takes devices, so a drain would then never be done.
+fn check_drain(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
+    let (_, view) = survey.best()?;
+    let takes_over = |node: &NodeStatus| {
+        node.standing == Standing::Active
+            && goals.iter().all(|(named, _)| named.name != node.name)
+            && survey.of(&node.name).map_or(node.serving, |it| it.ready)
+    };
+    ensure!(
+        goals.iter().all(|(_, goal)| *goal != Goal::Drained) || view.nodes.iter().any(takes_over),
+        "no node would be left to take devices, other than drained or leaving ones"
+    );
     Ok(())
 }
 

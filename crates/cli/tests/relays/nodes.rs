@@ -81,6 +81,27 @@ fn a_node_that_has_failed_is_replaced_and_one_that_is_drained_comes_back() {
 }
 
 #[test]
+fn drained_nodes_take_devices_until_an_active_one_is_back() {
+    let mut fleet = Fleet::start(3, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    fleet.admin(&["drain", "n0", "n1"]);
+    ada.ok(&["create", "Quay", "bram"]);
+    fleet.end(2, "KILL");
+    (0..2).for_each(|node| fleet.await_ready(node));
+    ada.ok(&["send", "Quay", "one"]);
+    bram.expect("Quay", &["ada: one"]);
+    // It would wait for as long as n2 is down.
+    fleet.admin_refuses(&["drain", "n0"], "no node would be left");
+
+    fleet.launch(2);
+    fleet.admin(&["wait"]);
+    fleet.admin(&["drain", "n0", "n1"]);
+    eventually("n0 to be drained", || {
+        fleet.get(0, "/readyz").filter(|it| it.1.contains("drained"))
+    });
+}
+
+#[test]
 fn a_device_learns_of_new_relays_and_outlives_all_that_it_was_invited_to() {
     let mut fleet = Fleet::start(1, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));

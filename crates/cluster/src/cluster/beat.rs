@@ -179,14 +179,33 @@ impl Cluster {
             context.leavers.clear();
         }
 
-        let active = context.roster.standing(context.config.id) == Some(Standing::Active);
-        let serving = self.current && active && !context.leaving && context.failure.is_none();
+        self.judge_need();
+        let is_meant = self.is_active() || self.stands_in();
+        let context = &mut self.context;
+        let serving = current && is_meant && !context.leaving && context.failure.is_none();
         if std::mem::replace(&mut context.serving, serving) != serving {
             tracing::info!(serving, "this node's health has changed");
         }
     }
 
+    /// Nodes that start or recover together do so a little apart, so the active ones are given time.
+    fn judge_need(&mut self) {
+        let Context { config, now, peers, roster, .. } = &self.context;
+        let is_active = |node: &NodeId| roster.standing(*node) == Some(Standing::Active);
+        let is_spared = peers.iter().any(|(node, peer)| is_active(node) && peer.is_current());
+        if is_spared || !self.current {
+            self.spared_at = *now;
+        }
+        let is_overdue = *now >= self.spared_at + config.timing.touch_timeout();
+        self.is_needed = !is_spared && (self.is_needed || is_overdue);
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        self.standing(self.id()) == Some(Standing::Active)
+    }
+
     fn send_beacons(&mut self) {
+        let is_active = self.is_active();
         let context = &mut self.context;
         let mut beacon = Beacon {
             stamp: context.stamp(),
@@ -194,7 +213,7 @@ impl Cluster {
             held_ms: 0,
             clock: self.clock.tell(context.now),
             current: self.current && !context.leaving,
-            fit: context.serving && !context.disk_is_slow,
+            fit: context.serving && is_active && !context.disk_is_slow,
             roster_version: context.roster.version,
             nodes_per_leader: context.config.nodes_per_leader.get(),
         };

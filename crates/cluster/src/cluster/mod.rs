@@ -49,6 +49,10 @@ pub struct Cluster {
     stalled_since: Option<Instant>,
     /// The last heartbeat at which most live peers were no better off than a stalled node.
     others_stalled_at: Instant,
+    /// Whether no active peer serves, as far as this node can tell.
+    is_needed: bool,
+    /// The last heartbeat at which one did, or at which this node could not have.
+    spared_at: Instant,
     strain: Strain,
     egress: Egress,
     round_trip: Duration,
@@ -111,6 +115,8 @@ impl Cluster {
             current: false,
             stalled_since: None,
             others_stalled_at: now,
+            is_needed: false,
+            spared_at: now,
             next_beat: now,
             next_write: now,
             writing_since: None,
@@ -266,12 +272,19 @@ impl Cluster {
     }
 
     /// Whether this node is complete and caught up, votes in every shard, and is in touch with a
-    /// majority.
+    /// majority. It must also be active, or [stand in](Self::stands_in) for those that are.
     ///
     /// It turns false about a second after the node is cut off from a majority or from a leader, in
     /// either direction, but stays true through an ordinary election.
     pub fn serving(&self) -> bool {
         self.context.serving
+    }
+
+    /// Whether this node is meant to serve though it is draining or leaving, as it hears of no
+    /// active node that does. It is no more willing to lead for that.
+    pub fn stands_in(&self) -> bool {
+        self.is_needed
+            && matches!(self.standing(self.id()), Some(Standing::Draining | Standing::Leaving))
     }
 
     /// Whether it would be serving, were it active and not handing over.

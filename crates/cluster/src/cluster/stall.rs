@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::Cluster;
-use crate::roster::Standing;
 
 /// A node that has not heard from a majority for this long is no longer merely stalled.
 pub(super) const FORSAKEN: Duration = Duration::from_secs(15);
@@ -32,7 +31,7 @@ impl Cluster {
 
         let lately = context.now.checked_sub(FORSAKEN);
         let heard = |node| node == me || peer(node).is_some_and(|it| it.was_heard_after(lately));
-        if context.roster.standing(me) != Some(Standing::Active) || !first.has_quorum_on(heard) {
+        if !(self.is_active() || self.stands_in()) || !first.has_quorum_on(heard) {
             return None;
         }
 

@@ -105,7 +105,7 @@ pub struct NodeStatus {
     pub standing: Standing,
     /// Whether the two are in touch, both ways.
     pub live: bool,
-    /// Whether it says that it takes devices.
+    /// Whether it says that it takes devices. One that only stands in shows so in its own view alone.
     pub serving: bool,
     /// Whether it says that it has caught up since it started, in history as well as the logs.
     pub current: bool,

@@ -42,8 +42,11 @@ impl Node {
             address: node.client_address.clone(),
             retired,
         };
-        let active = with(Standing::Active).filter(|node| Some(node.id) != going);
-        let mut relays: Vec<_> = active.map(|node| relay(node, false)).collect();
+        // A device that is on a relay which is not listed keeps dialling those that are.
+        let stand_ins = with(Standing::Draining).chain(with(Standing::Leaving));
+        let serving = with(Standing::Active).chain(stand_ins.filter(|_| cluster.stands_in()));
+        let staying = serving.filter(|node| Some(node.id) != going);
+        let mut relays: Vec<_> = staying.map(|node| relay(node, false)).collect();
         // Joining nodes are a last resort, in case all that serve now are lost before they take over.
         if !relays.is_empty() {
             relays.extend(with(Standing::Joining).map(|node| relay(node, true)));

@@ -58,6 +58,39 @@ fn votes_change_only_when_the_application_completes_the_changes() {
 }
 
 #[test]
+fn drained_and_leaving_nodes_serve_only_while_no_active_node_does() {
+    let mut world = World::serving(13, 3, 3);
+    world.holds_changes = true;
+    for change in [Change::Drain(NodeId(0)), Change::Remove(NodeId(1))] {
+        world.cluster(NodeId(2)).change_nodes(change).unwrap();
+    }
+    let serving = |world: &World| [0, 1].map(|id| world.processes[&NodeId(id)].cluster.serving());
+    world.run(secs(5));
+    assert_eq!(serving(&world), [false; 2]);
+
+    // One that restarts does not serve even for a moment.
+    world.kill(NodeId(0));
+    world.start(NodeId(0));
+    for _ in 0..500 {
+        world.run(ms(10));
+        assert_eq!(serving(&world), [false; 2]);
+    }
+
+    world.cut_power(NodeId(2));
+    world.run(secs(5));
+    assert_eq!(serving(&world), [true; 2]);
+    // Neither wants to lead, so they must not take each other for heirs.
+    let elections = world.elections;
+    world.run(secs(20));
+    assert_eq!((world.elections, serving(&world)), (elections, [true; 2]));
+
+    world.start(NodeId(2));
+    world.run(secs(10));
+    assert_eq!(serving(&world), [false; 2]);
+    assert!((0..3).all(|shard| world.leader(shard) == Some(NodeId(2))));
+}
+
+#[test]
 fn a_node_shown_without_votes_is_not_waited_for_after_a_power_cut() {
     let mut world = World::serving(23, 2, 1);
     world.hardware.disk(NodeId(0)).latency = ms(100);
