@@ -14,7 +14,7 @@ So any majority of the voters has a node that serves, and the count is true. A n
 It does not tell its peers that it is fit to lead, so votes and leadership are as before. `drain` counts only active nodes among those that are left to take devices, as it would otherwise never finish.
 
 **Cost.** Promise D21, that a drained node takes no devices, now gives way to P2: such a node takes them while every active node is down, behind, or cut off from it. Only its own status shows that it does.
-Writes pause for the 1.2 s that it waits, and for the election, which [can be slow](n180-drained-nodes-split-the-vote.md). A device that has never known its address cannot find it, which is [M9](m9-a-device-could-be-stranded-for-good.md). No format or protocol has changed.
+Writes pause for the 1.2 s that it waits, and for the election, which [could be slow](n180-drained-nodes-split-the-vote.md). A device that has never known its address cannot find it, which is [M9](m9-a-device-could-be-stranded-for-good.md). No format or protocol has changed.
 
 **Tests.** `drained_and_leaving_nodes_serve_only_while_no_active_node_does`, `phones_move_to_drained_or_leaving_nodes_while_the_last_active_one_is_down` and `drained_nodes_take_devices_until_an_active_one_is_back` fail without the fix.
 The tester's script now holds in both of its cases.

@@ -14,6 +14,7 @@ use crate::completeness::Completeness;
 use crate::context::Context;
 use crate::ids::{NodeId, ReplicaId};
 use crate::lane::Lane;
+use crate::roster::Standing;
 use crate::wire::{Item, Position, Report, ShardItem};
 
 /// A replica waits for no more than this many others.
@@ -205,14 +206,21 @@ impl Shard {
 
     /// How many replicas this one should let go first.
     fn turn(&self, context: &Context) -> usize {
+        let preferred = context.placement.ahead_of(self.shard, context.config.id);
+        // Drained and leaving nodes are never eager, and would all stand at once if no other is.
+        let standing = context.roster.standing(context.config.id);
+        let is_drained = matches!(standing, Some(Standing::Draining | Standing::Leaving));
         let might_win = |node: &&NodeId| match self.election.report(**node, context) {
-            Some(report) => report.eager && self.would_win(report.end, context),
+            Some(report) => {
+                (report.eager || is_drained && preferred.contains(node))
+                    && self.would_win(report.end, context)
+            }
             // Its report may be on the way, unless it is the leader whose silence began all this.
             None => context.is_live(**node) && context.was_heard_lately(**node),
         };
         let ahead = match context.is_reluctant() {
             true => context.placement.order(self.shard),
-            false => context.placement.ahead_of(self.shard, context.config.id),
+            false => preferred,
         };
         ahead
             .iter()
