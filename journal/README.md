@@ -396,3 +396,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [The month's check takes recovery from restarts for a rise in latency](n147-the-months-check-takes-restarts-for-drift.md)
 - [N145: An addition that had waited on a cut-off node undid a later move](n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
+- [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)

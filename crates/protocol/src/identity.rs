@@ -185,10 +185,22 @@ impl Identity {
         addition
     }
 
-    /// An invitation for another device of the same account, from a device that has seen so much of
-    /// the account's list. It is worth nothing once this device has ended.
+    /// [`sponsor_at`](Self::sponsor_at) with no date, so that any proved rollback voids the link.
     pub fn sponsor(
         &self,
+        federation: Federation,
+        enrol_by_ms: u64,
+        seen: ListHead,
+        rng: &mut impl CryptoRng,
+    ) -> Invitation {
+        self.sponsor_at(0, federation, enrol_by_ms, seen, rng)
+    }
+
+    /// An invitation for another device of the same account, from a device that has seen so much of
+    /// the account's list. It is worth nothing once this device has ended.
+    pub fn sponsor_at(
+        &self,
+        issued_ms: u64,
         federation: Federation,
         enrol_by_ms: u64,
         seen: ListHead,
@@ -199,6 +211,7 @@ impl Identity {
         let mut link = Link {
             sponsor_key: public_key(&self.key),
             invitation_key: public_key(&SigningKey::from_seed(&seed)),
+            issued_ms,
             enrol_by_ms,
             seen,
             ..Link::default()

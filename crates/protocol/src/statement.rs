@@ -84,6 +84,7 @@ impl Statement {
         Self::new("hawser link")
             .fixed(&account.to_bytes())
             .sized(&link.invitation_key)
+            .number(link.issued_ms)
             .number(link.enrol_by_ms)
             .head(&link.seen)
     }

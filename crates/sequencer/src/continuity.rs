@@ -132,6 +132,11 @@ impl Continuity {
         Some(Rollback { from_ms: latest.from_ms, until_ms: latest.until_ms })
     }
 
+    /// When the shard resumed after the latest loss that has been proved, acknowledged or not.
+    pub(crate) fn restored_ms(&self) -> Option<u64> {
+        self.intervals.iter().rfind(|it| it.loss != Loss::NotProven).map(|it| it.until_ms)
+    }
+
     fn find(&self, time_ms: u64) -> Option<usize> {
         let index = self.intervals.partition_point(|it| it.until_ms <= time_ms);
         (self.intervals.get(index)?.from_ms < time_ms).then_some(index)

@@ -200,3 +200,37 @@ fn the_owner_can_revoke_a_phone_when_a_restore_has_lost_the_revocation_of_anothe
     ana.ok(&["devices", "revoke", &ids[1]]);
     phones[1].fails(&["status"], 3, "revoked");
 }
+
+/// Bug N161. The relays have lost both the enrolments and their ends, so there is nothing to revoke.
+#[test]
+fn a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again() {
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    let [linked, invited, late, tablet] =
+        ["linked", "invited", "late", "tablet"].map(|it| Member::at(&fleet, it));
+    let link = || text(&ana.ok(&["devices", "link", "--no-wait"])[0]["code"]).to_owned();
+    let enrol = |new: &Member, code: &str| text(&new.ok(&["enrol", code])[0]["device"]).to_owned();
+    ana.ok(&["create", "Quay"]);
+    let kept = fleet.invite(&["bram"]).to_code();
+    copy_folders(&mut fleet, &[0], "data", "backup");
+    ana.ok(&["send", "Quay", "lost"]);
+    let codes = [link(), fleet.invite(&["ana"]).to_code()];
+    for (stolen, code) in [&linked, &invited].into_iter().zip(&codes) {
+        fleet.admin(&["revoke", &enrol(stolen, code)]);
+    }
+    let eve = Member::enrol(&fleet, "eve", 0);
+    fleet.admin(&["offboard", "eve"]);
+    copy_folders(&mut fleet, &[0], "backup", "data");
+    assert_alarmed_once(&ana, "Quay");
+    eventually("the proof", || (fleet.metric(0, "rolled_back_shards") == 1).then_some(()));
+    fleet.admin(&["acknowledge-rollback"]);
+
+    [&linked, &invited, &eve].iter().for_each(|it| it.fails(&["status"], 3, "from a backup"));
+    for (index, code) in codes.iter().enumerate() {
+        Member::at(&fleet, &format!("spare{index}")).fails(&["enrol", code], 3, "from a backup");
+    }
+    // An invitation that the backup has still works, and so does whatever is made from now on.
+    enrol(&late, &kept);
+    enrol(&tablet, &link());
+    Member::enrol(&fleet, "chidi", 0);
+}

@@ -172,8 +172,9 @@ impl Device {
     pub fn sponsor(&mut self, valid_for_ms: u64, now_ms: u64) -> Invitation {
         self.set_time(now_ms);
         let (federation, seen) = ((*self.federation).clone(), self.account.list().head());
-        let by_ms = self.cx.log_ms().saturating_add(valid_for_ms);
-        self.cx.identity.sponsor(federation, by_ms, seen, self.cx.chance.rng())
+        let issued_ms = self.cx.log_ms();
+        let by_ms = issued_ms.saturating_add(valid_for_ms);
+        self.cx.identity.sponsor_at(issued_ms, federation, by_ms, seen, self.cx.chance.rng())
     }
 
     /// Its account's device list, as far as it has been told. That is empty until it first connects.

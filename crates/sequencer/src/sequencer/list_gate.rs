@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hawser_protocol::wire::list_entry::Event;
-use hawser_protocol::wire::{ListEntry, Reason, amendment};
+use hawser_protocol::wire::{Certificate, Enrolment, Grant, ListEntry, Reason, amendment};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId};
 
 use crate::desk::Buckets;
@@ -66,7 +66,8 @@ impl ListGate {
         }
         state.directory(id).check_handle(id, &request.skeleton)?;
         let mut account = self.take_account(id, state);
-        let verdict = judge(&mut account, sender, request, now.wall_ms);
+        let verdict = check_not_forgotten(&account, sender, request, state)
+            .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
         // If the copy took the entry, it is no longer the list that has been applied.
         if !matches!(verdict, Ok(Verdict::Accepted)) {
             self.keep_account(account);
@@ -119,6 +120,34 @@ impl ListGate {
 
 fn revoked_by(request: &ListRequest) -> Option<DeviceId> {
     if let Event::Amended(amendment) = &request.event { amendment.revoked() } else { None }
+}
+
+/// Refuses an invitation from before a proved rollback that the list does not show. The lost entries
+/// may have used it and revoked its device, and the operator could neither see it nor revoke again.
+fn check_not_forgotten(
+    account: &Account,
+    sender: DeviceId,
+    request: &ListRequest,
+    state: &State,
+) -> Result<(), Denial> {
+    let Some(restored_ms) = state.restored_ms() else { return Ok(()) };
+    let is_grant_forgotten = |grant: &Grant| {
+        grant.valid_until_ms.saturating_sub(grant.term_ms) < restored_ms
+            && account.invitations(restored_ms).all(|(listed, _)| listed.key != grant.key)
+    };
+    let is_forgotten = match &request.event {
+        // Any device can send a grant to be registered. The operator's orders have no sender.
+        Event::Invited(grant) => sender != DeviceId::default() && is_grant_forgotten(grant),
+        Event::Enrolled(_) if account.device(sender).is_some() => false,
+        Event::Enrolled(Enrolment { link: Some(link), .. }) => link.issued_ms < restored_ms,
+        Event::Enrolled(Enrolment { certificate, link: None }) => {
+            is_grant_forgotten(&Certificate::parse(certificate.clone())?.grant)
+        }
+        Event::Amended(_) | Event::Expired(_) => false,
+    };
+    let why =
+        "the relays were restored from a backup that has neither this device nor its invitation";
+    if is_forgotten { Err(Reason::RolledBack.because(why)) } else { Ok(()) }
 }
 
 /// This node may have been deposed, so it refuses for good only what no later entry could allow.

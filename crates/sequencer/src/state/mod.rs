@@ -119,6 +119,12 @@ impl State {
         self.shards.iter().map(|shard| &shard.directory)
     }
 
+    /// When the latest proved rollback ended. A restore takes every shard back, but only those with
+    /// a lost record that somebody had read can have the proof.
+    pub(crate) fn restored_ms(&self) -> Option<u64> {
+        self.shards.iter().filter_map(|shard| shard.continuity.restored_ms()).max()
+    }
+
     pub(crate) fn account(&self, id: AccountId) -> Account {
         self.directory(id).account(id)
     }

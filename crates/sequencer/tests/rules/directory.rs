@@ -6,11 +6,12 @@ use bytes::Bytes;
 use hawser_protocol::Account;
 use hawser_protocol::limits::DEFAULT_RETENTION_MS;
 use hawser_protocol::wire::{
-    Certificate, Claim, Hello, ListHead, Lookup, Message, Reason, Request, Stock,
+    Certificate, Claim, Follow, Hello, ListHead, Lookup, Message, Reason, Request, Stamp, Stock,
     amendment::Action, notice::Kind,
 };
 
 use crate::dock::Dock;
+use crate::phone::GROUP;
 
 #[test]
 fn an_invitation_is_used_once_and_in_time() {
@@ -22,6 +23,30 @@ fn an_invitation_is_used_once_and_in_time() {
     dock.node.wait(Duration::from_secs(2));
     assert_eq!(dock.refusal(late, dock.hello(late)), Some(Reason::Expired));
     assert_eq!(dock.refusal(first, dock.hello(first)), None);
+}
+
+/// Bug N161. Any member can claim a rollback, and any member can send a grant to be registered.
+#[test]
+fn only_a_proved_rollback_voids_an_invitation_and_no_member_can_revive_it() {
+    let mut dock = Dock::open(1);
+    let backup = dock.node.host.sequencer.snapshot(0);
+    dock.node.wait(Duration::from_millis(100));
+    let invitations = [(); 2].map(|()| dock.invite());
+    let [honest, thief] = invitations.each_ref().map(|it| dock.unbox(it));
+    assert_eq!(dock.post(0, 1), None);
+    let lost = dock.node.records.last().unwrap();
+    let proof = Stamp { time_ms: lost.time_ms, tag: lost.time_tag };
+    dock.node.wait(Duration::from_millis(100));
+    dock.node.host.sequencer.restore(dock.node.host.now, 0, backup);
+    dock.node.fail_over();
+
+    dock.send(0, Follow { group: GROUP, next: 9, last: Stamp { tag: !proof.tag, ..proof } });
+    assert_eq!(dock.refusal(honest, dock.hello(honest)), None);
+    dock.send(0, Follow { group: GROUP, next: 9, last: proof });
+    assert_eq!(dock.refusal(honest, dock.hello(honest)), None);
+    assert_eq!(dock.refusal(0, invitations[1].grant.clone()), Some(Reason::RolledBack));
+    assert_eq!(dock.refusal(thief, dock.hello(thief)), Some(Reason::RolledBack));
+    dock.enrol();
 }
 
 #[test]
