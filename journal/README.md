@@ -397,3 +397,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N145: An addition that had waited on a cut-off node undid a later move](n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)
+- [N172: A deposed leader said that a suspension was lifted](n172-a-deposed-leader-lifted-no-suspension.md)

@@ -20,7 +20,7 @@ pub enum Fence {
     None,
     /// It is a message, so this leader's lease must cover the time at which it came.
     Lease,
-    /// It ends some device's access, so every earlier leader's lease must have ended.
+    /// It ends some device's access or sets a suspension, so every earlier leader's lease must have ended.
     Predecessors,
 }
 

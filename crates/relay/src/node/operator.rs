@@ -1,5 +1,6 @@
 //! What an operator can ask of a node, besides changes to the [cluster](Node::cluster_mut).
 
+use hawser_cluster::ShardId;
 use hawser_protocol::wire::Request;
 use hawser_protocol::{Denial, DeviceId, GroupId};
 use hawser_sequencer::{
@@ -40,7 +41,9 @@ impl Node {
     ) -> Result<bool, Denial> {
         let saved = self.sequencer.suspend(self.now, group, device, until_ms);
         self.drain_sequencer();
-        saved
+        // Without a lease this node may have been deposed, and its successor have saved the opposite.
+        let shard = ShardId(self.settings.layout.group_shard(group));
+        Ok(saved? && self.cluster.was_leased_at(shard, self.now.instant))
     }
 
     /// Describes accounts.

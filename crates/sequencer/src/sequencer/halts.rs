@@ -12,6 +12,7 @@ use super::Sequencer;
 use crate::desk::Desk;
 use crate::entry::Action;
 use crate::origin::Now;
+use crate::output::Fence;
 use crate::owner::Owner;
 use crate::reseats::Reseats;
 
@@ -148,7 +149,7 @@ impl Sequencer {
         let changes = lifted.into_iter().map(|other| (other, 0)).chain([(device, until_ms)]);
         let until = Vec::from_iter(changes);
         desk.suspend(owner, &until, now.wall_ms);
-        self.propose(shard, Action::Suspend { group, until });
+        self.propose_behind(Fence::Predecessors, shard, Action::Suspend { group, until });
         let reign = self.reign(shard)?;
         reign.last_suspension = reign.proposed;
         self.schedule(group);
