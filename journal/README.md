@@ -419,3 +419,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N154: A repeated `send --once` printed no line for a message that had disappeared](n154-a-repeated-send-printed-no-line.md)
 - [N162: One crash left no node that took devices](n162-one-crash-left-no-node-for-devices.md)
 - [N180: Drained nodes split the vote](n180-drained-nodes-split-the-vote.md)
+- [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)
+- [N172: A deposed leader said that a suspension was lifted](n172-a-deposed-leader-lifted-no-suspension.md)
