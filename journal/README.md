@@ -421,3 +421,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N180: Drained nodes split the vote](n180-drained-nodes-split-the-vote.md)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)
 - [N172: A deposed leader said that a suspension was lifted](n172-a-deposed-leader-lifted-no-suspension.md)
+- [N182: A surge on thin links can still put nodes out of touch](n182-a-surge-can-still-put-nodes-out-of-touch.md)

@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
 
-const VERSION: u8 = 10;
+const VERSION: u8 = 9;
 
 /// Stored bytes that this build cannot read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -110,14 +110,14 @@ mod tests {
         let (shim, at) = (Shim::new(directory.path()).unwrap(), |it| directory.path().join(it));
         File::create(at("journal")).unwrap();
         let can_write = |name| {
-            let mut tee = Command::new("tee");
-            tee.arg(at(name)).stdin(File::open(at("shim.so")).unwrap());
-            shim.watch_disk(&mut tee, &at("journal"));
-            shim.follow_ailments(&mut tee, &at("ailments")).unwrap();
+            let mut copy = Command::new("split");
+            copy.arg(at("shim.so")).arg(at(name));
+            shim.watch_disk(&mut copy, &at("journal"));
+            shim.follow_ailments(&mut copy, &at("ailments")).unwrap();
             Ailment::FullDisk.set(true, &at("ailments")).unwrap();
-            tee.output().unwrap().status.success()
+            copy.output().unwrap().status.success()
         };
-        assert_eq!(["entries", "witness-01"].map(can_write), [false, true]);
+        assert_eq!(["entries", "witness-"].map(can_write), [false, true]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use hawser_protocol::wire::Turn;
+use hawser_protocol::wire::{Reason, Removal, Turn};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::Desk;
@@ -115,6 +115,23 @@ impl Accused {
 }
 
 impl Desk {
+    /// Refuses a removal of other people by a person whom an operator has suspended.
+    pub(crate) fn check_may_remove(
+        &self,
+        removal: &Removal,
+        state: &State,
+        now: Now,
+    ) -> Result<(), Denial> {
+        let owner = |device| Owner::of(state, device);
+        let asker = owner(removal.asker);
+        let is_barred = self.recovery.barred(now.wall_ms).any(|it| owner(it) == asker);
+        if is_barred && self.tip.targets(removal).any(|it| owner(it) != asker) {
+            // A device takes `Forbidden` for a policy that it has yet to read, and would go on asking.
+            return Err(Reason::Invalid.because("an operator has suspended you in this group"));
+        }
+        Ok(())
+    }
+
     /// Whether a member is suspended only on others' word, and may now have proposals committed.
     pub(crate) fn may_only_propose(&self, member: Candidate, state: &State, now: Now) -> bool {
         let is_own = |device: DeviceId| Owner::of(state, device) == member.owner;

@@ -225,20 +225,15 @@ impl Desk {
         }
     }
 
-    /// Keeps a removal that has been checked, unless it is out of proportion to what it does, or
-    /// would remove others for a person whom an operator has suspended.
+    /// Keeps a removal that has been checked, unless it is out of proportion to what it does.
     pub(crate) fn take_removal(
         &mut self,
         removal: Removal,
         state: &State,
-        Now { instant: now, wall_ms }: Now,
+        now: Instant,
     ) -> Result<(), Denial> {
         let asker = Owner::of(state, removal.asker);
         let is_own = are_owned_by(asker, &Vec::from_iter(self.tip.targets(&removal)), state);
-        // A device takes `Forbidden` for a policy that it has yet to read, and would go on asking.
-        if !is_own && self.recovery.barred(wall_ms).any(|it| Owner::of(state, it) == asker) {
-            return Err(Reason::Invalid.because("an operator has suspended you in this group"));
-        }
         self.removals.add(removal, &self.tip, now)?;
         // Anyone may add and remove devices of their own. The debt keeps them from adding more.
         if is_own {

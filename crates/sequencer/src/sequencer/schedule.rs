@@ -175,7 +175,8 @@ impl Sequencer {
         if !removal.is_signed_by(id, &state.certificate(state.vouched(asker)?)) {
             return Err(forged());
         }
-        desk.take_removal(removal, state, now)
+        desk.check_may_remove(&removal, state, now)?;
+        desk.take_removal(removal, state, now.instant)
     }
 
     /// A member does not know that its group is over: the departures expired before it read them.

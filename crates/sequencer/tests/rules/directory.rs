@@ -49,6 +49,21 @@ fn only_a_proved_rollback_voids_an_invitation_and_no_member_can_revive_it() {
     dock.enrol();
 }
 
+/// Bug N161. This device may have enrolled and been revoked in the lost period.
+#[test]
+#[should_panic(expected = "it has enrolled")]
+fn a_rollback_that_nobody_has_proved_lets_no_forgotten_device_enrol() {
+    let mut dock = Dock::open(1);
+    let backup = dock.node.host.sequencer.snapshot(0);
+    let invitation = dock.invite();
+    let thief = dock.unbox(&invitation);
+    assert_eq!(dock.refusal(thief, dock.hello(thief)), None);
+    dock.node.wait(Duration::from_millis(100));
+    dock.node.host.sequencer.restore(dock.node.host.now, 0, backup);
+    dock.node.fail_over();
+    assert!(dock.refusal(thief, dock.hello(thief)).is_some(), "it has enrolled");
+}
+
 #[test]
 fn a_forged_certificate_does_not_enrol() {
     let mut dock = Dock::open(1);
