@@ -400,3 +400,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N152: A restored device kept an old name and topic, and gave them to newcomers](n152-a-restored-device-kept-an-old-name.md)
 - [N156: A waiting addition undid a later move or forget of a node that was never added](n156-an-addition-undid-a-move-or-forget.md)
 - [N159: A waiting addition undid a move that was made while the node was leaving](n159-an-addition-undid-a-move-of-a-leaving-node.md)
+- [N174: After a fast clock was put right, the web app went on erasing messages early](n174-a-fast-clock-went-on-erasing-messages.md)

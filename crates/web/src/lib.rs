@@ -81,8 +81,8 @@ impl Core {
     }
 
     /// Takes a segment of the history that was missing.
-    pub fn supply(&mut self, id: SegmentId, segment: &[u8], now_ms: f64) -> Result<(), JsError> {
-        Ok(self.0.history.supply(id, segment, now_ms as u64)?)
+    pub fn supply(&mut self, id: SegmentId, segment: &[u8], wall_ms: f64) -> Result<(), JsError> {
+        Ok(self.0.history.supply(id, segment, wall_ms as u64)?)
     }
 
     /// Answers a query, or carries out a command. Pass the answer on only after saving. If it is
@@ -153,14 +153,19 @@ impl Core {
         self.0.poll_timeout().map(|time_ms| time_ms as f64)
     }
 
+    /// When to call [`Self::prepare`], by the wall clock.
+    pub fn poll_history_timeout(&self) -> Option<f64> {
+        self.0.history.poll_timeout().map(|time_ms| time_ms as f64)
+    }
+
     /// Whether entries are waiting for segments. Until none are, frames should wait too.
     pub fn is_behind(&self) -> bool {
         self.0.history.is_behind()
     }
 
     /// Must come before each [`Self::poll_batch`]. Returns the segments with which it could go on.
-    pub fn prepare(&mut self, now_ms: f64) -> Vec<SegmentId> {
-        self.0.prepare(now_ms as u64).err().map_or(Vec::new(), |Missing(ids)| ids)
+    pub fn prepare(&mut self, wall_ms: f64) -> Vec<SegmentId> {
+        self.0.prepare(wall_ms as u64).err().map_or(Vec::new(), |Missing(ids)| ids)
     }
 
     /// `[changes, [head, summaries, segments], notes, files]`, to save in one transaction before any

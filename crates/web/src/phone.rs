@@ -86,11 +86,10 @@ impl Phone {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let history = self.history.poll_timeout().into_iter();
         let linking = self.notes.linking.as_ref().map(|linking| linking.wake_ms);
         // A fetch ends between batches, and its copy needs one.
         let copies = (!self.files.copies.is_empty()).then_some(0);
-        history.chain(copies).chain(linking).chain(self.device.poll_timeout()).min()
+        copies.into_iter().chain(linking).chain(self.device.poll_timeout()).min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
@@ -101,7 +100,7 @@ impl Phone {
     }
 
     /// Gathers the next batch, as far as the segments in memory allow.
-    pub(crate) fn prepare(&mut self, now_ms: u64) -> Result<(), Missing> {
+    pub(crate) fn prepare(&mut self, wall_ms: u64) -> Result<(), Missing> {
         self.told.get_or_insert(self.history.applied());
         if !self.saving_device {
             let batch = self.device.poll_batch();
@@ -114,13 +113,13 @@ impl Phone {
                     self.notes.name_refusal = result.as_ref().err().map(|it| it.detail.clone());
                 }
             }
-            for mut entry in self.scribe.write(&self.device, &batch.events, now_ms) {
+            for mut entry in self.scribe.write(&self.device, &batch.events, wall_ms) {
                 self.notes.errands.explain(&mut entry);
                 let position = self.history.push(entry.clone());
                 self.files.note(position, &entry);
             }
         }
-        self.history.advance(now_ms)
+        self.history.advance(wall_ms)
     }
 
     pub(crate) fn poll_batch(&mut self) -> Option<Batch> {

@@ -13,7 +13,10 @@ import type { Batch, Saved, Store } from "./store";
 const ROUND_MS = 150;
 /** How many segments of history a save may wait for. The rest of its work is left to the next. */
 const ROUND_SEGMENTS = 32;
-/** A clock that should not jump, but must count the time for which a phone has slept. */
+/**
+ * A clock that should not jump, but must count the time for which a phone has slept. It stays ahead
+ * once the wall clock has been, so the history, whose messages disappear, goes by `Date.now()`.
+ */
 let offset = Date.now() - performance.now();
 function now(): number {
   if (Date.now() - performance.now() > offset + 2000) offset = Date.now() - performance.now();
@@ -114,7 +117,7 @@ export class Driver {
     if (!core) return;
     core.reseed(seed());
     for (let allowed = ROUND_SEGMENTS; ;) {
-      const missing = core.prepare(now());
+      const missing = core.prepare(Date.now());
       if (missing.length > 0 && allowed > 0) {
         allowed -= missing.length;
         await this.supply(core, [...missing]);
@@ -135,7 +138,7 @@ export class Driver {
 
   private async supply(core: Core, ids: number[]) {
     const segments = await Promise.all(ids.map((id) => this.store.segment(id)));
-    ids.forEach((id, index) => core.supply(id, segments[index], now()));
+    ids.forEach((id, index) => core.supply(id, segments[index], Date.now()));
   }
 
   private forward(answer: Answer): Answer[] {
@@ -208,7 +211,8 @@ export class Driver {
   }
 
   private slackMs(): number {
-    return (this.core?.poll_timeout() ?? Infinity) - now();
+    const historyMs = (this.core?.poll_history_timeout() ?? Infinity) - Date.now();
+    return Math.min(historyMs, (this.core?.poll_timeout() ?? Infinity) - now());
   }
 
   private standing(): News {
