@@ -401,3 +401,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N156: A waiting addition undid a later move or forget of a node that was never added](n156-an-addition-undid-a-move-or-forget.md)
 - [N159: A waiting addition undid a move that was made while the node was leaving](n159-an-addition-undid-a-move-of-a-leaving-node.md)
 - [N174: After a fast clock was put right, the web app went on erasing messages early](n174-a-fast-clock-went-on-erasing-messages.md)
+- [N176: A queued name undid a later one](n176-a-queued-name-undid-a-later-one.md)

@@ -152,6 +152,7 @@ pub(crate) struct Rename {
 
 pub(super) async fn rename(args: Rename, session: &Session) -> Result<()> {
     let group = args.which.find(session).await?;
+    session.freshen().await?;
     let ticket = relabel(group, Some(&args.name), None, session).await?;
     session.announce(ticket, &format!("It is \"{}\"", line(&args.name)), "").await
 }

@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::context::Scope;
+use crate::context::{Context, Scope};
 
 /// Allows for the time that the relays' clock takes to reach the device.
 const MARGIN_MS: u64 = 2000;
@@ -17,7 +17,7 @@ const MARGIN_MS: u64 = 2000;
 const PROMPT_MS: u64 = 60_000;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Asked {
+pub(crate) struct Asked {
     device_ms: u64,
     log_ms: u64,
     /// Within one run the device's clock never goes back.
@@ -26,13 +26,13 @@ pub(super) struct Asked {
 }
 
 impl Asked {
-    pub(super) fn now(cx: &Scope) -> Self {
-        Self { device_ms: cx.device.now_ms, log_ms: cx.device.log_ms(), is_of_this_run: true }
+    pub(crate) fn now(cx: &Context) -> Self {
+        Self { device_ms: cx.now_ms, log_ms: cx.log_ms(), is_of_this_run: true }
     }
 
     /// Whether the present connection was made before the wish, or soon after it.
-    pub(super) fn is_prompt(self, cx: &Scope) -> bool {
-        self.is_of_this_run && cx.device.hello_ms <= self.device_ms.saturating_add(PROMPT_MS)
+    pub(super) fn is_prompt(self, cx: &Context) -> bool {
+        self.is_of_this_run && cx.hello_ms <= self.device_ms.saturating_add(PROMPT_MS)
     }
 
     /// No record will count as surely later, whatever the clocks say.
@@ -41,20 +41,25 @@ impl Asked {
     }
 
     /// Whether a record of this time may be later than the wish.
-    pub(super) fn may_precede(self, time_ms: u64, cx: &Scope) -> bool {
-        let revised_ms = self.revised_ms(cx).map(|ms| ms.saturating_add(cx.device.greeting_ms));
+    pub(super) fn may_precede(self, time_ms: u64, cx: &Context) -> bool {
+        let revised_ms = self.revised_ms(cx).map(|ms| ms.saturating_add(cx.greeting_ms));
         revised_ms.is_none_or(|ms| ms.min(self.log_ms) <= time_ms)
+    }
+
+    /// Whether it is surely later than a change of this time, which has just been read.
+    pub(crate) fn follows(self, time_ms: u64, cx: &Context) -> bool {
+        self.is_prompt(cx) && !self.may_precede(time_ms, cx)
     }
 
     /// Whether a record of this time is surely later than the wish.
     pub(super) fn precedes(self, time_ms: u64, cx: &Scope) -> bool {
-        let latest_ms = self.revised_ms(cx).map(|ms| ms.max(self.log_ms));
+        let latest_ms = self.revised_ms(cx.device).map(|ms| ms.max(self.log_ms));
         latest_ms.is_some_and(|ms| ms.saturating_add(MARGIN_MS) < time_ms)
     }
 
     /// `None` if the device's clock has been set back past the wish.
-    fn revised_ms(self, cx: &Scope) -> Option<u64> {
-        let age_ms = cx.device.now_ms.checked_sub(self.device_ms)?;
-        Some(cx.device.log_ms().saturating_sub(age_ms))
+    fn revised_ms(self, cx: &Context) -> Option<u64> {
+        let age_ms = cx.now_ms.checked_sub(self.device_ms)?;
+        Some(cx.log_ms().saturating_sub(age_ms))
     }
 }

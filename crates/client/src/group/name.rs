@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::content::{Content, decode_name};
 use super::held::Heading;
 use super::outbox::Outbox;
+use super::wishes::overtaken;
 use crate::context::Scope;
 use crate::event::{Change, GroupEvent};
 use crate::label::Label;
@@ -143,12 +144,14 @@ impl Name {
 
     /// Takes a name or a topic from a record. `is_committing` says that a commit of this device's
     /// may end the epoch. If the message was delayed, `could_rename` is its sender's right then.
+    /// A queued one that would undo it is withdrawn.
     pub(super) fn hear(
         &mut self,
         mut signed: GroupName,
         (at, could_rename): (&Heading, Option<bool>),
         is_committing: bool,
         roster: &Roster,
+        outbox: &mut Outbox,
         cx: &mut Scope,
     ) {
         let (half, sender) = (&mut self.halves[place(&signed)], at.author.device);
@@ -174,6 +177,11 @@ impl Name {
             (half.signed, half.verified) = (signed, true);
         } else {
             return;
+        }
+        if !is_own {
+            let heard = &half.signed;
+            let undoes = |it: &GroupName| place(it) == place(heard) && it.text != heard.text;
+            outbox.withdraw_names(undoes, at.time_ms, &overtaken(), cx);
         }
         cx.event(GroupEvent::Renamed { by, name: self.label().to_string() });
     }

@@ -193,7 +193,14 @@ impl Group {
             Content::Revocation(revocation) => self.hear_of(&[*revocation], cx),
             Content::Name(name) => {
                 let is_committing = !self.offers.is_empty();
-                self.name.hear(name, (at, could_rename), is_committing, &roster, cx);
+                self.name.hear(
+                    name,
+                    (at, could_rename),
+                    is_committing,
+                    &roster,
+                    &mut self.outbox,
+                    cx,
+                );
             }
             Content::Want(want) if self.is_seated(at) => {
                 self.escrow.hear_want(want, sender, (at.record, at.time_ms), &roster, cx);

@@ -132,7 +132,7 @@ impl Wishes {
             id,
             aim,
             after,
-            asked: Asked::now(cx),
+            asked: Asked::now(cx.device),
             begun: None,
             done: None,
             snag: None,

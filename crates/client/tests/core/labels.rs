@@ -1,5 +1,7 @@
 //! A group's name and its topic change by themselves, and every member ends with the same.
 
+use std::sync::mpsc::channel;
+
 use hawser_client::{GroupEvent, Label, Wish};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Subject};
@@ -107,4 +109,119 @@ fn a_restored_device_learns_the_name_and_topic_that_its_original_set() {
         ["dock 9", "Muster at gate 4"],
         "it has the backup's name"
     );
+}
+
+/// How many of a phone's messages have failed.
+fn failures(world: &World, phone: usize, group: GroupId) -> usize {
+    world.phones[phone].events(group).filter(|it| matches!(it, GroupEvent::Failed { .. })).count()
+}
+
+/// Takes phone 1 offline with a new name and a message queued. If `is_sent`, they were posted and lost.
+fn queue_a_name(is_sent: bool) -> (World, GroupId) {
+    let (mut world, group) = World::with_group(3);
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Post).then(Vec::new));
+    if !is_sent {
+        world.go_offline(1);
+    }
+    edit(&mut world, 1, group, Some("earlier"), None);
+    world.send(1, group, "behind the name");
+    world.run(1000);
+    world.go_offline(1);
+    world.run(5000);
+    world.intercept = Box::new(|_| None);
+    (world, group)
+}
+
+#[test]
+fn a_queued_name_does_not_undo_a_later_one() {
+    for (is_sent, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, group) = queue_a_name(is_sent);
+        edit(&mut world, 1, group, None, Some("cranes"));
+        edit(&mut world, 0, group, Some("later"), None);
+        world.run(5000);
+        if restarts {
+            world.crash(1);
+        }
+        world.go_online(1);
+        world.settle();
+        (0..3).for_each(|phone| assert_eq!(label(&world, phone, group), ("later", "cranes")));
+        assert_eq!(failures(&world, 1, group), 1);
+        assert_eq!(world.phones[2].heard(group), ["behind the name"]);
+    }
+}
+
+#[test]
+fn a_queued_name_does_not_undo_a_later_one_that_has_expired_unread() {
+    for is_sent in [false, true] {
+        let (mut world, group) = queue_a_name(is_sent);
+        edit(&mut world, 0, group, Some("later"), None);
+        world.settle();
+        world.skip_days(40);
+        (0..3).for_each(|phone| world.go_online(phone));
+        world.settle();
+        assert_eq!(label(&world, 2, group).0, "later");
+        assert_eq!(failures(&world, 1, group), 1);
+        assert_eq!(world.phones[2].heard(group), ["behind the name"]);
+    }
+}
+
+#[test]
+fn a_name_that_was_saved_in_a_gap_has_nothing_behind_it_sent_twice() {
+    let (mut world, group) = World::with_group(3);
+    edit(&mut world, 1, group, Some("dock 9"), None);
+    world.send(1, group, "behind the name");
+    let count = world.relay.records(group).len();
+    while world.relay.records(group).len() < count + 2 {
+        world.run(1);
+    }
+    world.go_offline(1);
+    world.settle();
+    assert_eq!(world.view(1, group).unsent().count(), 1);
+    world.skip_days(40);
+    (0..3).for_each(|phone| world.go_online(phone));
+    world.settle();
+    assert_eq!(label(&world, 2, group).0, "dock 9");
+    assert_eq!(world.phones[2].heard(group), ["behind the name"]);
+}
+
+#[test]
+fn a_name_that_connects_at_once_follows_one_that_had_not_been_read() {
+    let (mut world, group) = World::with_group(3);
+    world.go_offline(1);
+    edit(&mut world, 0, group, Some("earlier"), None);
+    world.run(5000);
+    edit(&mut world, 1, group, Some("later"), None);
+    edit(&mut world, 1, group, Some("last"), None);
+    world.go_online(1);
+    world.settle();
+    (0..3).for_each(|phone| assert_eq!(label(&world, phone, group).0, "last"));
+    assert_eq!(failures(&world, 1, group), 0);
+}
+
+/// Bug N176. A relay cannot tell a name from any other message, so it takes the one that comes first.
+#[test]
+#[should_panic(expected = "the later name was undone")]
+fn a_name_that_was_held_up_on_its_way_does_not_undo_a_later_one() {
+    let (mut world, group) = World::with_group(3);
+    let (hold, held) = channel();
+    world.intercept = Box::new(move |it| {
+        (it.about().subject == Subject::Post).then(|| hold.send(it.clone()).unwrap())?;
+        Some(Vec::new())
+    });
+    edit(&mut world, 1, group, Some("earlier"), None);
+    world.run(1000);
+    world.go_offline(1);
+    world.run(5000);
+    world.intercept = Box::new(|_| None);
+    edit(&mut world, 0, group, Some("later"), None);
+    world.run(5000);
+    // It arrives just ahead of the blank that is to take its number.
+    let mut late = Some(held.try_recv().unwrap());
+    world.intercept = Box::new(move |it| {
+        *it = late.take_if(|_| it.about().subject == Subject::Post)?;
+        None
+    });
+    world.go_online(1);
+    world.settle();
+    assert_eq!(label(&world, 2, group).0, "later", "the later name was undone");
 }

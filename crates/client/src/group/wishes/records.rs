@@ -328,7 +328,8 @@ impl Pending {
 
     fn was_perhaps_asked_by(&self, time_ms: u64, cx: &Scope) -> bool {
         let may_give_access = matches!(self.aim, Aim::Add(_) | Aim::Policy(_));
-        (may_give_access && !self.asked.is_prompt(cx)) || self.asked.may_precede(time_ms, cx)
+        (may_give_access && !self.asked.is_prompt(cx.device))
+            || self.asked.may_precede(time_ms, cx.device)
     }
 }
 
