@@ -402,3 +402,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N159: A waiting addition undid a move that was made while the node was leaving](n159-an-addition-undid-a-move-of-a-leaving-node.md)
 - [N174: After a fast clock was put right, the web app went on erasing messages early](n174-a-fast-clock-went-on-erasing-messages.md)
 - [N176: A queued name undid a later one](n176-a-queued-name-undid-a-later-one.md)
+- [N177: A queued display name was set again after a restore, and undid a later one](n177-a-queued-display-name-undid-a-later-one.md)

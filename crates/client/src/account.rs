@@ -7,12 +7,16 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use hawser_protocol::wire::amendment::Action;
-use hawser_protocol::wire::{DeviceList, Found, Lookup, Refusal, Renew};
+use hawser_protocol::wire::list_entry::Event as ListEvent;
+use hawser_protocol::wire::{
+    DeviceList, Found, ListEntry, Lookup, Message, Reason, Refusal, Renew,
+};
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, ListedDevice};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::event::{Event, LookupId};
+use crate::group::Asked;
 use crate::repeat::Repeat;
 use crate::store::{Key, LoadError, decode, encode};
 
@@ -49,6 +53,8 @@ struct Saved {
 pub(crate) struct OwnAccount {
     list: Account,
     saved: Saved,
+    /// When the display name was asked for, unless that was in an earlier run.
+    name_asked: Option<Asked>,
     /// The amendment that has been sent on this connection, with its number. One goes at a time.
     sent: Option<(Action, u64)>,
     /// A renewal was refused for good, so there is no other until the next connection.
@@ -69,6 +75,7 @@ impl OwnAccount {
         Self {
             list: Account::new(id),
             saved,
+            name_asked: None,
             sent,
             is_renewal_refused,
             refresh,
@@ -124,6 +131,7 @@ impl OwnAccount {
 
     pub(crate) fn set_display_name(&mut self, name: &str, cx: &mut Context) {
         self.saved.display_name = Some(name.into());
+        self.name_asked = Some(Asked::now(cx));
         cx.outlet.touch(Key::Account);
     }
 
@@ -207,7 +215,7 @@ impl OwnAccount {
             self.doubt(cx);
         }
         self.learn(known, cx);
-        self.review(cx);
+        self.review(known, cx);
     }
 
     /// The same for the list in a Ready, which should reach at least as far as the device's own.
@@ -248,6 +256,7 @@ impl OwnAccount {
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Context) {
         self.refresh = None;
         self.repeat.progress();
+        let known = self.list.head().length;
         let own = found.lists.iter().find(|list| list.account == self.list.id());
         let list = own.and_then(|list| Account::verify(list, &cx.trust).ok());
         let is_whole = |list: &Account| {
@@ -264,7 +273,7 @@ impl OwnAccount {
             self.learn(0, cx);
         }
         cx.outlet.touch(Key::Account);
-        self.review(cx);
+        self.review(known, cx);
     }
 
     /// Learns from the list from this position on. It revokes what a dead credential has provably
@@ -283,11 +292,22 @@ impl OwnAccount {
         }
     }
 
-    /// Ends whatever the list now shows to be done.
-    fn review(&mut self, cx: &mut Context) {
+    /// Ends whatever the list now shows to be done, or overtaken. It is new from this position on.
+    fn review(&mut self, from: u64, cx: &mut Context) {
         if let Some(name) = self.saved.display_name.take_if(|it| it == self.list.display_name()) {
             cx.outlet.touch(Key::Account);
             cx.outlet.event(Event::Named { name, result: Ok(()) });
+        }
+        if self.is_name_overtaken(from, cx)
+            && let Some(name) = self.saved.display_name.take()
+        {
+            // If it has been sent, the relay refuses it likewise.
+            if matches!(self.sent, Some((Action::DisplayName(_), _))) {
+                self.answered();
+            }
+            let denial = Reason::Invalid.because("the display name has been changed since");
+            cx.outlet.touch(Key::Account);
+            cx.outlet.event(Event::Named { name, result: Err(denial) });
         }
         let is_done = match &self.sent {
             Some((Action::Renew(_), _)) => !self.is_renewal_due(cx),
@@ -297,6 +317,22 @@ impl OwnAccount {
         if is_done {
             self.answered();
         }
+    }
+
+    /// Whether an entry from this position on may have set a display name after the queued one was
+    /// asked for. After a restart even the device's own may have, as it may have been restored.
+    fn is_name_overtaken(&self, from: u64, cx: &Context) -> bool {
+        let is_later = |entry: ListEntry| {
+            let Some(ListEvent::Amended(amendment)) = &entry.event else { return false };
+            let follows = |asked: Asked| {
+                amendment.signer() == Some(cx.id) || asked.follows(entry.time_ms, cx)
+            };
+            matches!(amendment.action, Some(Action::DisplayName(_)))
+                && !self.name_asked.is_some_and(follows)
+        };
+        let mut unread = self.list.entries().iter().skip(from as usize);
+        self.saved.display_name.is_some()
+            && unread.any(|it| ListEntry::decode(it.clone()).is_ok_and(is_later))
     }
 
     pub(crate) fn handle_revoked(

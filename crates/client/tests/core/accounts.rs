@@ -275,6 +275,51 @@ fn a_display_name_can_change_and_grants_nothing() {
     assert_eq!(Vec::from_iter(listing.devices.iter().map(|it| it.device)), [world.id(0)]);
 }
 
+fn set_name(world: &mut World, phone: usize, name: &str) {
+    world.phones[phone].device.set_display_name(name, world.now_ms);
+    world.pump(phone);
+    world.run(5000);
+}
+
+/// Brings a phone online. Returns its display name then, and whether the last that it asked for was set.
+fn name_once_online(world: &mut World, phone: usize) -> (&str, Option<bool>) {
+    world.go_online(phone);
+    world.settle();
+    let phone = &world.phones[phone];
+    let outcome = phone.shown.iter().rev().find_map(|(_, event)| match event {
+        Event::Named { result, .. } => Some(result.is_ok()),
+        _ => None,
+    });
+    (phone.device.device_list().display_name(), outcome)
+}
+
+#[test]
+fn a_restored_device_does_not_set_its_queued_display_name_again() {
+    let (mut world, _) = World::with_group(2);
+    world.go_offline(0);
+    set_name(&mut world, 0, "First");
+    let backup = world.phones[0].disk.clone();
+    assert_eq!(name_once_online(&mut world, 0), ("First", Some(true)));
+    set_name(&mut world, 0, "Second");
+    world.restore(0, backup);
+    assert_eq!(name_once_online(&mut world, 0), ("Second", Some(false)));
+}
+
+#[test]
+fn a_queued_display_name_yields_to_a_later_one_and_follows_an_earlier() {
+    let (mut world, _) = World::with_group(2);
+    let tablet = world.enrol_sibling(0);
+    world.go_offline(0);
+    set_name(&mut world, 0, "First");
+    set_name(&mut world, tablet, "Second");
+    assert_eq!(name_once_online(&mut world, 0), ("Second", Some(false)));
+
+    world.go_offline(0);
+    set_name(&mut world, tablet, "Third");
+    set_name(&mut world, 0, "Fourth");
+    assert_eq!(name_once_online(&mut world, 0), ("Fourth", Some(true)));
+}
+
 /// p1 has a second phone in the group, and revokes it. The relay confirms that to p1 alone.
 fn hidden_revocation() -> (World, GroupId, usize) {
     let mut world = World::new(1);
