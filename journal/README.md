@@ -403,3 +403,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N174: After a fast clock was put right, the web app went on erasing messages early](n174-a-fast-clock-went-on-erasing-messages.md)
 - [N176: A queued name undid a later one](n176-a-queued-name-undid-a-later-one.md)
 - [N177: A queued display name was set again after a restore, and undid a later one](n177-a-queued-display-name-undid-a-later-one.md)
+- [N181: "Send again" made a disappearing message permanent](n181-send-again-made-a-message-permanent.md)

@@ -114,6 +114,12 @@ export interface Message extends Placed {
   myReaction: string | null;
 }
 
+/** What a message that was not sent must keep if it is sent again. Each is 0 if it had none. */
+interface Again {
+  replyTo: number;
+  lifetimeS: number;
+}
+
 export type Notice = Placed &
   (
     | { kind: "founded" | "added" | "rejoined" | "unconfirmed" | "removed" }
@@ -126,9 +132,15 @@ export type Notice = Placed &
         policy: Policy | null;
       }
     | { kind: "renamed"; by: string; name: string; topic: string }
-    | { kind: "failed"; reason: string; text: string | null; file: Enclosure | null }
+    | { kind: "failed"; reason: string; text: string | null; file: Enclosure | null; again?: Again }
     | { kind: "overtaken"; count: number }
-    | { kind: "unknown"; reason: string; text: string | null; file: Enclosure | null }
+    | {
+        kind: "unknown";
+        reason: string;
+        text: string | null;
+        file: Enclosure | null;
+        again?: Again;
+      }
     | { kind: "undecryptable"; from: string }
     | { kind: "gap" | "delayed" | "alarm"; reason: string }
   );
@@ -198,7 +210,7 @@ export interface Queries {
 export interface Commands {
   enrol(_: { code: string; passcode: string; region: number }): void;
   create(_: { name: string; people: string[]; announcements: boolean }): string;
-  send(_: In<{ text: string; replyTo?: number | null }>): void;
+  send(_: In<{ text: string; replyTo?: number | null; lifetimeS?: number }>): void;
   sendFile(
     _: In<{
       text: string;

@@ -66,6 +66,36 @@ for (const reload of [false, true]) {
   });
 }
 
+test("a message that is sent again still disappears, and is still a reply", async ({
+  harbor,
+  phone,
+}) => {
+  const ada = await phone();
+  const { chidi, eve } = await crew(harbor, ada);
+  const choose = async (lifetime: { index: number } | string) => {
+    await ada.manage(GROUP);
+    await ada.page.getByLabel("Disappearing messages").selectOption(lifetime);
+    await ada.visit(GROUP);
+  };
+  const [{ record }] = await chidi(["send", GROUP, "What is the code?"]);
+  await ada.page.context().setOffline(false);
+  await ada.reads(["What is the code?"]);
+  await cutOff(ada);
+  await choose("1 hour");
+  await ada.act("What is the code?", "Reply");
+  await ada.say("It is 7291");
+  await ada.sees("It is 7291");
+  await chidi(["policy", GROUP, "--demote=ada", "--post=admins"]);
+  await ada.page.context().setOffline(false);
+  await ada.sees("Not sent:");
+  await chidi(["policy", GROUP, "--post=anyone"]);
+  await choose({ index: 0 });
+  await ada.tap("Send again");
+  await ada.reads(["What is the code?", "It is 7291"]);
+  const again = (await eve(["read", GROUP])).filter(({ text }) => text === "It is 7291");
+  expect(again).toMatchObject([{ reply_to: record, lifetime_s: 3600 }]);
+});
+
 test("a queued rule and topic are shown as queued, and undo no other admin's", async ({
   harbor,
   phone,

@@ -28,7 +28,7 @@ pub(crate) enum Request {
     Lacking { device: String },
 
     Create { name: String, people: Vec<String>, announcements: bool },
-    Send { group: String, text: String, reply_to: Option<u64> },
+    Send { group: String, text: String, reply_to: Option<u64>, lifetime_s: Option<u32> },
     React { group: String, record: u64, emoji: String },
     Edit { group: String, record: u64, text: String },
     Delete { group: String, record: u64 },
@@ -104,8 +104,11 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             }
             group.into()
         }
-        Request::Send { group, text, reply_to } => {
-            let lifetime_s = phone.notes.habits(group.parse()?).lifetime_s;
+        Request::Send { group, text, reply_to, lifetime_s } => {
+            // One that is sent again lasts no longer than it was to, nor than the user now wants.
+            let lifetimes =
+                lifetime_s.into_iter().chain([phone.notes.habits(group.parse()?).lifetime_s]);
+            let lifetime_s = lifetimes.filter(|it| *it != 0).min().unwrap_or(0);
             let text =
                 Text { body: text, reply_to: reply_to.unwrap_or_default(), lifetime_s, file: None };
             phone.send(group.parse()?, &text.into(), now_ms)?.into()

@@ -8,7 +8,7 @@ use hawser_client::conversation::{Body, Item, Said, Words};
 use hawser_client::timeline::{Cause, Kind};
 use hawser_client::{Announcement, Label, Listing, Peer};
 use hawser_protocol::ListedDevice;
-use hawser_protocol::wire::{Attachment, Payload, Policy, Who};
+use hawser_protocol::wire::{Attachment, Payload, Policy, Who, payload};
 use serde_json::{Value, json};
 
 /// A longer list of people is cut short.
@@ -107,7 +107,11 @@ fn notice(kind: &Kind) -> Value {
             let payload = payload.as_deref().and_then(Payload::parse);
             let text = payload.as_ref().and_then(Payload::as_text);
             let file = payload.as_ref().and_then(Payload::as_file).map(file);
-            json!({ "kind": kind, "reason": reason, "text": text, "file": file })
+            let mut row = json!({ "kind": kind, "reason": reason, "text": text, "file": file });
+            if let Some(payload::Kind::Text(text)) = payload.and_then(|it| it.kind) {
+                row["again"] = json!({ "replyTo": text.reply_to, "lifetimeS": text.lifetime_s });
+            }
+            row
         }
         Kind::Overtaken { count } => json!({ "kind": "overtaken", "count": count }),
         Kind::Undecryptable { sender, .. } => {

@@ -169,7 +169,8 @@ export function Remark({
 }) {
   const [retried, setRetried] = useState(false);
   if ((notice.kind === "failed" || notice.kind === "unknown") && notice.text !== null) {
-    const retry = () => attempt(call("send", { group, text: notice.text! })).then(setRetried);
+    const retry = () =>
+      attempt(call("send", { group, text: notice.text!, ...notice.again })).then(setRetried);
     return (
       <article className="message mine opens failed" aria-label="You">
         <div className="stack">
