@@ -422,3 +422,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)
 - [N172: A deposed leader said that a suspension was lifted](n172-a-deposed-leader-lifted-no-suspension.md)
 - [N182: A surge on thin links can still put nodes out of touch](n182-a-surge-can-still-put-nodes-out-of-touch.md)
+- [N174: After a fast clock was put right, the web app went on erasing messages early](n174-a-fast-clock-went-on-erasing-messages.md)
+- [N176: A queued name undid a later one](n176-a-queued-name-undid-a-later-one.md)
+- [N177: A queued display name was set again after a restore, and undid a later one](n177-a-queued-display-name-undid-a-later-one.md)
+- [N181: "Send again" made a disappearing message permanent](n181-send-again-made-a-message-permanent.md)
