@@ -426,3 +426,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N176: A queued name undid a later one](n176-a-queued-name-undid-a-later-one.md)
 - [N177: A queued display name was set again after a restore, and undid a later one](n177-a-queued-display-name-undid-a-later-one.md)
 - [N181: "Send again" made a disappearing message permanent](n181-send-again-made-a-message-permanent.md)
+- [N183: A new key that was waiting hid the refusal of a suspended person's removal](n183-a-waiting-key-hid-a-refusal.md)
+- [N184: A repeat of the name that could not be posted held up `status` and `leave`](n184-a-repeat-held-up-status-and-leave.md)

@@ -96,6 +96,29 @@ fn a_command_that_never_had_the_device_does_not_say_that_it_is_queued() {
 }
 
 #[test]
+fn a_repeat_of_the_name_that_cannot_be_posted_holds_up_neither_status_nor_leave() {
+    let fleet = Fleet::init(1, "");
+    let Some(volumes) = volumes(&fleet, 48) else { return };
+    let fleet = fleet.launched();
+    let (ada, bram) = (Member::enrol(&fleet, "ada", 0), Member::enrol(&fleet, "bram", 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["accept", "Quay"]);
+    ada.ok(&["rename", "Quay", "Dock"]);
+    bram.ok(&["status"]);
+    let backup = fleet.dir.path().join("backup");
+    assert!(Command::new("cp").arg("-a").args([&bram.home, &backup]).status().unwrap().success());
+    bram.ok(&["rotate", "Dock"]);
+    fs::remove_dir_all(&bram.home).unwrap();
+    fs::rename(backup, &bram.home).unwrap();
+    bram.ok(&["send", "Dock", "this needs a rejoin"]);
+
+    volumes[0].leave_free(5 << 20);
+    await_status(&fleet, "disks are full");
+    ada.ok(&["status"]);
+    ada.ok(&["leave", "Dock"]);
+}
+
+#[test]
 fn a_closed_pipe_changes_no_exit_code() {
     let mut fleet = Fleet::start(3, "");
     let ada = Member::enrol(&fleet, "ada", 0);

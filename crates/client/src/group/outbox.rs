@@ -104,6 +104,12 @@ impl Outbox {
         self.letters.front().map(|letter| letter.id)
     }
 
+    /// The first letter that an addition or a leave must follow. A repeat of the name need not.
+    pub(super) fn first_in_order(&self) -> Option<MessageId> {
+        let is_repeat = |it: &Letter| it.id == AHEAD && matches!(it.content, Content::Name(_));
+        self.letters.iter().find(|letter| !is_repeat(letter)).map(|letter| letter.id)
+    }
+
     pub(super) fn mark_copied(&mut self) {
         self.counters.copied_through = self.counters.last_id;
     }

@@ -273,8 +273,7 @@ impl Tenure {
         let busy = |group: GroupView| {
             group.trouble().is_some()
                 || is_kept_out(group)
-                || group.unsent().next().is_some()
-                || group.is_renaming()
+                || group.is_posting()
                 || group.wishes().next().is_some()
         };
         let device = &self.device;

@@ -59,6 +59,20 @@ fn a_person_whom_an_operator_has_suspended_removes_nobody_else_but_may_leave() {
     assert_eq!([0, 1].map(|it| world.view(2, group).is_staying(world.id(it))), [false, true]);
 }
 
+#[test]
+fn a_suspended_persons_removal_is_refused_although_a_new_key_is_waiting() {
+    let (mut world, group) = World::with_group(4);
+    let (device, host) = (world.id(0), &mut world.relay.host);
+    host.sequencer.suspend(host.now, group, device, u64::MAX).unwrap();
+    world.run(1000);
+    world.wish(0, group, Wish::Rotate);
+    world.run(3000);
+    let removal = world.wish(0, group, Wish::Remove(vec![world.id(1)]));
+    world.run(20_000);
+    let outcome = world.phones[0].outcome(group, removal);
+    assert!(matches!(outcome, Some(Outcome::Refused(_))), "{outcome:?}");
+}
+
 /// The first order's command has given up waiting for it to be saved.
 #[test]
 fn a_suspension_that_is_not_saved_yet_is_lifted_too() {

@@ -108,7 +108,9 @@ impl Sequencer {
         }
         let taken = self.take_removals(group, origin.device, ask.removals);
         self.schedule(group);
-        outcome.and(taken)
+        // A refusal that only puts off the rest must not hide one that ends a removal.
+        let is_invalid = taken.as_ref().is_err_and(|denial| denial.reason == Reason::Invalid);
+        if is_invalid { taken } else { outcome.and(taken) }
     }
 
     /// Logs the removals of an Ask that must wait for its group's tree. That takes no tree, and no
