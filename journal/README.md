@@ -419,3 +419,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N154: A repeated `send --once` printed no line for a message that had disappeared](n154-a-repeated-send-printed-no-line.md)
 - [N162: One crash left no node that took devices](n162-one-crash-left-no-node-for-devices.md)
 - [N180: Drained nodes split the vote](n180-drained-nodes-split-the-vote.md)
+- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](n166-a-loss-during-a-change-stops-archiving.md)
+- [N168: A node with a full disk was counted as spare](n168-a-full-node-was-counted-as-spare.md)

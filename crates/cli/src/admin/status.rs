@@ -202,7 +202,7 @@ fn verdict(view: &Status, unreadable: bool) -> String {
         leaders.count(),
         at_home.count()
     );
-    text += &match (view.writes_stopped(), view.spare_nodes) {
+    text += &match (view.writes_stopped(), view.spare_for_writes()) {
         (Some(why), _) => format!("Writes   STOPPED: {why}.\n"),
         (None, 0) => "Writes   will stop if one more node is lost.\n".into(),
         (None, spare) => format!("Writes   go on if {spare} more of the nodes are lost.\n"),

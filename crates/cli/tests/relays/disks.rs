@@ -197,6 +197,22 @@ fn one_disk_that_something_else_fills_stops_nothing_even_across_a_restart() {
 }
 
 #[test]
+fn a_node_with_no_room_for_messages_is_not_counted_as_spare() {
+    let fleet = Fleet::init(3, FORGETFUL);
+    let Some(volumes) = volumes(&fleet, 64) else { return };
+    let fleet = fleet.launched();
+    await_status(&fleet, "Writes   go on if 1 more");
+
+    // The fleet's reserve is 6 MiB, so the node still votes and takes fragments.
+    volumes[0].leave_free(5 * MIB);
+    (0..3).for_each(|node| await_metric(&fleet, node, "spare_nodes", 0));
+    await_status(&fleet, "Writes   will stop if one more node is lost");
+
+    volumes[0].clear();
+    await_status(&fleet, "Writes   go on if 1 more");
+}
+
+#[test]
 fn every_disk_that_something_else_fills_delays_messages_and_loses_none() {
     let fleet = Fleet::init(3, FORGETFUL);
     let Some(volumes) = volumes(&fleet, 64) else { return };

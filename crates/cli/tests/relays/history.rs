@@ -7,6 +7,7 @@ use std::time::Instant;
 use hawser_protocol::wire::{Ping, Reason, notice::Kind};
 use rand::seq::SliceRandom;
 
+use crate::disks::await_status;
 use crate::fleet::{FORGETFUL, Fleet, eventually};
 use crate::phone::{GROUP, Phone, texts};
 
@@ -116,10 +117,12 @@ fn a_stalled_archive_stops_the_log_from_growing_and_loses_nothing() {
     assert!(fleet.metric(leader, "backlog_refusals_total") > 0);
     assert!(fleet.metric(leader, "archive_unstored_bytes") < 2 << 20);
     assert!(fleet.metric(1, "archive_disk_faults_total") > 0);
+    await_status(&fleet, "Writes   STOPPED: archiving has stalled");
 
     [1, 2].into_iter().for_each(|node| fs::create_dir(incoming(node)).unwrap());
     ana.say(&[""; 0]);
     assert!(ben.hear(said.len()) == said);
+    await_status(&fleet, "Writes   go on if 1 more");
 }
 
 #[test]

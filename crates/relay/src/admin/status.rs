@@ -35,7 +35,8 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// The nodes that hold up a cold start, until they are mended or declared dead.
     pub awaited: Vec<String>,
-    /// How many more nodes may be lost before some shard stops. Negative if one already has.
+    /// How many more nodes may be lost before some shard stops. Negative if one already has. This
+    /// counts only votes: see [`Self::spare_for_writes`].
     pub spare_nodes: i32,
     /// Whether restarting this node would stop the cluster, until those that are down are back or
     /// are declared dead.
@@ -163,6 +164,9 @@ pub struct ShardStatus {
     pub applied: u64,
     /// Entries known to be committed, and not applied here.
     pub lag: u64,
+    /// Whether so much of it waits to be stored as fragments that its leader refuses requests.
+    #[serde(default)]
+    pub archiving_stalled: bool,
     /// The serial of the [`Status::retention`] that it goes by.
     #[serde(default)]
     pub retention_serial: u64,
@@ -183,6 +187,7 @@ impl Status {
     /// Why some or all groups cannot send, if that is how it looks from here.
     pub fn writes_stopped(&self) -> Option<String> {
         let leaderless = self.shards.iter().filter(|shard| shard.leader.is_none()).count();
+        let stalled = self.shards.iter().filter(|shard| shard.archiving_stalled).count();
         if self.space >= SpaceLevel::NoMessages {
             Some("the disks are full".into())
         } else if self.spare_nodes < 0 {
@@ -191,9 +196,46 @@ impl Status {
             Some(format!("{leaderless} of {} shards have no leader", self.shards.len()))
         } else if !self.nodes.iter().any(|node| node.serving) {
             Some("no node takes devices".into())
+        } else if self.spare_in_next_list().is_some_and(|spare| spare < 0) {
+            Some(
+                "most nodes of the next list are down or full, so files wait, and messages do once \
+                 the backlog is full. Mend those nodes, or interrupt the change's command and run \
+                 `hawser admin call-off`"
+                    .into(),
+            )
+        } else if stalled > 0 {
+            Some(format!("archiving has stalled in {stalled} of {} shards", self.shards.len()))
         } else {
             None
         }
+    }
+
+    /// How many more nodes may be lost with writes going on. They take a majority's votes, a
+    /// majority with room for messages, and enough of the next list to archive them.
+    pub fn spare_for_writes(&self) -> u32 {
+        let voters = self.list_without(Standing::Joining);
+        let has_room = |it: &&NodeStatus| {
+            it.live && it.disk.is_none_or(|disk| disk.level() < SpaceLevel::NoMessages)
+        };
+        let with_room = voters.clone().filter(has_room).count() as i32;
+        let spare = self.spare_nodes.min(with_room - (voters.count() as i32 / 2 + 1));
+        spare.min(self.spare_in_next_list().unwrap_or(spare)).max(0).unsigned_abs()
+    }
+
+    /// During a change, nothing is archived unless more than a minority of the next list take
+    /// fragments. This is how many more of them do.
+    fn spare_in_next_list(&self) -> Option<i32> {
+        let changes =
+            |it: &NodeStatus| matches!(it.standing, Standing::Joining | Standing::Leaving);
+        let next = self.list_without(Standing::Leaving);
+        let is_usable =
+            |it: &&NodeStatus| it.live && it.disk.is_none_or(|disk| disk.takes_fragments());
+        let usable = next.clone().filter(is_usable).count() as i32;
+        self.nodes.iter().any(changes).then(|| usable - next.count().div_ceil(2) as i32)
+    }
+
+    fn list_without(&self, left_out: Standing) -> impl Iterator<Item = &NodeStatus> + Clone {
+        self.nodes.iter().filter(move |it| it.standing.is_member() && it.standing != left_out)
     }
 
     /// What would come of adding the running nodes that have these ids and disks, and removing

@@ -163,6 +163,14 @@ impl Node {
         bytes > slack * self.settings.backlog_bytes
     }
 
+    /// Whether the shard's leader must be refusing requests for that reason. What waits only for
+    /// this node's own workers says nothing of the leader, so it is left out.
+    pub fn is_archiving_stalled(&self, shard: u16) -> bool {
+        let shard = hawser_archive::ShardId(shard);
+        let bytes = self.archive.unstored_bytes(shard);
+        bytes > self.settings.backlog_bytes + self.archive.unbuilt_bytes(shard)
+    }
+
     pub(super) fn turn_away(&mut self, origin: Origin, about: About, why: Overload) {
         self.put_off(origin, about, why, 1.0);
     }

@@ -46,6 +46,7 @@ struct Inside {
     retention: Retention,
     /// For each shard.
     retention_serials: Vec<u64>,
+    archiving_stalled: Vec<bool>,
     stored_at: Vec<BTreeMap<u16, u64>>,
     spreads: Vec<Spreads>,
     unheard_holders: Vec<Vec<u32>>,
@@ -150,6 +151,9 @@ impl Inside {
             retention_serials: Vec::from_iter(
                 cluster.shards.iter().map(|it| node.shard_retention(it.shard.0).serial),
             ),
+            archiving_stalled: Vec::from_iter(
+                cluster.shards.iter().map(|it| node.is_archiving_stalled(it.shard.0)),
+            ),
             stored_at: cluster.shards.iter().map(|it| node.stored_at(it.shard.0).clone()).collect(),
             spreads,
             unheard_holders,
@@ -244,6 +248,7 @@ impl Inside {
                 lacking_needs: self.lacking_needs[usize::from(it.shard.0)].clone(),
                 applied: it.applied,
                 lag: it.lag,
+                archiving_stalled: self.archiving_stalled[usize::from(it.shard.0)],
                 retention_serial: self.retention_serials[usize::from(it.shard.0)],
                 history: history.map(|(health, _)| health),
                 history_age_ms: history.map(|(_, age)| age.as_millis() as u64 + 1),
