@@ -428,3 +428,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N181: "Send again" made a disappearing message permanent](n181-send-again-made-a-message-permanent.md)
 - [N183: A new key that was waiting hid the refusal of a suspended person's removal](n183-a-waiting-key-hid-a-refusal.md)
 - [N184: A repeat of the name that could not be posted held up `status` and `leave`](n184-a-repeat-held-up-status-and-leave.md)
+- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](n166-a-loss-during-a-change-stops-archiving.md)
+- [N168: A node with a full disk was counted as spare](n168-a-full-node-was-counted-as-spare.md)
