@@ -12,6 +12,7 @@ mod inspect;
 mod nodes;
 mod reconcile;
 mod retention;
+mod returning;
 mod rollback;
 mod status;
 mod warnings;

@@ -15,7 +15,7 @@ use serde_json::json;
 use super::console::{Console, Survey, member};
 use super::disks::remedy_for_absence;
 use super::forecast::{Estimate, exposed_bytes};
-use super::holdings;
+use super::{holdings, returning};
 use crate::exit::usage;
 
 const PAUSE: Duration = Duration::from_millis(300);
@@ -100,6 +100,9 @@ pub(super) fn change(mut console: Console, goals: Vec<(String, Goal)>, mode: Mod
     };
     let goals = goals.into_iter().map(find).collect::<Result<Vec<_>>>()?;
     check(&survey, &goals)?;
+    for (node, _) in goals.iter().filter(|(_, goal)| *goal == Goal::Active) {
+        returning::check_can_link(&console, &survey, node)?;
+    }
     check_drain(&survey, &goals)?;
     let is_listed = |name| view.node(name).is_some_and(|it| it.standing.is_member());
     let mut dying = goals.iter().filter(|(_, goal)| *goal == Goal::Dead { accept_loss: false });

@@ -167,6 +167,55 @@ fn a_node_moves_to_a_new_address_and_its_peers_devices_and_operators_follow() {
 }
 
 #[test]
+fn a_removed_node_that_knows_every_member_as_removed_is_added_only_once_it_is_emptied() {
+    let mut fleet = Fleet::start(3, "");
+    fleet.admin(&["remove", "n0"]);
+    let knows = || fleet.status(1)["nodes"][0]["standing"] == "removed";
+    eventually("n1 to know of that", || knows().then_some(()));
+    fleet.admin(&["remove", "n1"]);
+    fleet.end(1, "TERM");
+    fleet.admin(&["add", "n0"]);
+    fleet.admin(&["remove", "n2"]);
+    fleet.end(2, "KILL");
+    fleet.launch(1);
+    let knows = || fleet.status(1)["nodes"][0]["standing"] == "removed";
+    eventually("n1 to read its log", || knows().then_some(()));
+    Copy::of(&fleet).refuses(&["add", "n1"], "empty its `data_dir`");
+    assert_eq!(standings(&fleet), ["active", "removed", "removed"]);
+
+    fleet.end(1, "KILL");
+    fs::remove_dir_all(fleet.path(1, "data")).unwrap();
+    fleet.launch(1);
+    fleet.status(1);
+    fleet.admin(&["add", "n1"]);
+}
+
+#[test]
+fn a_removed_node_that_has_run_on_while_every_member_was_replaced_is_refused() {
+    let mut fleet = Fleet::start(2, "");
+    fleet.admin(&["remove", "n1"]);
+    fleet.spare();
+    fleet.admin(&["add", "n2"]);
+    fleet.admin(&["remove", "n0"]);
+    fleet.end(0, "KILL");
+    Copy::of(&fleet).refuses(&["add", "n1"], "empty its `data_dir`");
+}
+
+#[test]
+fn a_removed_node_that_has_run_on_while_the_members_that_it_dials_moved_is_refused() {
+    let mut fleet = Fleet::start(2, "");
+    fleet.admin(&["remove", "n0"]);
+    let is_cut_off = || fleet.status(1)["nodes"][0]["live"] == false;
+    eventually("the link to close", || is_cut_off().then_some(()));
+    fleet.admin(&["move", &format!("n1,{}", fleet.address(7))]);
+    fleet.end(1, "TERM");
+    fleet.relocate(1, 7);
+    fleet.launch(1);
+    fleet.await_ready(7);
+    Copy::of(&fleet).refuses(&["add", "n0"], "empty its `data_dir`");
+}
+
+#[test]
 fn a_cluster_that_has_lost_all_its_addresses_resumes_at_those_in_the_file() {
     let mut fleet = Fleet::start(3, "");
     let mut directory = Directory::open(fleet.dir.path()).unwrap();
