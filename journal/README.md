@@ -420,6 +420,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N162: One crash left no node that took devices](n162-one-crash-left-no-node-for-devices.md)
 - [N180: Drained nodes split the vote](n180-drained-nodes-split-the-vote.md)
 - [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)
+- [N170: Nodes that were moved ahead of time lost each other, and their operator](n170-nodes-that-were-moved-ahead-lost-each-other.md)
 - [N172: A deposed leader said that a suspension was lifted](n172-a-deposed-leader-lifted-no-suspension.md)
 - [N182: A surge on thin links can still put nodes out of touch](n182-a-surge-can-still-put-nodes-out-of-touch.md)
 - [N174: After a fast clock was put right, the web app went on erasing messages early](n174-a-fast-clock-went-on-erasing-messages.md)

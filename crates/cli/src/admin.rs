@@ -71,6 +71,8 @@ enum Command {
         mode: Mode,
     },
     /// Give nodes new addresses. Run it before they move, or after
+    ///
+    /// Nodes that still run at their old addresses are moved one at a time.
     Move {
         /// It takes devices at PORT (7400 by default), peers at PORT+1 and operators at PORT+2
         #[arg(required = true, value_name = "NAME,HOST[:PORT]")]

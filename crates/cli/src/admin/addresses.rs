@@ -3,12 +3,12 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use hawser_relay::admin::{Order, Status};
+use anyhow::{Context, Result, bail};
+use hawser_relay::admin::{NodeStatus, Order, Status};
 use hawser_relay::federation::{Federation, Member, NodePlan};
 use serde_json::json;
 
-use super::console::{Console, Survey, member};
+use super::console::{Console, Survey, joiners, member};
 use super::nodes::give;
 use crate::exit::usage;
 use crate::init;
@@ -23,6 +23,8 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
     let moved = all_moved(&console)?;
     // The cluster would take addresses that no `federation.toml` could then hold.
     console.directory.clone().update(&moved)?;
+    let arrived = find_at_new_addresses(&mut console, &moved)?;
+    check_one_at_a_time(&mut console, &moved, &arrived)?;
 
     record(&mut console, &moved, Console::checked_survey)?;
     // Other commands may have added, moved or forgotten these nodes during the wait.
@@ -38,8 +40,50 @@ pub(super) fn change(mut console: Console, specs: &[String]) -> Result<()> {
     }
     eprintln!(
         "See that `[listen]` in its relay.toml agrees, and start it there.\n\
-         Copy federation.toml to every node, which finds the others by it if it loses its disk."
+         Then copy federation.toml to every node, which finds the others by it if it loses its disk."
     );
+    Ok(())
+}
+
+/// Asks these nodes at their new addresses, and from now on reaches there those that answer. After
+/// a mistaken move, the directory may have no address at which any node does.
+fn find_at_new_addresses(console: &mut Console, moved: &[Member]) -> Result<Survey> {
+    let survey = console.ask(moved.iter());
+    let arrived = moved.iter().filter(|node| survey.of(&node.name).is_some());
+    console.directory.update(&Vec::from_iter(arrived.cloned()))?;
+    Ok(survey)
+}
+
+/// Refuses to have a node started at a new address while another runs away from its listed one. The
+/// first would dial the second only where it is not, and operators could reach neither.
+fn check_one_at_a_time(console: &mut Console, moved: &[Member], arrived: &Survey) -> Result<()> {
+    let mut survey = console.checked_survey(&[])?;
+    let view = survey.best()?.1.clone();
+    survey.0.extend(console.ask(joiners(&console.directory.federation, &view)).0);
+    let is_named = |node: &NodeStatus| moved.iter().any(|it| it.name == node.name);
+    let runs = |node: &NodeStatus| node.live || survey.of(&node.name).is_some();
+    let is_in_place = |node: &NodeStatus| match is_named(node) {
+        true => arrived.of(&node.name).is_some(),
+        false => survey.0.iter().any(|(asked, status)| {
+            status.is_ok() && asked.admin_address == node.entry.admin_address
+        }),
+    };
+    let away = || view.nodes.iter().filter(|it| it.standing.is_member() && !is_in_place(it));
+    let changes =
+        |node: &&NodeStatus| moved.iter().any(|it| it.name == node.name && !shows(&view, it));
+    for node in away().filter(changes) {
+        // A node that is not named may only be out of the operator's reach, so that must leave a way.
+        let mut others = away().filter(|it| it.id != node.id && runs(it));
+        if let Some(other) = others.find(|it| is_named(it) || runs(node)) {
+            bail!(
+                "{0} could not reach {1}, which runs but does not answer where it would be listed. \
+                 Move nodes one at a time, and start each at its new address before the next, or \
+                 stop them first",
+                node.name,
+                other.name
+            );
+        }
+    }
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use hawser_relay::admin::{Operator, Order, OrderError, Status};
+use hawser_relay::admin::{Operator, Order, OrderError, Standing, Status};
 use hawser_relay::federation::{Directory, Federation, Member};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -85,7 +85,11 @@ impl Console {
     pub(super) fn survey(&self, others: &[String]) -> Survey {
         let nodes = self.directory.federation.nodes.iter();
         let nodes = nodes.filter(|node| node.listed || others.contains(&node.name));
-        let nodes = nodes.filter(|node| !self.silent.contains(&node.name));
+        self.ask(nodes.filter(|node| !self.silent.contains(&node.name)))
+    }
+
+    /// Asks just these nodes for their status, at the addresses given.
+    pub(super) fn ask<'a>(&self, nodes: impl Iterator<Item = &'a Member>) -> Survey {
         thread::scope(|scope| {
             let ask = |node: &Member| (node.clone(), self.status(node));
             let asked: Vec<_> = nodes.map(|node| scope.spawn(move || ask(node))).collect();
@@ -160,6 +164,15 @@ impl Survey {
             anyhow::Error::from(Stop::Offline).context(why.take(3).collect::<Vec<_>>().join("; "))
         })
     }
+}
+
+/// The nodes that are joining. They are members, though the directory does not list them yet.
+pub(super) fn joiners<'a>(
+    federation: &'a Federation,
+    view: &Status,
+) -> impl Iterator<Item = &'a Member> {
+    let joining = || view.nodes.iter().filter(|node| node.standing == Standing::Joining);
+    federation.nodes.iter().filter(move |it| !it.listed && joining().any(|n| n.entry.uid == it.uid))
 }
 
 pub(super) fn member<'a>(federation: &'a Federation, name: &str) -> Result<&'a Member> {

@@ -167,6 +167,42 @@ fn a_node_moves_to_a_new_address_and_its_peers_devices_and_operators_follow() {
 }
 
 #[test]
+fn running_nodes_are_moved_ahead_only_one_at_a_time() {
+    let mut fleet = Fleet::start(3, "");
+    let [n1, n2] = [1, 2].map(|node| format!("n{node},{}", fleet.address(node + 5)));
+    fleet.admin_refuses(&["move", &n1, &n2], "one at a time");
+    assert_eq!(Directory::open(fleet.dir.path()).unwrap().federation, fleet.federation);
+    // n1 would dial n2 only where it is not yet.
+    fleet.end(1, "TERM");
+    fleet.admin_refuses(&["move", &n1, &n2], "one at a time");
+    fleet.launch(1);
+    fleet.admin(&["wait"]);
+
+    for _ in 0..2 {
+        fleet.admin(&["move", &n2]);
+    }
+    fleet.admin_refuses(&["move", &n1], "one at a time");
+    let restart = |fleet: &mut Fleet, node| {
+        fleet.end(node, "TERM");
+        fleet.relocate(node, node + 5);
+        fleet.launch(node);
+        fleet.await_ready(node + 5);
+    };
+    restart(&mut fleet, 2);
+    fleet.admin(&["move", &n1]);
+    restart(&mut fleet, 1);
+}
+
+#[test]
+fn a_mistyped_move_of_the_only_node_can_be_taken_back() {
+    let fleet = Fleet::start(1, "");
+    fleet.admin(&["move", &format!("n0,{}", fleet.address(7))]);
+    fleet.admin(&["move", &format!("n0,{}", fleet.address(0))]);
+    assert_eq!(fleet.status(0)["nodes"][0]["entry"]["address"], fleet.address(0));
+    fleet.admin(&["status"]);
+}
+
+#[test]
 fn a_removed_node_that_knows_every_member_as_removed_is_added_only_once_it_is_emptied() {
     let mut fleet = Fleet::start(3, "");
     fleet.admin(&["remove", "n0"]);
