@@ -429,4 +429,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N181: "Send again" made a disappearing message permanent](n181-send-again-made-a-message-permanent.md)
 - [N183: A new key that was waiting hid the refusal of a suspended person's removal](n183-a-waiting-key-hid-a-refusal.md)
 - [N184: A repeat of the name that could not be posted held up `status` and `leave`](n184-a-repeat-held-up-status-and-leave.md)
+- [N178: The operator's commands gave six small wrong answers](n178-six-wrong-answers-of-the-operators-commands.md)
 - [N179: Adding a removed node again could hang, and then block a cold start](n179-a-removed-node-could-not-be-added-again.md)

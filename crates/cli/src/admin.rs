@@ -22,10 +22,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hawser_protocol::{DeviceId, GroupId, Shortening};
-use hawser_relay::federation::{Directory, load_authority};
+use hawser_relay::federation::{Directory, Member, load_authority};
 
 pub(crate) use self::accounts::{Accounts, Invitee, invitation_id};
-use self::console::Console;
+use self::console::{Console, joiners};
 use self::nodes::{Goal, Mode};
 
 /// Look after a running cluster, as its operator
@@ -160,7 +160,7 @@ enum Command {
     Invitations,
     /// Cancel an invitation that has not been used
     Cancel {
-        /// Its id, as `hawser admin invitations` lists it, or the code that `hawser devices link` printed
+        /// Its id, as `hawser admin invitations` lists it, or the code or link that was printed for it
         invitation: String,
     },
     /// Close a person's account for good: its devices, its invitations and its admin rights
@@ -205,10 +205,11 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     let all = |goal, names: Vec<String>| names.into_iter().map(|name| (name, goal)).collect();
     match args.command {
         Command::Certify { nodes, lifetime } => {
-            certificates::certify(refreshed(directory)?, &nodes, lifetime.valid_for)
+            certificates::certify(refreshed(directory)?.0, &nodes, lifetime.valid_for)
         }
         Command::Renew { nodes, lifetime } => {
-            certificates::renew(&refreshed(directory)?, &nodes, lifetime.valid_for)
+            let (directory, joining) = refreshed(directory)?;
+            certificates::renew(&directory, &joining, &nodes, lifetime.valid_for)
         }
         Command::Forget { nodes } => certificates::forget(console(directory)?, &nodes),
         Command::Status => status::show(&mut console(directory)?),
@@ -250,12 +251,17 @@ pub(crate) fn run(args: Args, json: bool) -> Result<()> {
     }
 }
 
-/// The directory, brought up to date if the cluster can be asked. Certificates must be issuable
-/// without it: the cluster may be down, or the operator's own certificate expired.
-fn refreshed(directory: Directory) -> Result<Directory> {
-    let Ok(mut console) = Console::new(directory.clone(), false) else { return Ok(directory) };
-    if console.reconcile(&[])?.best().is_err() {
+/// The directory, brought up to date, and the joining nodes, if the cluster can be asked. Certificates
+/// must be issuable without it: the cluster may be down, or the operator's own certificate expired.
+fn refreshed(directory: Directory) -> Result<(Directory, Vec<Member>)> {
+    let Ok(mut console) = Console::new(directory.clone(), false) else {
+        return Ok((directory, Vec::new()));
+    };
+    let survey = console.reconcile(&[])?;
+    let Ok((_, view)) = survey.best() else {
         eprintln!("No node answers, so this directory has not been checked against the cluster.");
-    }
-    Ok(console.directory)
+        return Ok((console.directory, Vec::new()));
+    };
+    let joining = joiners(&console.directory.federation, view).cloned().collect();
+    Ok((console.directory, joining))
 }

@@ -36,7 +36,7 @@ pub(crate) struct Args {
     // journal/a21-deleted-words-stayed-in-the-browser.md.
     #[arg(long, value_name = "URL", env = "HAWSER_APP")]
     app: Option<String>,
-    /// How soon the invitation must be used
+    /// The invitation must be used within this time, or within --valid-for if that is shorter
     #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
     expires_in: Duration,
     /// The device expires if it is unused for too long. It renews for this time whenever it connects with less than half left

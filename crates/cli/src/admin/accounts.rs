@@ -99,8 +99,9 @@ impl Accounts {
 
     /// The account and key of an invitation. No list has a link before it is used, so only its code names it.
     fn invitation(&self, name: &str) -> Result<(AccountId, Vec<u8>)> {
-        let outline = |_| name.parse().map(|it: LockedInvitation| it.outline().clone());
-        if let Ok(invitation) = name.parse::<Invitation>().or_else(outline) {
+        let code = name.rsplit_once('#').map_or(name, |(_, code)| code);
+        let outline = |_| code.parse().map(|it: LockedInvitation| it.outline().clone());
+        if let Ok(invitation) = code.parse::<Invitation>().or_else(outline) {
             let account = self.named(&invitation.grant.account.to_string())?.account;
             return Ok((account, invitation.key().to_vec()));
         }
@@ -111,6 +112,18 @@ impl Accounts {
             }
             Ok(())
         })?;
+        if found.is_none() {
+            // It may have been cancelled or used, and only its account still lists it.
+            let after = |last: &AccountReport| AccountQuery::After(Some(last.handle.clone()));
+            self.each(AccountQuery::After(None), after, |account| {
+                if let Some(it) =
+                    account.invitations.iter().find(|it| invitation_id(&it.key) == name)
+                {
+                    found = Some((account.account, it.key.clone()));
+                }
+                Ok(())
+            })?;
+        }
         found.ok_or_else(|| {
             usage(format!("no open invitation is {name}; `hawser admin invitations` lists them"))
         })

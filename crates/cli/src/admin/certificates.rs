@@ -60,10 +60,15 @@ fn never_added(console: &mut Console, names: &[String]) -> Result<Vec<Member>> {
     names.iter().map(check).collect()
 }
 
-pub(super) fn renew(directory: &Directory, names: &[String], lifetime: Duration) -> Result<()> {
+pub(super) fn renew(
+    directory: &Directory,
+    joining: &[Member],
+    names: &[String],
+    lifetime: Duration,
+) -> Result<()> {
     let federation = &directory.federation;
     let nodes: Vec<_> = match names {
-        [] => federation.nodes.iter().filter(|node| node.listed).collect(),
+        [] => federation.nodes.iter().filter(|node| node.listed).chain(joining).collect(),
         _ => names.iter().map(|name| member(federation, name)).collect::<Result<_>>()?,
     };
     if names.is_empty() {

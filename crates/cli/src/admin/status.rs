@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use hawser_relay::admin::{NodeStatus, Order, Readability, Status};
 use serde_json::{Map, Value, json};
 
-use super::console::{Console, Survey};
+use super::console::{Console, Survey, joiners};
 use super::{rollback, warnings};
 use crate::exit::Stop;
 
@@ -37,7 +37,10 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
     }
     let unreadable = survey.finds_history_unreadable() || view.is_history_unreadable();
     let members = view.nodes.iter().filter(|node| node.standing.is_member() || node.votes > 0);
-    let rows = members.map(|node| row(node, view, survey));
+    // A joining node speaks only for itself, as its logs may be far behind.
+    let joining = console.ask(joiners(&console.directory.federation, view));
+    let own = |node: &NodeStatus| survey.of(&node.name).or(joining.of(&node.name));
+    let rows = members.map(|node| row(node, view, own(node)));
     let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
     let text = format!(
         "{}, as {} sees it\n\n{}\n{}",
@@ -47,8 +50,8 @@ pub(super) fn show(console: &mut Console) -> Result<()> {
         verdict(view, unreadable)
     );
 
-    let answers =
-        survey.0.iter().map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
+    let answers = survey.0.iter().chain(&joining.0);
+    let answers = answers.map(|(node, status)| (node.name.clone(), json!(status.as_ref().ok())));
     let (nodes, stopped) = (Value::Object(Map::from_iter(answers)), view.writes_stopped());
     let json = json!({
         "view": view, "nodes": nodes, "writes_stopped": stopped, "history_unreadable": unreadable,
@@ -160,8 +163,7 @@ fn confirm(mut view: Status, asked: Instant, look: impl Fn() -> Option<Status>) 
     view
 }
 
-fn row(node: &NodeStatus, view: &Status, survey: &Survey) -> [String; 9] {
-    let own = survey.of(&node.name);
+fn row(node: &NodeStatus, view: &Status, own: Option<&Status>) -> [String; 9] {
     let figure = |of: &dyn Fn(&Status) -> String| own.map_or("-".into(), of);
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let state = match (own, node.live) {

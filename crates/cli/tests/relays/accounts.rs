@@ -68,12 +68,52 @@ fn the_operator_lists_and_cancels_invitations_and_an_unknown_id_is_an_error() {
     );
 
     let unknown = "0123456789abcdef0123456789abcdef";
-    fleet.admin_refuses(&["cancel", text(&open["invitation"])], "no open invitation");
+    fleet.admin_refuses(&["cancel", &unknown[..16]], "no open invitation");
     fleet.admin_refuses(&["revoke", unknown], "no device");
     fleet.admin_refuses(&["device", unknown], "no device");
     fleet.admin_refuses(&["offboard", unknown], "nobody is");
     fleet.admin_refuses(&["offboard", "Bram"], "but there is \"bram\"");
     assert_eq!(admin(&fleet, &["person", "bram"])[0]["offboarded"], false);
+}
+
+#[test]
+fn a_cancellation_can_be_repeated_and_is_told_apart_from_a_use() {
+    let fleet = Fleet::start(1, "");
+    let [(_, cancelled), (code, used)] = ["ada", "bram"].map(|name| {
+        let code = fleet.invite(&[name]).to_code();
+        (code, admin(&fleet, &["person", name])[0]["invitations"][0]["invitation"].clone())
+    });
+    Member::at(&fleet, "thief").ok(&["enrol", &code]);
+    for _ in 0..2 {
+        assert_eq!(admin(&fleet, &["cancel", text(&cancelled)])[0]["cancelled"], cancelled);
+    }
+    fleet.admin_refuses(&["cancel", text(&used)], "has used it");
+}
+
+#[test]
+fn the_operator_cancels_a_link_as_it_was_printed() {
+    let fleet = Fleet::start(1, "");
+    let printed = fleet.hawser(&["invite", "ada", "--app=https://app.example/"]).stdout;
+    fleet.admin(&["cancel", String::from_utf8(printed).unwrap().lines().next().unwrap()]);
+    assert_eq!(admin(&fleet, &["invitations"]), [] as [Value; 0]);
+}
+
+#[test]
+fn the_help_says_that_an_invitation_ends_with_its_term() {
+    let fleet = Fleet::start(1, "");
+    let grant = fleet.invite(&["ada", "--valid-for=2days", "--expires-in=7days"]).grant;
+    assert_eq!(grant.enrol_by_ms, grant.valid_until_ms);
+    let help = String::from_utf8(fleet.hawser(&["invite", "--help"]).stdout).unwrap();
+    let help = Vec::from_iter(help.split_whitespace()).join(" ");
+    assert!(help.contains("or within --valid-for if that is shorter"), "{help}");
+}
+
+#[test]
+fn lifting_the_suspension_of_an_unknown_device_is_an_error() {
+    let fleet = Fleet::start(1, "");
+    let ada = Member::enrol(&fleet, "ada", 0);
+    let group = text(&ada.ok(&["create", "Quay"])[0]["group"]).to_owned();
+    fleet.admin_refuses(&["suspend", &group, &"0".repeat(32), "--for=0s"], "not a member");
 }
 
 #[test]

@@ -251,6 +251,38 @@ fn a_removed_node_that_has_run_on_while_the_members_that_it_dials_moved_is_refus
     Copy::of(&fleet).refuses(&["add", "n0"], "empty its `data_dir`");
 }
 
+/// A fleet whose n1 stays joining, as it takes peers on another port than the listed one.
+fn with_a_joiner() -> Fleet {
+    let mut fleet = Fleet::start(1, "");
+    fleet.spare();
+    fleet.end(1, "KILL");
+    let config = fs::read_to_string(fleet.path(1, "relay.toml")).unwrap();
+    fs::write(fleet.path(1, "relay.toml"), config.replace(":7411", ":7419")).unwrap();
+    fleet.launch(1);
+    fleet.status(1);
+    let operator = Operator::load(&Directory::open(fleet.dir.path()).unwrap()).unwrap();
+    let nodes = &fleet.federation.nodes;
+    operator.order::<bool>(&nodes[0], &Order::Add(nodes[1].clone())).unwrap();
+    eventually("the addition", || (standings(&fleet) == ["active", "joining"]).then_some(()));
+    fleet
+}
+
+#[test]
+fn status_asks_a_joining_node() {
+    let table = with_a_joiner().admin(&["status"]);
+    let row = table.lines().find(|row| row.starts_with("n1")).unwrap();
+    assert!(row.contains("joining") && row.contains(" days"), "{table}");
+}
+
+#[test]
+fn renew_covers_a_joining_node() {
+    let fleet = with_a_joiner();
+    let certificate = || fs::read(fleet.path(1, "node.crt")).unwrap();
+    let before = certificate();
+    fleet.admin(&["renew"]);
+    assert!(certificate() != before);
+}
+
 #[test]
 fn a_cluster_that_has_lost_all_its_addresses_resumes_at_those_in_the_file() {
     let mut fleet = Fleet::start(3, "");

@@ -138,7 +138,9 @@ impl Sequencer {
         };
         let earlier = desk.recovery.suspended(now.wall_ms);
         let lifted = Vec::from_iter(earlier.filter(|other| Owner::of(state, *other) == owner));
-        if desk.tip.seat(device).is_err() && until_ms > now.wall_ms {
+        // A suspension outlasts its seat, so it may be lifted by any device that there has been.
+        let is_known = state.person(device).is_some() || !lifted.is_empty();
+        if desk.tip.seat(device).is_err() && (until_ms > now.wall_ms || !is_known) {
             return Err(Reason::Invalid.because("the device is not a member of that group"));
         }
         // An earlier order may be on its way into the log.
