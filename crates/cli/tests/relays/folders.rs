@@ -167,6 +167,123 @@ fn a_node_moves_to_a_new_address_and_its_peers_devices_and_operators_follow() {
 }
 
 #[test]
+fn running_nodes_are_moved_ahead_only_one_at_a_time() {
+    let mut fleet = Fleet::start(3, "");
+    let [n1, n2] = [1, 2].map(|node| format!("n{node},{}", fleet.address(node + 5)));
+    fleet.admin_refuses(&["move", &n1, &n2], "one at a time");
+    assert_eq!(Directory::open(fleet.dir.path()).unwrap().federation, fleet.federation);
+    // n1 would dial n2 only where it is not yet.
+    fleet.end(1, "TERM");
+    fleet.admin_refuses(&["move", &n1, &n2], "one at a time");
+    fleet.launch(1);
+    fleet.admin(&["wait"]);
+
+    for _ in 0..2 {
+        fleet.admin(&["move", &n2]);
+    }
+    fleet.admin_refuses(&["move", &n1], "one at a time");
+    let restart = |fleet: &mut Fleet, node| {
+        fleet.end(node, "TERM");
+        fleet.relocate(node, node + 5);
+        fleet.launch(node);
+        fleet.await_ready(node + 5);
+    };
+    restart(&mut fleet, 2);
+    fleet.admin(&["move", &n1]);
+    restart(&mut fleet, 1);
+}
+
+#[test]
+fn a_mistyped_move_of_the_only_node_can_be_taken_back() {
+    let fleet = Fleet::start(1, "");
+    fleet.admin(&["move", &format!("n0,{}", fleet.address(7))]);
+    fleet.admin(&["move", &format!("n0,{}", fleet.address(0))]);
+    assert_eq!(fleet.status(0)["nodes"][0]["entry"]["address"], fleet.address(0));
+    fleet.admin(&["status"]);
+}
+
+#[test]
+fn a_removed_node_that_knows_every_member_as_removed_is_added_only_once_it_is_emptied() {
+    let mut fleet = Fleet::start(3, "");
+    fleet.admin(&["remove", "n0"]);
+    let knows = || fleet.status(1)["nodes"][0]["standing"] == "removed";
+    eventually("n1 to know of that", || knows().then_some(()));
+    fleet.admin(&["remove", "n1"]);
+    fleet.end(1, "TERM");
+    fleet.admin(&["add", "n0"]);
+    fleet.admin(&["remove", "n2"]);
+    fleet.end(2, "KILL");
+    fleet.launch(1);
+    let knows = || fleet.status(1)["nodes"][0]["standing"] == "removed";
+    eventually("n1 to read its log", || knows().then_some(()));
+    Copy::of(&fleet).refuses(&["add", "n1"], "empty its `data_dir`");
+    assert_eq!(standings(&fleet), ["active", "removed", "removed"]);
+
+    fleet.end(1, "KILL");
+    fs::remove_dir_all(fleet.path(1, "data")).unwrap();
+    fleet.launch(1);
+    fleet.status(1);
+    fleet.admin(&["add", "n1"]);
+}
+
+#[test]
+fn a_removed_node_that_has_run_on_while_every_member_was_replaced_is_refused() {
+    let mut fleet = Fleet::start(2, "");
+    fleet.admin(&["remove", "n1"]);
+    fleet.spare();
+    fleet.admin(&["add", "n2"]);
+    fleet.admin(&["remove", "n0"]);
+    fleet.end(0, "KILL");
+    Copy::of(&fleet).refuses(&["add", "n1"], "empty its `data_dir`");
+}
+
+#[test]
+fn a_removed_node_that_has_run_on_while_the_members_that_it_dials_moved_is_refused() {
+    let mut fleet = Fleet::start(2, "");
+    fleet.admin(&["remove", "n0"]);
+    let is_cut_off = || fleet.status(1)["nodes"][0]["live"] == false;
+    eventually("the link to close", || is_cut_off().then_some(()));
+    fleet.admin(&["move", &format!("n1,{}", fleet.address(7))]);
+    fleet.end(1, "TERM");
+    fleet.relocate(1, 7);
+    fleet.launch(1);
+    fleet.await_ready(7);
+    Copy::of(&fleet).refuses(&["add", "n0"], "empty its `data_dir`");
+}
+
+/// A fleet whose n1 stays joining, as it takes peers on another port than the listed one.
+fn with_a_joiner() -> Fleet {
+    let mut fleet = Fleet::start(1, "");
+    fleet.spare();
+    fleet.end(1, "KILL");
+    let config = fs::read_to_string(fleet.path(1, "relay.toml")).unwrap();
+    fs::write(fleet.path(1, "relay.toml"), config.replace(":7411", ":7419")).unwrap();
+    fleet.launch(1);
+    fleet.status(1);
+    let operator = Operator::load(&Directory::open(fleet.dir.path()).unwrap()).unwrap();
+    let nodes = &fleet.federation.nodes;
+    operator.order::<bool>(&nodes[0], &Order::Add(nodes[1].clone())).unwrap();
+    eventually("the addition", || (standings(&fleet) == ["active", "joining"]).then_some(()));
+    fleet
+}
+
+#[test]
+fn status_asks_a_joining_node() {
+    let table = with_a_joiner().admin(&["status"]);
+    let row = table.lines().find(|row| row.starts_with("n1")).unwrap();
+    assert!(row.contains("joining") && row.contains(" days"), "{table}");
+}
+
+#[test]
+fn renew_covers_a_joining_node() {
+    let fleet = with_a_joiner();
+    let certificate = || fs::read(fleet.path(1, "node.crt")).unwrap();
+    let before = certificate();
+    fleet.admin(&["renew"]);
+    assert!(certificate() != before);
+}
+
+#[test]
 fn a_cluster_that_has_lost_all_its_addresses_resumes_at_those_in_the_file() {
     let mut fleet = Fleet::start(3, "");
     let mut directory = Directory::open(fleet.dir.path()).unwrap();
