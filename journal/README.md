@@ -433,3 +433,6 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N168: A node with a full disk was counted as spare](n168-a-full-node-was-counted-as-spare.md)
 - [N178: The operator's commands gave six small wrong answers](n178-six-wrong-answers-of-the-operators-commands.md)
 - [N179: Adding a removed node again could hang, and then block a cold start](n179-a-removed-node-could-not-be-added-again.md)
+- [N185: A waiting move of a node that was not listed undid a later addition](n185-a-waiting-move-undid-a-later-addition.md)
+- [N186: After a rollback a retention's serial was signed twice, and a device called an honest relay a liar](n186-a-retention-serial-was-signed-twice.md)
+- [N187: The dead last active node could not be replaced while drained ones stood in](n187-the-last-active-node-could-not-be-replaced.md)

@@ -68,7 +68,9 @@ impl Context {
 
     /// Takes a change of retention, if it is the authority's and later than the one that is known.
     pub(crate) fn learn_retention(&mut self, retention: Retention) {
-        if retention.serial > self.retention.serial
+        // A rollback has serials used again. A floor never falls, so a higher one is later too.
+        if (retention.serial > self.retention.serial
+            || retention.floor_ms > self.retention.floor_ms)
             && self.trust.verify_retention(&retention).is_ok()
         {
             self.retention = retention;

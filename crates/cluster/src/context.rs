@@ -235,7 +235,10 @@ impl Context {
                 let (meant, listed) =
                     (self.known_nodes().find(|it| it.id == id), roster.nodes.get(&id));
                 // The operator may have had a later word, through another node. No word undoes a death.
-                let stands = !roster.has_overtaken(change, known)
+                // A node that has entered the list since has the addresses of its addition.
+                let has_entered = !self.roster.is_member(id) && roster.is_member(id);
+                let is_readdressed = has_entered && matches!(change, Change::Move(_));
+                let stands = !(roster.has_overtaken(change, known) || is_readdressed)
                     || matches!(change, Change::DeclareDead(_));
                 meant.zip(listed).is_none_or(|(meant, (listed, _))| meant.uid == listed.uid)
                     && stands

@@ -330,8 +330,9 @@ fn check(survey: &Survey, goals: &[(Member, Goal)]) -> Result<()> {
             match (node.standing, goal_of(&node.name)) {
                 (_, Some(Goal::Removed)) | (Standing::Joining, _) => false,
                 (Standing::Active, _) => is_ready(node) || is_outage && is_up,
-                // Named as a new node, it comes back from draining or leaving at once.
-                (_, goal) => goal.is_some() && is_up,
+                // Named as a new node, it comes back from draining or leaving at once. Otherwise
+                // it is ready only while it stands in, which it goes on doing.
+                (_, goal) => goal.is_some() && is_up || is_ready(node),
             }
         };
         ensure!(

@@ -327,7 +327,8 @@ fn a_command_that_has_waited_keeps_what_others_wrote_in_the_folder_meanwhile() {
     assert!(said.any(|line| line.unwrap().starts_with("Waiting")));
 
     fleet.admin(&["certify", "late,r0,127.0.0.1:11"]);
-    fleet.admin(&["forget", "mistake"]);
+    // The command waits for a majority too, and then writes to the folder in this way.
+    Directory::open(fleet.dir.path()).unwrap().forget("mistake").unwrap();
     [1, 2].into_iter().for_each(|node| fleet.launch(node));
     assert!(waiting.wait().unwrap().success());
     let nodes = Directory::open(fleet.dir.path()).unwrap().federation.nodes;

@@ -109,6 +109,16 @@ fn a_replacement_that_would_leave_no_node_to_take_devices_is_refused_before_it_b
 }
 
 #[test]
+fn the_last_active_node_can_be_replaced_while_drained_ones_stand_in_for_it() {
+    let mut fleet = Fleet::start(3, "");
+    fleet.spare();
+    fleet.admin(&["drain", "n0", "n1"]);
+    fleet.end(2, "KILL");
+    (0..2).for_each(|node| fleet.await_ready(node));
+    fleet.admin(&["replace", "n2", "n3"]);
+}
+
+#[test]
 fn drained_nodes_take_devices_until_an_active_one_is_back() {
     let mut fleet = Fleet::start(3, "");
     let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));

@@ -1,8 +1,8 @@
 //! A device keeps every key that it can still read with, although it may not send with it.
 
 use hawser_client::{GapCause, GroupEvent, Lie, Status, Wish};
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Need, Request, Subject, notice, record::Body, request};
+use hawser_protocol::wire::{Need, Request, Retention, Subject, notice, record::Body, request};
+use hawser_protocol::{GroupId, Shortening};
 use hawser_sequencer::Stream;
 
 use crate::insiders::request_as;
@@ -309,4 +309,18 @@ fn a_message_that_lost_to_two_commits_is_read_although_the_first_has_expired() {
             run(goes_on, Some((write, Crash::After)));
         }
     }
+}
+
+/// A rollback has lost the first setting, so the second is signed under the same serial.
+#[test]
+fn a_device_takes_a_later_retention_whose_serial_it_has_seen_before() {
+    let (mut world, _) = World::with_group(2);
+    let (never_set, now_ms) = (Retention::default(), world.now_ms);
+    let lost = world.authority.retain(&never_set, 30, Shortening::KeepPromise, now_ms);
+    let later = world.authority.retain(&never_set, 2, Shortening::AcceptLoss, now_ms + 1000);
+    for retention in [lost.clone(), later, lost] {
+        world.tell(READER, retention);
+        world.run(100);
+    }
+    assert_eq!(world.phones[READER].device.retention().target_days(), 2);
 }

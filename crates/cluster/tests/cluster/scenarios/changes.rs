@@ -294,6 +294,20 @@ fn an_addition_that_waited_does_not_undo_a_move_that_was_made_while_the_node_was
     assert_eq!(entry.node.address, "new", "the old addition undid the move");
 }
 
+#[test]
+fn a_move_that_waited_on_a_cut_off_node_does_not_undo_the_addresses_of_a_later_addition() {
+    let mut world = World::serving(27, 5, 1);
+    world.partition(&[NodeId(4)], true, true);
+    let moved = Change::Move(Node { address: "wrong".into(), ..node(5) });
+    let since = world.cluster(NodeId(4)).status().list_version;
+    world.cluster(NodeId(4)).confirm_change(moved, since).unwrap();
+    world.cluster(NodeId(0)).change_nodes(Change::Add(node(5))).unwrap();
+    world.run(secs(10));
+    world.hardware.heal();
+    world.run(secs(10));
+    assert_eq!(world.cluster(NodeId(0)).status().nodes.remove(5).node, node(5));
+}
+
 /// The list shows the operator's last word already, and has even had it confirmed before.
 #[test]
 fn an_order_that_changes_nothing_cancels_its_opposite_on_a_cut_off_node_and_is_recorded_once() {
