@@ -163,7 +163,9 @@ async fn dispatch(command: Enrolled, session: &Session) -> Result<()> {
         Enrolled::Unmute(which) => habits::mute(which.find(session).await?, false, session).await,
         Enrolled::Add(targets) => changes::add(targets, session).await,
         Enrolled::Remove(targets) => changes::remove(targets, session).await,
-        Enrolled::Leave(which) => changes::leave(which.find_seat(session).await?, session).await,
+        Enrolled::Leave(which) => {
+            changes::leave(which.find_seat_to_remove(session).await?, session).await
+        }
         Enrolled::Rotate(which) => changes::rotate(which.find_seat(session).await?, session).await,
         Enrolled::Rename(args) => changes::rename(args, session).await,
         Enrolled::Topic(args) => changes::topic(args, session).await,

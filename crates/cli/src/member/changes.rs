@@ -28,26 +28,28 @@ pub(crate) struct Targets {
 }
 
 impl Targets {
-    async fn resolve(mut self, session: &Session) -> Result<(GroupId, Vec<String>)> {
+    fn resolve(mut self) -> Result<(Which, Vec<String>)> {
         if let Some(path) = self.from {
             let list =
                 std::fs::read_to_string(&path).with_context(|| path.display().to_string())?;
             self.people
                 .extend(list.lines().map(str::trim).filter(|it| !it.is_empty()).map(Into::into));
         }
-        Ok((self.which.find_seat(session).await?, self.people))
+        Ok((self.which, self.people))
     }
 }
 
 pub(super) async fn add(targets: Targets, session: &Session) -> Result<()> {
-    let (group, people) = targets.resolve(session).await?;
+    let (which, people) = targets.resolve()?;
+    let group = which.find_seat(session).await?;
     let done = format!("Added {}", names(&people));
     let ticket = session.client.wish(group, Wish::AddPeople(people)).await?;
     session.announce(ticket, &done, "They are in the group already.").await
 }
 
 pub(super) async fn remove(targets: Targets, session: &Session) -> Result<()> {
-    let (group, people) = targets.resolve(session).await?;
+    let (which, people) = targets.resolve()?;
+    let group = which.find_seat_to_remove(session).await?;
     check_others(&people, session).await?;
     check_members(group, &not_being_added(group, &people, session).await?, session).await?;
     let unsent = session.view(group, |it| it.unsent().count()).await?;

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use hawser_client::habits::Unread;
 use hawser_client::{Device, GroupView, Status, Wish};
-use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Who};
+use hawser_protocol::{DeviceId, GroupId};
 use serde_json::json;
 
 use super::json as shape;
@@ -46,11 +46,24 @@ impl Which {
         }
     }
 
-    /// The same, for a command that needs a seat. A device that has lost its own may have been
-    /// added again, so it asks the relays before the command is refused.
+    /// The same, for a command that needs a seat. A device that has lost its own, or has a leave
+    /// queued, may have been added again, so it asks the relays before the command is refused.
     pub(super) async fn find_seat(&self, session: &Session) -> Result<GroupId> {
+        self.find_fresh(session, |group, me| group.is_leaving(me)).await
+    }
+
+    /// The same, for a removal or a leave. A queued leave refuses neither, and must not go first.
+    pub(super) async fn find_seat_to_remove(&self, session: &Session) -> Result<GroupId> {
+        self.find_fresh(session, |group, me| group.is_departing(me)).await
+    }
+
+    async fn find_fresh(
+        &self,
+        session: &Session,
+        is_going: fn(&GroupView, DeviceId) -> bool,
+    ) -> Result<GroupId> {
         let (group, me) = (self.find(session).await?, session.client.inspect(Device::id).await?);
-        let is_out = move |it: GroupView| it.status() == Status::Removed || it.is_departing(me);
+        let is_out = move |it: GroupView| it.status() == Status::Removed || is_going(&it, me);
         if session.view(group, is_out).await? {
             session.freshen().await?;
         }

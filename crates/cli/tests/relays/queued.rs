@@ -186,3 +186,17 @@ fn status_counts_a_queued_name_and_a_queued_topic() {
     ben.ok(&["status"]);
     ben.sees("pier", "topic", "tides");
 }
+
+#[test]
+fn a_queued_leave_that_is_moot_refuses_no_command() {
+    let (mut fleet, [ana, ben, _]) = scene();
+    for command in [&["send", "quay", "back"][..], &["rotate", "quay"]] {
+        fleet.end(0, "TERM");
+        ben.fails(&["leave", "quay", "--timeout=1s"], 4, "not confirmed");
+        fleet.launch(0);
+        fleet.await_ready(0);
+        ana.ok(&["remove", "quay", "ben"]);
+        ana.ok(&["add", "quay", "ben"]);
+        ben.ok(command);
+    }
+}
