@@ -59,6 +59,23 @@ fn a_person_whom_an_operator_has_suspended_removes_nobody_else_but_may_leave() {
     assert_eq!([0, 1].map(|it| world.view(2, group).is_staying(world.id(it))), [false, true]);
 }
 
+/// Bug N189. A leave begins only once the device has rejoined, which the suspension bars.
+#[test]
+#[should_panic(expected = "the suspended person is still a member")]
+fn a_suspended_person_whose_device_must_rejoin_may_leave() {
+    let (mut world, group) = World::with_group(4);
+    let backup = world.phones[0].disk.clone();
+    world.grant(0, group, Wish::Rotate);
+    let (device, host) = (world.id(0), &mut world.relay.host);
+    host.sequencer.suspend(host.now, group, device, u64::MAX).unwrap();
+    world.run(1000);
+    world.restore(0, backup);
+    world.run(5000);
+    world.wish(0, group, Wish::Leave);
+    world.run(30_000);
+    assert!(!world.view(2, group).is_staying(device), "the suspended person is still a member");
+}
+
 #[test]
 fn a_suspended_persons_removal_is_refused_although_a_new_key_is_waiting() {
     let (mut world, group) = World::with_group(4);
