@@ -438,3 +438,4 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N187: The dead last active node could not be replaced while drained ones stood in](n187-the-last-active-node-could-not-be-replaced.md)
 - [N188: A queued leave that was moot had commands refused](n188-a-moot-leave-refused-commands.md)
 - [N189: A suspended person whose device must rejoin cannot leave](n189-a-suspended-device-that-must-rejoin-cannot-leave.md)
+- [N190: Following can still print deleted words, and an edit hid a short-lived message](n190-following-can-still-print-deleted-words.md)

@@ -123,7 +123,7 @@ impl Cursor {
             }
         }
         if must_fold {
-            self.client.conversation(self.group).await?;
+            self.client.conversation_at(self.group, stale_ms.min(now_ms())).await?;
         }
         Ok(())
     }

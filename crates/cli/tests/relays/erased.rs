@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::fleet::{Fleet, HAWSER, PATIENCE};
 use crate::member::{Member, Running};
@@ -74,4 +74,38 @@ fn chat_shows_nothing_that_was_gone_before_it_began() {
     chat.stdin.as_mut().unwrap().write_all(b"/quit\r").unwrap();
     assert!(chat.wait().unwrap().success());
     assert_eq!(secrets, [""; 0]);
+}
+
+#[test]
+fn an_edit_of_another_message_does_not_hide_one_that_has_just_run_out() {
+    let fleet = Fleet::start(1, "");
+    let [ada, bram] = ["ada", "bram"].map(|name| Member::enrol(&fleet, name, 0));
+    ada.ok(&["create", "Quay", "bram"]);
+    bram.ok(&["accept", "Quay"]);
+    let typo = ada.ok(&["send", "Quay", "typo"])[0]["record"].to_string();
+    let reader = bram.spawn(&["read", "Quay", "--follow"]);
+    assert_eq!(reader.next_messages(1), ["ada: typo"]);
+    let signal = |name| {
+        let line = format!("kill -{name} {}", reader.child.id());
+        assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
+    };
+    signal("STOP");
+    let began = Instant::now();
+    ada.ok(&["send", "Quay", "--disappear=1s", "a fleeting secret"]);
+    ada.ok(&["edit", "Quay", &typo, "mended"]);
+    ada.ok(&["send", "Quay", "the end"]);
+    sleep(Duration::from_secs(1));
+    signal("CONT");
+    // The message is due to be shown for only 10 s after it has run out.
+    assert!(secrets(&reader).len() == 1 || began.elapsed() > Duration::from_secs(10));
+}
+
+/// Bug N190. The deletion is on the disk already, but in a later page of the timeline.
+#[test]
+#[should_panic(expected = "it printed deleted words")]
+fn notify_prints_nothing_that_is_deleted_later_in_a_backlog() {
+    let (_fleet, bram) = scene();
+    bram.ok(&["status"]);
+    let printed = secrets(&bram.spawn(&["notify"]));
+    assert!(!printed.iter().any(|it| it.contains("unfetched")), "it printed deleted words");
 }

@@ -294,7 +294,16 @@ impl Client {
     /// A group's whole timeline as it now reads. This is also what erases from the disk the
     /// messages that have been deleted or have disappeared.
     pub async fn conversation(&self, group: GroupId) -> Result<Conversation, Error> {
-        let mut conversation = self.fold(group, 0).await?;
+        self.conversation_at(group, wall_ms()).await
+    }
+
+    /// The same, but it keeps the messages whose time runs out later than `time_ms`.
+    pub async fn conversation_at(
+        &self,
+        group: GroupId,
+        time_ms: u64,
+    ) -> Result<Conversation, Error> {
+        let mut conversation = self.fold(group, 0, time_ms).await?;
         let erasures = conversation.take_erasures();
         self.handle.read(move |store| store.replace(&erasures)).await?;
         Ok(conversation)
@@ -313,7 +322,7 @@ impl Client {
     /// What waits to be read in a group.
     pub async fn unread(&self, group: GroupId) -> Result<Unread, Error> {
         let (habits, me) = (self.habits(group).await?, self.person().await?);
-        Ok(habits.unread(&self.fold(group, habits.read).await?, &me))
+        Ok(habits.unread(&self.fold(group, habits.read, wall_ms()).await?, &me))
     }
 
     /// Follows all groups from just after a position, for what is worth a notification.
@@ -337,7 +346,12 @@ impl Client {
         self.inspect(|device| device.person().to_owned()).await
     }
 
-    async fn fold(&self, group: GroupId, mut after: Position) -> Result<Conversation, Error> {
+    async fn fold(
+        &self,
+        group: GroupId,
+        mut after: Position,
+        time_ms: u64,
+    ) -> Result<Conversation, Error> {
         let mut conversation = Conversation::new(group);
         loop {
             let page = self.entries_after(Some(group), after, PAGE).await?;
@@ -348,8 +362,7 @@ impl Client {
             }
         }
         conversation.mark_read(self.habits(group).await?.read);
-        conversation
-            .expire(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        conversation.expire(time_ms);
         Ok(conversation)
     }
 
@@ -373,6 +386,10 @@ impl Client {
         });
         running.await
     }
+}
+
+fn wall_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn queue(
