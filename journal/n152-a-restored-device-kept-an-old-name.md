@@ -4,7 +4,7 @@ Bug: N152
 
 Found by: an independent tester of the command line.
 
-Open: A device that missed a group's name or topic, as after being put back from a backup, keeps the old one or none and gives that to those whom it adds, if it set the new one itself, the device that did has left or is offline, or the group still has its first name; an admin mends that by setting it again.
+Open: A device that missed a group's name or topic, as after being put back from a backup, keeps the old one or none and gives that to those whom it adds, if it set the new one itself, the device that did has left, is offline or is no longer an admin's, or the group still has its first name; an admin mends that by setting it again.
 
 **How it showed.** On real relays, an admin backed up her device, renamed a group, set its topic and was restored. She kept the old name and no topic for good, and so did a member whom she then added. The others had the new ones.
 That breaks promise D77. In a group that she had made after the backup, she had no name at all.
@@ -17,5 +17,6 @@ That breaks promise D77. In a group that she had made after the backup, she had 
 
 **What is left.** That does not help the device that set the name, which is the case that was first seen. We worked through having another member repeat it, and did not build that: the signature does not cover the record number,
 so that member could pass off any older name as the newest, and a restored admin would then sign it afresh for others. A founder's first name has no record, so it is not repeated either.
+Nor is a repeat believed once its sender has stopped being an admin, which a tester saw on real relays.
 
 **Tests.** `a_device_that_rejoins_is_told_the_name_and_topic_that_it_missed` fails without the fix. `a_restored_device_learns_the_name_and_topic_that_its_original_set` is expected to fail.
