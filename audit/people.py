@@ -13,7 +13,7 @@ from pathlib import Path
 
 from search import MARK
 
-DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER, UNKNOWN, KILLED = 0, 2, 3, 4, 5, 8, -9
+DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER, UNKNOWN, PARTIAL, KILLED = 0, 2, 3, 4, 5, 8, 10, -9
 
 
 def digest(content):
@@ -35,6 +35,8 @@ class Person:
         self.sent, self.read, self.read_at, self.saved = {}, {}, {}, set()
         # Only a phone that is to be revoked may be left not knowing how a request ended.
         self.lost = False
+        # Only an addition or removal of one of these people, who have several devices, may be done in part.
+        self.divisible = set()
         # The groups in which it may be changing its keys, and how often it has asked to in each.
         self.rotating, self.rotations = set(), Counter()
 
@@ -50,6 +52,7 @@ class Person:
         code = process.returncode
         self.kills += code == KILLED
         excused = code == KILLED and kill_after or code == UNKNOWN and self.lost
+        excused = excused or code == PARTIAL and words[0] in ("add", "remove") and words[2] in self.divisible
         if code not in (DONE, NO_SUCH, REFUSED, QUEUED, NO_ANSWER) and not excused:
             self.problems.append(f"{self.name}: {words} exited with {code}: {self.error}")
         return code, [json.loads(line) for line in out.split("\n")[:-1]]

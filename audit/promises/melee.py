@@ -236,7 +236,8 @@ def examine(group, first, timelines, requests, names):
             written = first["written"][name, group, number(message)]
             for it in requests:
                 if it["by"] == name and it["verb"] == "remove" and it["code"] in (DONE, QUEUED) and it["ended"] < written:
-                    was_told = any(e["kind"] == "failed" and not e["text"] and it["began"] - 1 < e["time_ms"] / 1000 < written + 1 for e in timeline)
+                    endings = ("failed", "partial") if f"{it['words'][0]}-tablet" in names.values() else ("failed",)
+                    was_told = any(e["kind"] in endings and not e.get("text") and it["began"] - 1 < e["time_ms"] / 1000 < written + 1 for e in timeline)
                     if not was_told and any(person == it["words"][0] and since < it["began"] - 0.5 for person, since in seats.values()):
                         yield "D44", f"message {number(message)}, of epoch {message['epoch']}, outran {it}"
 
@@ -271,7 +272,7 @@ def melee(make):
                         reasons[person.name, words[1], first + n] = reason
             return code, answers
 
-        person.compose, person.run = compose, run
+        person.compose, person.run, person.divisible = compose, run, {owner.name for owner in tablets}
     port.settle(port.people)
     names, to_revoke = [person.name for person in [founder, *crew]], {}
 
