@@ -439,3 +439,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N188: A queued leave that was moot had commands refused](n188-a-moot-leave-refused-commands.md)
 - [N189: A suspended person whose device must rejoin cannot leave](n189-a-suspended-device-that-must-rejoin-cannot-leave.md)
 - [N190: Following can still print deleted words, and an edit hid a short-lived message](n190-following-can-still-print-deleted-words.md)
+- [N191: Giving links a date broke the links that were already stored](n191-dated-links-broke-stored-lists.md)
+- [N192: A device that wrote through stand-ins was stranded when they were replaced](n192-stand-ins-did-not-name-their-successors.md)
+- [N193: A command ended before its device had posted the repeat of a name](n193-a-command-ended-before-its-repeat.md)
+- [N194: A name that was queued inside a gap undid a later one](n194-a-name-queued-in-a-gap-undid-a-later-one.md)

@@ -81,12 +81,12 @@ impl Statement {
     }
 
     pub(crate) fn link(account: AccountId, link: &Link) -> Self {
-        Self::new("hawser link")
-            .fixed(&account.to_bytes())
-            .sized(&link.invitation_key)
-            .number(link.issued_ms)
-            .number(link.enrol_by_ms)
-            .head(&link.seen)
+        let head = |label| Self::new(label).fixed(&account.to_bytes()).sized(&link.invitation_key);
+        let head = match link.issued_ms {
+            0 => head("hawser link"),
+            issued_ms => head("hawser dated link").number(issued_ms),
+        };
+        head.number(link.enrol_by_ms).head(&link.seen)
     }
 
     pub(crate) fn link_proof(device: DeviceId) -> Self {
@@ -161,5 +161,21 @@ impl Statement {
 
     fn sized(self, bytes: &[u8]) -> Self {
         self.number(bytes.len() as u64).fixed(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Device lists are kept for good, and their links are verified again at every lookup.
+    #[test]
+    fn a_link_without_a_date_is_signed_as_it_was_before_links_had_dates() {
+        let (account, link) = (AccountId::default(), Link { enrol_by_ms: 7, ..Link::default() });
+        let old = Statement::new("hawser link").fixed(&account.to_bytes()).sized(&[]);
+        let old = old.number(7).head(&link.seen);
+        let (undated, dated) = (Statement::link(account, &link), Link { issued_ms: 1, ..link });
+        assert_eq!((undated.label, undated.content), (old.label, old.content));
+        assert_ne!(Statement::link(account, &dated).label, old.label);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hawser_client::native::{Client, Error, Secret, State, Ticket};
 use hawser_client::timeline::{Entry, Errand, Kind};
-use hawser_client::{CommandError, Device, GroupView};
+use hawser_client::{CommandError, Device, GroupView, Status};
 use hawser_protocol::GroupId;
 use indicatif::{HumanBytes, ProgressBar};
 use serde_json::{Value, json};
@@ -151,8 +151,21 @@ impl Session {
                 // The user is told of a failure when the command ends.
                 Some(Ok(_) | Err(Error::Refused(_) | Error::Partial(_) | Error::Unknown(_))) => {}
                 Some(Err(error)) => return Err(error.into()),
-                None => break,
+                None => return Ok(()),
             }
+        }
+        // What the device sends of its own accord has no ticket.
+        let is_posting = |it: &Device| {
+            let can_post = |it: &GroupView| {
+                it.status() == Status::Member && !it.is_rolled_back() && !it.is_set_aside()
+            };
+            it.groups()
+                .filter(can_post)
+                .any(|group| group.is_posting() && !group.is_departing(it.id()))
+        };
+        let began = Instant::now();
+        while self.client.inspect(is_posting).await? && began.elapsed() < SHORT_PATIENCE {
+            sleep(SPIN).await;
         }
         Ok(())
     }

@@ -119,6 +119,36 @@ fn a_repeat_of_the_name_that_cannot_be_posted_holds_up_neither_status_nor_leave(
 }
 
 #[test]
+fn status_posts_the_repeat_of_a_name_and_a_topic_before_it_ends() {
+    let fleet = Fleet::start(1, "");
+    let (ada, bram) = (Member::enrol(&fleet, "ada", 0), Member::enrol(&fleet, "bram", 0));
+    let group = text(&ada.ok(&["create", "Quay", "bram"])[0]["group"]).to_owned();
+    bram.ok(&["accept", &group]);
+    let copy = |member: &Member| {
+        let copy = member.home.with_extension("copy");
+        assert!(
+            Command::new("cp").arg("-a").args([&member.home, &copy]).status().unwrap().success()
+        );
+        copy
+    };
+    let restore = |member: &Member, copy| {
+        fs::remove_dir_all(&member.home).unwrap();
+        fs::rename(copy, &member.home).unwrap();
+    };
+    let backup = copy(&bram);
+    bram.ok(&["rotate", &group]);
+    ada.ok(&["rename", &group, "Dock"]);
+    ada.ok(&["topic", &group, "Cranes"]);
+    restore(&bram, backup);
+    bram.ok(&["send", &group, "this needs a rejoin"]);
+    // To a device, a reboot looks like this.
+    restore(&ada, copy(&ada));
+    ada.ok(&["status"]);
+    let shown = bram.ok(&["show", &group]).remove(0);
+    assert_eq!([&shown["name"], &shown["topic"]], ["Dock", "Cranes"]);
+}
+
+#[test]
 fn a_closed_pipe_changes_no_exit_code() {
     let mut fleet = Fleet::start(3, "");
     let ada = Member::enrol(&fleet, "ada", 0);

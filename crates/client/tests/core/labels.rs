@@ -151,6 +151,28 @@ fn a_queued_name_does_not_undo_a_later_one() {
 }
 
 #[test]
+fn a_name_that_was_queued_inside_a_gap_does_not_undo_a_later_one() {
+    let (mut world, group) = World::with_group(3);
+    let backup = world.phones[1].disk.clone();
+    world.grant(1, group, Wish::Rotate);
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Ask).then(Vec::new));
+    world.restore(1, backup);
+    world.run(3000);
+    assert_eq!(world.view(1, group).status(), hawser_client::Status::Rejoining);
+    world.go_offline(1);
+    world.intercept = Box::new(|_| None);
+    edit(&mut world, 1, group, Some("earlier"), None);
+    world.run(5000);
+    edit(&mut world, 0, group, Some("later"), None);
+    world.run(5000);
+    world.crash(1);
+    world.go_online(1);
+    world.settle();
+    (0..3).for_each(|phone| assert_eq!(label(&world, phone, group).0, "later"));
+    assert_eq!(failures(&world, 1, group), 1);
+}
+
+#[test]
 fn a_queued_name_does_not_undo_a_later_one_that_has_expired_unread() {
     for is_sent in [false, true] {
         let (mut world, group) = queue_a_name(is_sent);

@@ -48,8 +48,9 @@ impl Node {
         let staying = serving.filter(|node| Some(node.id) != going);
         let mut relays: Vec<_> = staying.map(|node| relay(node, false)).collect();
         // Joining nodes are a last resort, in case all that serve now are lost before they take over.
+        // A stand-in lists them as in service, or its list would have the digest of the old one.
         if !relays.is_empty() {
-            relays.extend(with(Standing::Joining).map(|node| relay(node, true)));
+            relays.extend(with(Standing::Joining).map(|node| relay(node, !cluster.stands_in())));
         }
         if relays != self.relays {
             self.relays = relays;
