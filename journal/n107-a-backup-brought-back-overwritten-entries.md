@@ -21,3 +21,5 @@ At first only the last 256 keys were kept, so a lost write was missed if that ma
 Keeping every key was checked independently too. A log with 300,000 such writes, purged and reopened along the way, was never taken for damaged. It took 8 MB, and half a second to open.
 But the keys had changed while the directory's format number had not, so a sound log with 256 such writes from the earlier program was taken for damaged. The number is now 6, and an older directory is refused and left alone.
 `a_directory_of_format_5_is_refused_and_not_set_aside` fails without that. `another_nodes_directory_is_refused_and_left_alone` expects the new number.
+
+A second independent attack, on real relays, found nothing. A check and a start both refuse a directory of the older format.

@@ -12,4 +12,4 @@ Found by: an independent check of the fix of N142.
 
 **Cost.** A command may wait while another writes one file. Each still wrote the whole file as it had it, so the last to save decided what the file said. That was [N155](n155-a-command-erased-what-another-wrote.md).
 
-**Test.** `commands_that_save_one_folder_at_once_all_succeed_and_leave_it_whole` failed in five runs of five without the fix. The fix has had no independent check.
+**Test.** `commands_that_save_one_folder_at_once_all_succeed_and_leave_it_whole` failed in five runs of five without the fix. An independent attack on real relays found N155, and no other failure.

@@ -12,3 +12,5 @@ Found by: an independent tester of the command line
 **Cost.** None.
 
 **Test.** `a_queued_message_is_reported_by_a_command_that_is_refused_for_the_same_reason`.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -14,3 +14,5 @@ Making an addition all or nothing was rejected. One device without a key package
 **Cost.** There is one more exit code, outcome and kind of entry. An older program cannot read a timeline that has such an entry.
 
 **Tests.** `an_addition_that_is_made_in_part_is_not_called_refused`, `a_group_that_is_made_without_everyone_is_not_called_refused`, `an_addition_of_which_some_cannot_be_made_ends_as_partial`, `a_removal_that_spares_one_of_two_ends_as_partial_and_its_message_is_not_sent` and `an_addition_that_was_made_in_part_inside_a_gap_ends_as_partial`. Three older tests had expected a refusal of an addition that they showed to be made in part, and now expect `Partial`. The checks of the simulator, the harness and the random histories ask the same grounds of a partial outcome as of a refusal. In `audit/promises/melee.py`, only a request about a person with two devices may end so. No test covers the web app's wording, or the new code of `devices share` and `cancel`.
+
+**Attacked independently** on real relays. Nothing was found, and by reading the changed tests and checkers are as strict as they were. Exit code 10 from `devices share` and `cancel`, and the web app's wording, were not tried.

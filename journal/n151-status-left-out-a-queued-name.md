@@ -12,3 +12,5 @@ Found by: an independent tester of the command line
 **Cost.** None.
 
 **Test.** `status_counts_a_queued_name_and_a_queued_topic`.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -20,3 +20,5 @@ so that member could pass off any older name as the newest, and a restored admin
 Nor is a repeat believed once its sender has stopped being an admin, which a tester saw on real relays.
 
 **Tests.** `a_device_that_rejoins_is_told_the_name_and_topic_that_it_missed` fails without the fix. `a_restored_device_learns_the_name_and_topic_that_its_original_set` is expected to fail.
+
+**Attacked independently** on real relays. That found [N184](n184-a-repeat-held-up-status-and-leave.md), which the fix had made likelier, and the case of a setter who is no longer an admin.

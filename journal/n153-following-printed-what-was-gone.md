@@ -14,3 +14,5 @@ If the connection is lost in the middle of a backlog, or the backlog stands stil
 **Cost.** With no relay, the first line comes up to 5 s later, or after `--timeout`; `chat` takes typing meanwhile. A long backlog is shown at its end, not as it comes. Each batch of entries with an edit or a deletion costs one reading of the group's whole timeline.
 
 **Tests.** `following_prints_nothing_that_was_gone_before_it_began`, `following_prints_nothing_that_went_while_it_had_no_relay` and `chat_shows_nothing_that_was_gone_before_it_began`.
+
+**Attacked independently** on real relays. That found [N190](n190-following-can-still-print-deleted-words.md).

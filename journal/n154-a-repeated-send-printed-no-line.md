@@ -12,3 +12,5 @@ Found by: an independent tester of the command line
 **Cost.** Those two numbers stay on the sender's device, sealed, beside the time that stayed already. It is a new kind of entry, which an older program cannot read.
 
 **Test.** `a_repeated_send_has_its_line_although_the_message_has_disappeared`.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -16,3 +16,5 @@ On a file system without locks the file is still read again, but commands that w
 
 **Tests.** These fail without the fix: `a_command_that_has_waited_keeps_what_others_wrote_in_the_folder_meanwhile`,
 `commands_that_certify_at_once_give_out_different_ids_and_never_one_name_twice` and `a_renewal_waits_for_another_that_is_under_way`.
+
+**Attacked independently** on real relays. Nothing was found.

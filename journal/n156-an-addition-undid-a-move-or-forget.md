@@ -14,3 +14,5 @@ After `forget`, it also held up the next addition. That breaks promise D102.
 **Cost.** `forget` now waits for a majority. The list keeps a few bytes for each such id, in the same format.
 
 **Test.** `a_command_about_a_node_that_was_never_added_cancels_its_addition_on_a_cut_off_node` fails without the fix.
+
+**Attacked independently** on real relays. That found [N185](n185-a-waiting-move-undid-a-later-addition.md), which the fix had caused.

@@ -15,3 +15,5 @@ A repeat keeps the time at which a waiting shortening takes effect. Its floor is
 
 **Tests.** `a_command_that_changes_no_period_cancels_a_shortening_that_is_on_its_way` ends with 2 days without the fix. `a_repeat_takes_a_serial_and_changes_nothing_else` checks the statement.
 On real relays, a repeat through a node that had just been cut off succeeded at once without the fix. With it, the command failed after its 30 seconds.
+
+**Attacked independently** on real relays. That found [N186](n186-a-retention-serial-was-signed-twice.md), which the fix had made likelier.

@@ -14,3 +14,5 @@ It also requires that its user can read and write everything in the log's direct
 **Cost.** The check is stricter than a start, which only reads a few of those files, such as the log's identity. Where `/proc/net` cannot be read, a widened address passes as before. IPv6 addresses have no test.
 
 **Tests.** `a_check_finds_a_port_that_is_taken_on_another_address_when_the_relays_own_is_widened` and `a_check_fails_if_the_relays_user_cannot_write_a_part_of_its_data` fail without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -14,3 +14,5 @@ That breaks promise D102.
 **Cost.** None.
 
 **Test.** `an_addition_that_waited_does_not_undo_a_move_that_was_made_while_the_node_was_leaving` fails without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

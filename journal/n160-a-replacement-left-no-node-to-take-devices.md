@@ -14,3 +14,5 @@ A replacement whose old nodes are all leaving already is not checked, so it can 
 **Cost.** To replace every node takes two commands. For a cluster of one node, those are `add` and `remove`.
 
 **Test.** `a_replacement_that_would_leave_no_node_to_take_devices_is_refused_before_it_begins` fails without the fix. It names every node, and then two of three while the third is drained or down.
+
+**Attacked independently** on real relays. That found [N187](n187-the-last-active-node-could-not-be-replaced.md), which the fix had caused.

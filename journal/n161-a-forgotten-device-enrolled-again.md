@@ -26,3 +26,5 @@ The leader of the account's shard refuses only once it has applied the proof, wh
 **Tests.** `a_device_that_enrolled_and_was_ended_in_a_lost_period_does_not_enrol_again`, on a real relay, and `only_a_proved_rollback_voids_an_invitation_and_no_member_can_revive_it` fail without the fix.
 `a_rollback_that_nobody_has_proved_lets_no_forgotten_device_enrol` is expected to fail. The relays cannot tell such a restore from a power cut, and no command lets the operator declare one.
 The independent client in `foreign.rs` names the new version.
+
+**Attacked independently** on real relays. That found [N191](n191-dated-links-broke-stored-lists.md), which the fix had caused. Six kinds of forgotten invitation and link were refused.

@@ -18,3 +18,5 @@ Writes pause for the 1.2 s that it waits, and for the election, which [could be 
 
 **Tests.** `drained_and_leaving_nodes_serve_only_while_no_active_node_does`, `phones_move_to_drained_or_leaving_nodes_while_the_last_active_one_is_down` and `drained_nodes_take_devices_until_an_active_one_is_back` fail without the fix.
 The tester's script now holds in both of its cases.
+
+**Attacked independently** on real relays. That found [N192](n192-stand-ins-did-not-name-their-successors.md). In 29 rounds of kills and pauses, all 1,566 messages arrived once and in one order.

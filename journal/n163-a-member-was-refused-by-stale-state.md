@@ -14,3 +14,5 @@ Found by: an independent tester of the command line.
 **Cost.** With no relay in reach, those commands look for one for 5 s first.
 
 **Test.** `a_member_is_not_refused_for_what_its_device_last_knew` fails without the fix.
+
+**Attacked independently** on real relays. That found [N188](n188-a-moot-leave-refused-commands.md).

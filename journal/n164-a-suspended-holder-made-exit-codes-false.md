@@ -15,3 +15,5 @@ or with 4 if it is known to be queued.
 **Cost.** A `--timeout` that is shorter than the wait for the device does not cut that wait short.
 
 **Test.** `a_command_that_never_had_the_device_does_not_say_that_it_is_queued` fails without the fix. The case of `leave` has no test of its own, as it needs the holder to be suspended at one moment.
+
+**Attacked independently** on real relays. Nothing was found.

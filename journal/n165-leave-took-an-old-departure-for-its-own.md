@@ -13,3 +13,5 @@ Found by: an independent tester of the command line.
 **Cost.** `leave` reads the device's backlog before it reports success.
 
 **Test.** `leave_does_not_take_an_earlier_departure_for_this_one` fails without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -29,3 +29,5 @@ That changes the list's format and the rule for completing a change, and has not
 - `archiving_goes_on_when_a_minority_dies_during_a_change` is expected to fail.
 - `history_outlasts_a_minority_if_a_change_that_was_allowed_is_completed_late` passes, and failed with the attempt.
 - `status_says_when_a_change_of_the_nodes_stops_writes_or_would_after_one_more_loss` and `a_stalled_archive_stops_the_log_from_growing_and_loses_nothing` fail without the fix of status.
+
+**Attacked independently** on real relays. Status was right in each case, and raised no false alarm.

@@ -13,3 +13,5 @@ Found by: an independent tester of the operator's tools.
 **Cost.** If a group's only admin is suspended, nobody else can be removed until the operator lifts that, or revokes the device. It is one more rule of the protocol.
 
 **Test.** `a_person_whom_an_operator_has_suspended_removes_nobody_else_but_may_leave` fails without the fix.
+
+**Attacked independently** on real relays. That found [N183](n183-a-waiting-key-hid-a-refusal.md), which the fix had caused, and [N189](n189-a-suspended-device-that-must-rejoin-cannot-leave.md).

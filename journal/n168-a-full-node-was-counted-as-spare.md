@@ -15,3 +15,5 @@ Another node was killed, and writes stopped. That breaks promise D30.
 **Cost.** `HawserNoSpareNodes` now pages for one full disk of three.
 
 **Test.** `a_node_with_no_room_for_messages_is_not_counted_as_spare` fails without the fix.
+
+**Attacked independently** on real relays. That found N195.

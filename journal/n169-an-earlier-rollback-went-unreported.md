@@ -13,3 +13,5 @@ Found by: an independent tester of the operator's tools.
 **Cost.** That period can include time in which nothing was lost.
 
 **Test.** `the_report_covers_every_rollback_that_acknowledging_it_would_end` fails without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

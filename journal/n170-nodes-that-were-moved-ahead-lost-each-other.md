@@ -16,3 +16,5 @@ A stopped node is refused only on account of another in the same command, so an 
 The command and the guide therefore have the file copied after the move. No format or protocol has changed.
 
 **Tests.** `running_nodes_are_moved_ahead_only_one_at_a_time` and `a_mistyped_move_of_the_only_node_can_be_taken_back` fail without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -13,3 +13,5 @@ Found by: an independent check of the promises.
 **Cost.** None.
 
 **Test.** `a_full_disk_fails_every_write_but_to_the_witness` fails without the fix.
+
+An independent reader found the fault as strict as it was for every other file.

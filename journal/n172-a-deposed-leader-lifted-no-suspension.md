@@ -15,3 +15,5 @@ The person stayed suspended. It was not tried on real relays, where the command 
 A leader whose heartbeats take over half a second to be answered confirms no order, although it saves it. The lease rests on clocks, with the limit that [A24](a24-a-deposed-leader-writes-old-epoch-messages.md) describes.
 
 **Test.** `a_deposed_leader_does_not_say_that_a_suspension_is_lifted` fails without the fix in all 24 of its cases.
+
+**Attacked independently** on real relays. No false confirmation was seen, though those runs may not have reached the window.

@@ -13,3 +13,5 @@ Found by: an independent tester of the relays.
 **Cost.** Decoding can wait behind those checks, and they behind it. Such a node is still called ready, and each of its fetches first waits for its own disk to time out.
 
 **Test.** `a_node_whose_archive_has_hung_serves_history_from_the_other_nodes` fails without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -13,3 +13,5 @@ Found by: an independent tester of the web app.
 **Cost.** None. A clock that is set back now makes messages last longer, as it does on the command line.
 
 **Test.** "a fast clock that has been put right erases nothing early", in `web/tests/traces.spec.ts`, fails without the fix.
+
+**Attacked independently** on real relays. That was in a browser. A clock that was 48 hours slow erases a message early once it is put right, which is N118.

@@ -13,3 +13,5 @@ Found by: an independent tester of the command line.
 **Cost.** A command that is killed leaves that partial file for its user to delete.
 
 **Test.** `a_save_that_is_killed_leaves_nothing_under_the_files_name` fails without the fix.
+
+**Attacked independently** on real relays. Nothing was found, but no signal landed in the middle of a write.

@@ -24,3 +24,5 @@ Readers could ignore a name that did not cite the one that it replaces. That cha
 **Tests.** `a_queued_name_does_not_undo_a_later_one` and `a_queued_name_does_not_undo_a_later_one_that_has_expired_unread` fail without the fix.
 `a_name_that_connects_at_once_follows_one_that_had_not_been_read` and `a_name_that_was_saved_in_a_gap_has_nothing_behind_it_sent_twice` guard what worked before.
 `a_name_that_was_held_up_on_its_way_does_not_undo_a_later_one` is expected to fail.
+
+**Attacked independently** on real relays. That found [N194](n194-a-name-queued-in-a-gap-undid-a-later-one.md). In over 100 cases no message behind a withdrawn name was lost, repeated or reordered.

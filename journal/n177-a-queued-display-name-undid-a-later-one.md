@@ -14,3 +14,5 @@ The device's own entries count only after a restart, as it may then have been re
 **Cost.** A display name that waited is refused if it meets an unread one, even one that came first, and so is one from a clock that is slow enough to make it seem the earlier. The user must ask again. No format has changed.
 
 **Tests.** `a_restored_device_does_not_set_its_queued_display_name_again` and `a_queued_display_name_yields_to_a_later_one_and_follows_an_earlier` fail without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -19,3 +19,5 @@ Each test fails without its fix.
 
 **Cost.** `cancel` reads every account if the id is not that of an open invitation. `status` asks joiners in a second round, so it waits longer for one that is silent.
 If no node answers, `renew` cannot know the joiners, and they must be named. No format or protocol has changed.
+
+**Attacked independently** on real relays. Nothing was found.

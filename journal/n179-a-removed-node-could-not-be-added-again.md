@@ -20,3 +20,5 @@ If the node may yet believe a caller, they first give it 15 seconds to. The node
 - `a_removed_node_that_knows_every_member_as_removed_is_added_only_once_it_is_emptied`
 - `a_removed_node_that_has_run_on_while_every_member_was_replaced_is_refused`
 - `a_removed_node_that_has_run_on_while_the_members_that_it_dials_moved_is_refused`
+
+**Attacked independently** on real relays. Nothing was found.

@@ -14,3 +14,5 @@ The simulator's nodes beat in step, which makes a tie likelier than on real mach
 **Cost.** It waits half an election timeout for each of those that does not stand. No format or protocol has changed.
 
 **Test.** `drained_nodes_elect_a_leader_at_the_first_try` fails without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

@@ -13,3 +13,5 @@ Found by: an independent tester of the web app, by reading.
 **Cost.** None.
 
 **Test.** "a message that is sent again still disappears, and is still a reply", in `web/tests/answers.spec.ts`, fails without the fix.
+
+**Attacked independently** on real relays. That was in a browser, and the lifetime and the reply were right each time.

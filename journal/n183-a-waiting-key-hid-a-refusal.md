@@ -13,3 +13,5 @@ Found by: an independent tester of the fix of N167.
 **Cost.** None.
 
 **Test.** `a_suspended_persons_removal_is_refused_although_a_new_key_is_waiting` fails without the fix.
+
+**Attacked independently** on real relays. Nothing was found.

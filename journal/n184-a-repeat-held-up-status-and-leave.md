@@ -14,3 +14,5 @@ The same happened if she was suspended and her device restored. [N152's fix](n15
 **Cost.** A device that leaves at once may not send a repeat that was due. A leave still waits for the other messages that a device sends by itself, which pass on revocations and missed keys.
 
 **Test.** `a_repeat_of_the_name_that_cannot_be_posted_holds_up_neither_status_nor_leave` fails without the fix.
+
+**Attacked independently** on real relays. That found [N193](n193-a-command-ended-before-its-repeat.md), which the fix had caused.

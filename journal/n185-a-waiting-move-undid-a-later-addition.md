@@ -14,3 +14,5 @@ That breaks promise D102. [N156's fix](n156-an-addition-undid-a-move-or-forget.m
 **Cost.** None, as a command that is still running gives its order again. `call-off` does not count such a move, which by itself changes nothing on the list.
 
 **Test.** `a_move_that_waited_on_a_cut_off_node_does_not_undo_the_addresses_of_a_later_addition` fails without the fix.
+
+**Attacked independently** on real relays. That found N196, which is older.

@@ -15,3 +15,5 @@ read nothing, and could not send. That breaks promises P9 and D14. It is older t
 Giving the new period until its serial has passed the lost one's then mends it.
 
 **Test.** `a_device_takes_a_later_retention_whose_serial_it_has_seen_before` fails without the fix.
+
+**Attacked independently** on real relays. That found the case that is still open.

@@ -13,3 +13,5 @@ Found by: an independent tester of the fixes of N160 and N162.
 **Cost.** None.
 
 **Test.** `the_last_active_node_can_be_replaced_while_drained_ones_stand_in_for_it` fails without the fix.
+
+**Attacked independently** on real relays. The command works. It showed a wider case of M9.

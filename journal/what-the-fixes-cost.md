@@ -58,3 +58,18 @@ CPU-seconds for which the VM waited for its host. Fixes after `51231dd` were not
 
 Every promise held in all six runs. The three in which the VM waited most missed the goal of 40 ms, so only runs 3 and 4 can be compared closely.
 There the fixes add 0.8 ms at p99, 3% to the relays' CPU and 12% to the clients'.
+
+## After the third search for bugs
+
+The same again, on release builds of `48cb672` and `bb1bfd8c`. The few fixes after that commit are to the command line, queued names, links and drained nodes, and were not measured.
+
+| Run | Commit | Waited | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Longest removal | Clients' CPU |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `48cb672` | 43 | 7.9 ms | 18.9 ms | 274.8 s | 30,474 | 463 ms | 408 s |
+| 2 | `bb1bfd8c` | 6 | 8.0 ms | 16.7 ms | 272.6 s | 30,716 | 468 ms | 443 s |
+| 3 | `48cb672` | 3 | 7.6 ms | 15.4 ms | 261.7 s | 31,989 | 465 ms | 390 s |
+| 4 | `bb1bfd8c` | 2 | 7.8 ms | 16.1 ms | 265.9 s | 31,483 | 461 ms | 434 s |
+| 5 | `48cb672` | 6 | 7.6 ms | 15.9 ms | 260.7 s | 32,121 | 463 ms | 390 s |
+| 6 | `bb1bfd8c` | 6 | 8.6 ms | 22.3 ms | 299.5 s | 27,945 | 467 ms | 480 s |
+
+Every promise held in all six runs. By the medians, the fixes add 0.8 ms at p99, 4% to the relays' CPU and 14% to the clients'. Only the clients' ranges do not overlap. We do not know why run 6 was slower.
