@@ -439,3 +439,5 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N188: A queued leave that was moot had commands refused](n188-a-moot-leave-refused-commands.md)
 - [N189: A suspended person whose device must rejoin cannot leave](n189-a-suspended-device-that-must-rejoin-cannot-leave.md)
 - [N190: Following can still print deleted words, and an edit hid a short-lived message](n190-following-can-still-print-deleted-words.md)
+- [N195: A node that cannot write fragments is counted as spare](n195-a-node-that-cannot-write-fragments-is-counted-as-spare.md)
+- [N196: A confirmed move is lost to an addition that overlaps it](n196-an-overlapping-addition-undoes-a-move.md)

@@ -59,6 +59,24 @@ fn a_device_that_was_offline_while_the_cluster_grew_outlasts_the_loss_of_a_minor
     sleeper.ok(&["people", "--timeout=5s"]);
 }
 
+/// Bug M9. The only relay that the sleeper knows is running, and knows where the other is.
+#[test]
+#[should_panic(expected = "the sleeper is stranded")]
+fn a_device_that_knows_only_drained_relays_finds_the_one_that_was_added() {
+    let mut fleet = Fleet::start(1, "");
+    let [sleeper, ada] = ["sleeper", "ada"].map(|name| Member::enrol(&fleet, name, 0));
+    fleet.spare();
+    fleet.admin(&["add", "n1"]);
+    ada.ok(&["people"]);
+    fleet.admin(&["drain", "n0"]);
+    ada.ok(&["people"]);
+    let output = sleeper.command(&["people", "--timeout=10s"]).output().unwrap();
+
+    fleet.admin(&["add", "n0"]);
+    sleeper.ok(&["people"]);
+    assert!(output.status.success(), "the sleeper is stranded: {output:?}");
+}
+
 /// Whether a device that dials n0 gives its proof to whoever has these credentials, and says that
 /// it is `node`.
 fn is_given_a_proof(fleet: &Fleet, [certificate, key]: [PathBuf; 2], node: &str) -> bool {

@@ -4,8 +4,9 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
-use crate::fleet::{FORGETFUL, Fleet, eventually};
+use crate::fleet::{FORGETFUL, Fleet, PATIENCE, eventually};
 use crate::member::{Member, said, text};
 
 const MIB: u64 = 1 << 20;
@@ -242,4 +243,29 @@ fn a_new_relay_waits_for_room_to_start() {
     eventually("the complaint", || log().contains("waiting for room").then_some(()));
     volumes[0].clear();
     fleet.await_ready(0);
+}
+
+/// Bug N195. Every fragment is first written in `incoming`, which here is no longer a folder.
+#[test]
+#[should_panic(expected = "it is counted as spare")]
+fn a_node_that_cannot_write_fragments_is_not_counted_as_spare() {
+    let fleet = Fleet::start(3, FORGETFUL);
+    let ada = Member::enrol(&fleet, "ada", 0);
+    ada.ok(&["create", "Quay"]);
+    let incoming = fleet.path(2, "data/archive/incoming");
+    eventually("the folder to be replaced", || {
+        fs::remove_dir_all(&incoming).and_then(|()| fs::write(&incoming, "")).ok()
+    });
+    eventually("a write to fail", || {
+        ada.ok(&["send", "Quay", "something to archive"]);
+        (fleet.metric(2, "archive_disk_faults_total") > 0).then_some(())
+    });
+
+    // The figure is also 0 while a busy node is out of touch, so one answer of 0 proves nothing.
+    let began = Instant::now();
+    std::thread::sleep(Duration::from_secs(5));
+    while began.elapsed() < PATIENCE {
+        assert_eq!(fleet.metric(0, "spare_nodes"), 0, "it is counted as spare");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }

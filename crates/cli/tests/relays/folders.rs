@@ -1,7 +1,9 @@
 //! The operator's folder, and copies of it that have fallen behind the cluster.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -377,4 +379,37 @@ fn a_renewal_waits_for_another_that_is_under_way() {
     assert!(key() == before, "it did not wait");
     lock.unlock().unwrap();
     assert!(renewal.wait().unwrap().success() && key() != before);
+}
+
+/// Bug N196. `add` prints its forecast between reading the node's entry and giving its order, so
+/// a full standard error holds it there.
+#[test]
+#[should_panic(expected = "the move is lost")]
+fn a_confirmed_move_outlasts_an_addition_that_overlaps_it() {
+    let mut fleet = Fleet::start(1, "");
+    fleet.spare();
+    fleet.status(1);
+    let (mut reader, mut full) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let mut add = Command::new(HAWSER)
+        .args(["admin", "add", "n1", "--federation"])
+        .arg(fleet.dir.path())
+        .stdout(Stdio::null())
+        .stderr(OwnedFd::from(full))
+        .spawn()
+        .unwrap();
+    eventually("the addition to wait on descriptor 2", || {
+        let call = fs::read_to_string(format!("/proc/{}/syscall", add.id())).unwrap();
+        (call.split(' ').nth(1) == Some("0x2")).then_some(())
+    });
+    assert_eq!(standings(&fleet), ["active"]);
+
+    fleet.admin(&["move", &format!("n1,{}", fleet.address(7))]);
+    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    eventually("the addition to end", || add.try_wait().unwrap());
+    let is_added = add.wait().unwrap().success();
+    let listed = fleet.status(0)["nodes"][1]["entry"]["address"].take();
+    assert!(!is_added || listed == fleet.address(7), "the move is lost: n1 is at {listed}");
 }

@@ -324,3 +324,23 @@ fn a_device_takes_a_later_retention_whose_serial_it_has_seen_before() {
     }
     assert_eq!(world.phones[READER].device.retention().target_days(), 2);
 }
+
+/// What bug N186's fix leaves. A change's floor is an hour ahead of a repeat's.
+#[test]
+#[should_panic(expected = "the device keeps the lost period")]
+fn a_device_takes_a_repeat_of_the_restored_retention_within_an_hour_of_a_lost_change() {
+    let days_after = |minutes: u64| {
+        let (mut world, _) = World::with_group(2);
+        let sign = |days, at_ms| {
+            world.authority.retain(&Retention::default(), days, Shortening::KeepPromise, at_ms)
+        };
+        let signed = [sign(180, world.now_ms), sign(30, world.now_ms + minutes * 60_000)];
+        signed.map(|retention| {
+            world.tell(READER, retention);
+            world.run(100);
+            world.phones[READER].device.retention().target_days()
+        })
+    };
+    assert_eq!(days_after(61), [180, 30]);
+    assert_eq!(days_after(59), [180, 30], "the device keeps the lost period");
+}
