@@ -388,51 +388,48 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N140: Enrolling failed in a folder whose real path cannot be had](n140-enrolling-needed-the-real-path.md)
 - [N141: A newcomer read one message of a sender, and not the next](n141-a-newcomer-had-a-hole-in-a-senders-messages.md)
 - [N142: An order that changed nothing did not cancel its opposite](n142-an-order-that-changed-nothing-cancelled-nothing.md)
-- [N144: A node that stalls turns its queue of handshakes away](n144-a-stall-turns-the-queue-away.md)
-- [Soaking with the harsher faults](soaking-with-harsher-faults.md)
-- [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
-- [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)
 - [N143: The audit's `parting` scene raced the news of a removal](n143-the-parting-scene-raced-its-removal.md)
-- [The month's check takes recovery from restarts for a rise in latency](n147-the-months-check-takes-restarts-for-drift.md)
+- [N144: A node that stalls turns its queue of handshakes away](n144-a-stall-turns-the-queue-away.md)
 - [N145: An addition that had waited on a cut-off node undid a later move](n145-an-old-addition-undid-a-later-move.md)
 - [N146: Two commands that saved one folder at once failed](n146-two-commands-shared-one-draft.md)
+- [N147: The month's check takes recovery from restarts for a rise in latency](n147-the-months-check-takes-restarts-for-drift.md)
 - [N148: A stranger's backlog delays the first change after accepting](n148-a-backlog-delays-the-first-change.md)
+- [N149: A queued message failed, and no command said so](n149-a-queued-failure-was-hidden-by-another.md)
+- [N150: An addition that was made in part was called refused](n150-a-partial-addition-was-called-refused.md)
+- [N151: `status` said that nothing was queued while a new name or topic was](n151-status-left-out-a-queued-name.md)
 - [N152: A restored device kept an old name and topic, and gave them to newcomers](n152-a-restored-device-kept-an-old-name.md)
+- [N153: `read --follow` and `chat` printed messages that were gone before they began](n153-following-printed-what-was-gone.md)
+- [N154: A repeated `send --once` printed no line for a message that had disappeared](n154-a-repeated-send-printed-no-line.md)
+- [N155: A command erased what another had written in the operator's folder](n155-a-command-erased-what-another-wrote.md)
 - [N156: A waiting addition undid a later move or forget of a node that was never added](n156-an-addition-undid-a-move-or-forget.md)
+- [N157: Setting the retention that was already set did not cancel a shortening](n157-a-repeated-period-cancelled-no-shortening.md)
+- [N158: `relay --check` missed a widened address, and a log that it could not write](n158-the-check-missed-a-wider-address-and-the-logs-owner.md)
 - [N159: A waiting addition undid a move that was made while the node was leaving](n159-an-addition-undid-a-move-of-a-leaving-node.md)
+- [N160: A replacement left no node to take devices](n160-a-replacement-left-no-node-to-take-devices.md)
+- [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)
+- [N162: One crash left no node that took devices](n162-one-crash-left-no-node-for-devices.md)
 - [N163: Commands refused a member by what its device last knew](n163-a-member-was-refused-by-stale-state.md)
 - [N164: A suspended holder of the device made exit codes 4 and 6 false](n164-a-suspended-holder-made-exit-codes-false.md)
 - [N165: `leave` took an earlier departure for its own](n165-leave-took-an-old-departure-for-its-own.md)
+- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](n166-a-loss-during-a-change-stops-archiving.md)
 - [N167: A person whom the operator had suspended could remove everybody else](n167-a-suspended-person-removed-everybody.md)
+- [N168: A node with a full disk was counted as spare](n168-a-full-node-was-counted-as-spare.md)
 - [N169: Of two rollbacks, only the later was reported](n169-an-earlier-rollback-went-unreported.md)
-- [N173: A node whose fragment reads hung never gave its devices their history](n173-a-hung-disk-kept-history-from-its-devices.md)
-- [N175: A `save` that was killed left part of a file under its name](n175-a-killed-save-left-a-cut-file.md)
-- [N157: Setting the retention that was already set did not cancel a shortening](n157-a-repeated-period-cancelled-no-shortening.md)
-- [N155: A command erased what another had written in the operator's folder](n155-a-command-erased-what-another-wrote.md)
-- [N160: A replacement left no node to take devices](n160-a-replacement-left-no-node-to-take-devices.md)
-- [N158: `relay --check` missed a widened address, and a log that it could not write](n158-the-check-missed-a-wider-address-and-the-logs-owner.md)
-- [N171: The load generator's full disk also refused writes to the witness](n171-a-full-disk-fault-struck-the-witness.md)
-- [N150: An addition that was made in part was called refused](n150-a-partial-addition-was-called-refused.md)
-- [N149: A queued message failed, and no command said so](n149-a-queued-failure-was-hidden-by-another.md)
-- [N153: `read --follow` and `chat` printed messages that were gone before they began](n153-following-printed-what-was-gone.md)
-- [N151: `status` said that nothing was queued while a new name or topic was](n151-status-left-out-a-queued-name.md)
-- [N154: A repeated `send --once` printed no line for a message that had disappeared](n154-a-repeated-send-printed-no-line.md)
-- [N162: One crash left no node that took devices](n162-one-crash-left-no-node-for-devices.md)
-- [N180: Drained nodes split the vote](n180-drained-nodes-split-the-vote.md)
-- [N161: A device whose enrolment and revocation were both lost enrolled again](n161-a-forgotten-device-enrolled-again.md)
 - [N170: Nodes that were moved ahead of time lost each other, and their operator](n170-nodes-that-were-moved-ahead-lost-each-other.md)
+- [N171: The load generator's full disk also refused writes to the witness](n171-a-full-disk-fault-struck-the-witness.md)
 - [N172: A deposed leader said that a suspension was lifted](n172-a-deposed-leader-lifted-no-suspension.md)
-- [N182: A surge on thin links can still put nodes out of touch](n182-a-surge-can-still-put-nodes-out-of-touch.md)
+- [N173: A node whose fragment reads hung never gave its devices their history](n173-a-hung-disk-kept-history-from-its-devices.md)
 - [N174: After a fast clock was put right, the web app went on erasing messages early](n174-a-fast-clock-went-on-erasing-messages.md)
+- [N175: A `save` that was killed left part of a file under its name](n175-a-killed-save-left-a-cut-file.md)
 - [N176: A queued name undid a later one](n176-a-queued-name-undid-a-later-one.md)
 - [N177: A queued display name was set again after a restore, and undid a later one](n177-a-queued-display-name-undid-a-later-one.md)
-- [N181: "Send again" made a disappearing message permanent](n181-send-again-made-a-message-permanent.md)
-- [N183: A new key that was waiting hid the refusal of a suspended person's removal](n183-a-waiting-key-hid-a-refusal.md)
-- [N184: A repeat of the name that could not be posted held up `status` and `leave`](n184-a-repeat-held-up-status-and-leave.md)
-- [N166: A minority that dies during a change of the nodes can stop archiving, and then writes](n166-a-loss-during-a-change-stops-archiving.md)
-- [N168: A node with a full disk was counted as spare](n168-a-full-node-was-counted-as-spare.md)
 - [N178: The operator's commands gave six small wrong answers](n178-six-wrong-answers-of-the-operators-commands.md)
 - [N179: Adding a removed node again could hang, and then block a cold start](n179-a-removed-node-could-not-be-added-again.md)
+- [N180: Drained nodes split the vote](n180-drained-nodes-split-the-vote.md)
+- [N181: "Send again" made a disappearing message permanent](n181-send-again-made-a-message-permanent.md)
+- [N182: A surge on thin links can still put nodes out of touch](n182-a-surge-can-still-put-nodes-out-of-touch.md)
+- [N183: A new key that was waiting hid the refusal of a suspended person's removal](n183-a-waiting-key-hid-a-refusal.md)
+- [N184: A repeat of the name that could not be posted held up `status` and `leave`](n184-a-repeat-held-up-status-and-leave.md)
 - [N185: A waiting move of a node that was not listed undid a later addition](n185-a-waiting-move-undid-a-later-addition.md)
 - [N186: After a rollback a retention's serial was signed twice, and a device called an honest relay a liar](n186-a-retention-serial-was-signed-twice.md)
 - [N187: The dead last active node could not be replaced while drained ones stood in](n187-the-last-active-node-could-not-be-replaced.md)
@@ -443,3 +440,8 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N192: A device that wrote through stand-ins was stranded when they were replaced](n192-stand-ins-did-not-name-their-successors.md)
 - [N193: A command ended before its device had posted the repeat of a name](n193-a-command-ended-before-its-repeat.md)
 - [N194: A name that was queued inside a gap undid a later one](n194-a-name-queued-in-a-gap-undid-a-later-one.md)
+- [N195: A node that cannot write fragments is counted as spare](n195-a-node-that-cannot-write-fragments-is-counted-as-spare.md)
+- [N196: A confirmed move is lost to an addition that overlaps it](n196-an-overlapping-addition-undoes-a-move.md)
+- [Soaking with the harsher faults](soaking-with-harsher-faults.md)
+- [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
+- [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

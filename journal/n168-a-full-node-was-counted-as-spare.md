@@ -16,4 +16,4 @@ Another node was killed, and writes stopped. That breaks promise D30.
 
 **Test.** `a_node_with_no_room_for_messages_is_not_counted_as_spare` fails without the fix.
 
-**Attacked independently** on real relays. That found N195.
+**Attacked independently** on real relays. That found [N195](n195-a-node-that-cannot-write-fragments-is-counted-as-spare.md).

@@ -15,4 +15,4 @@ That breaks promise D102. [N156's fix](n156-an-addition-undid-a-move-or-forget.m
 
 **Test.** `a_move_that_waited_on_a_cut_off_node_does_not_undo_the_addresses_of_a_later_addition` fails without the fix.
 
-**Attacked independently** on real relays. That found N196, which is older.
+**Attacked independently** on real relays. That found [N196](n196-an-overlapping-addition-undoes-a-move.md), which is older.
