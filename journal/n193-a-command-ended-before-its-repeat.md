@@ -13,3 +13,5 @@ Found by: an independent tester of the fix of N184.
 **Cost.** While such a message cannot be posted, as on full disks, commands that catch up take 5 s longer.
 
 **Test.** `status_posts_the_repeat_of_a_name_and_a_topic_before_it_ends` fails without the fix.
+
+**Attacked independently** on real relays. That found [N197](n197-a-stale-repeat-cut-catching-up-short.md), which the fix had caused.

@@ -10,6 +10,8 @@ Found by: an independent tester of the fix of N176.
 
 **Fix.** A device does so again when it rejoins without having been able to read.
 
-**Cost.** A name that waited through a rejoin is refused even if nobody set another, and its user must ask again.
+**Cost.** A name that an earlier command left waiting through a rejoin is refused even if nobody set another, and its user must ask again.
 
 **Test.** `a_name_that_was_queued_inside_a_gap_does_not_undo_a_later_one` fails without the fix.
+
+**Attacked independently** on real relays. A name whose command is still running is spared, and can still replace a later one. That is now part of [N176](n176-a-queued-name-undid-a-later-one.md), and has no test of its own.

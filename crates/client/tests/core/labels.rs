@@ -151,6 +151,21 @@ fn a_queued_name_does_not_undo_a_later_one() {
 }
 
 #[test]
+fn a_device_that_was_removed_with_a_repeat_due_has_nothing_to_post() {
+    let (mut world, group) = World::with_group(3);
+    let eve = world.enrol("eve");
+    edit(&mut world, 0, group, Some("dock 9"), None);
+    world.settle();
+    world.go_offline(0);
+    world.grant(1, group, Wish::Add(vec![world.id(eve)]));
+    world.grant(1, group, Wish::Remove(vec![world.id(0)]));
+    world.go_online(0);
+    world.settle();
+    assert_eq!(world.view(0, group).status(), hawser_client::Status::Removed);
+    assert!(!world.view(0, group).is_posting());
+}
+
+#[test]
 fn a_name_that_was_queued_inside_a_gap_does_not_undo_a_later_one() {
     let (mut world, group) = World::with_group(3);
     let backup = world.phones[1].disk.clone();
