@@ -13,3 +13,5 @@ Found by: an independent tester of the fix of N163.
 **Cost.** While a leave is queued, those four commands can take 5 s to look for a relay, and 5 s to wait for the leave, before they are refused.
 
 **Test.** `a_queued_leave_that_is_moot_refuses_no_command` fails without the fix.
+
+**Attacked independently** on real relays. Nothing new was found.

@@ -21,3 +21,5 @@ Open: `notify` can print a message that is deleted later in the same backlog, an
 **What is left.** No fix has been built for the other two. The second needs the processes to share how far a backlog has come, through the store. The third needs that too, and a bound on what `notify` holds back. By reading, `chat` shares the second, and the third for its other groups.
 
 **Tests.** `an_edit_of_another_message_does_not_hide_one_that_has_just_run_out` fails without the fix. `notify_prints_nothing_that_is_deleted_later_in_a_backlog` is expected to fail. The second case has no test, as it depends on a race between two processes.
+
+**Attacked independently** on real relays. Nothing new was found.

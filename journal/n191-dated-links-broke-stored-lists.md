@@ -13,3 +13,5 @@ Found by: an independent tester of the fix of N161.
 **Cost.** The protocol has one more label.
 
 **Test.** `a_link_without_a_date_is_signed_as_it_was_before_links_had_dates` fails without the fix.
+
+**Attacked independently** on real relays. Nothing new was found.

@@ -13,3 +13,5 @@ Found by: an independent tester of the fix of N162.
 **Cost.** A device may dial a joining node in vain. By reading, a device still does not learn of the joiners during a plain `add`, whose digest does not change either. It is stranded only if every relay that it knew is then lost, which is M9.
 
 **Test.** `a_phone_that_writes_through_stand_ins_learns_of_the_nodes_that_replace_them` fails without the fix.
+
+**Attacked independently** on real relays. Nothing new was found.

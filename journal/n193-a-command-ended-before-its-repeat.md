@@ -10,7 +10,7 @@ Found by: an independent tester of the fix of N184.
 
 **Fix.** After the user's own queue, a command waits for up to 5 s for those messages, and does not fail if they are still waiting.
 
-**Cost.** While such a message cannot be posted, as on full disks, commands that catch up take 5 s longer.
+**Cost.** While such a message cannot be posted, as on full disks, commands that catch up take 5 s longer, whatever their `--timeout`.
 
 **Test.** `status_posts_the_repeat_of_a_name_and_a_topic_before_it_ends` fails without the fix.
 
