@@ -14,3 +14,5 @@ Neither order of the two gives that, since after a `move` the `add` is refused u
 **Why it is open.** No fix was tried, for lack of time. Repeating the `move` should put the address right, though that was not tried either.
 
 **Test.** `a_confirmed_move_outlasts_an_addition_that_overlaps_it` is expected to fail. It holds the `add` just before its first order while the `move` runs.
+
+In a later run of the same race, some pairs left the cluster with the new address and `federation.toml` without it. That was not traced.
