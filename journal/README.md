@@ -444,6 +444,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N196: A confirmed move is lost to an addition that overlaps it](n196-an-overlapping-addition-undoes-a-move.md)
 - [N197: A repeat that was due in a lost group cut every later catching up short](n197-a-stale-repeat-cut-catching-up-short.md)
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](n198-a-strangers-devices-overtook-a-rejoin.md)
+- [N199: Work that waits in one group ends a command before its device has rejoined another](n199-a-busy-group-cuts-catching-up-short.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

@@ -14,3 +14,5 @@ That breaks promises D51 and D61. [N193's fix](n193-a-command-ended-before-its-r
 **Cost.** None.
 
 **Test.** `a_device_that_was_removed_with_a_repeat_due_has_nothing_to_post` fails without the fix.
+
+**Attacked independently** on real relays. The fix held, and that found [N199](n199-a-busy-group-cuts-catching-up-short.md), which is older.

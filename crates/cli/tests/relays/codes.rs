@@ -148,6 +148,28 @@ fn status_posts_the_repeat_of_a_name_and_a_topic_before_it_ends() {
     assert_eq!([&shown["name"], &shown["topic"]], ["Dock", "Cranes"]);
 }
 
+/// Bug N199. A suspension stands in for a slow link, and keeps the rejoin from ending.
+#[test]
+#[should_panic(expected = "it has ended before the rejoin")]
+fn a_leave_that_waits_in_one_group_does_not_end_the_wait_for_a_rejoin_of_another() {
+    let fleet = Fleet::start(1, "");
+    let (ada, _bram) = (Member::enrol(&fleet, "ada", 0), Member::enrol(&fleet, "bram", 0));
+    let [quay, dock] = ["Quay", "Dock"].map(|name| ada.ok(&["create", name, "bram"]).remove(0));
+    let device = ada.ok(&["status"]).remove(0);
+    // Bram is offline, so nobody commits this.
+    ada.ok(&["leave", text(&dock["group"])]);
+    let backup = ada.home.with_extension("copy");
+    assert!(Command::new("cp").arg("-a").args([&ada.home, &backup]).status().unwrap().success());
+    ada.ok(&["rotate", "Quay"]);
+    fleet.admin(&["suspend", text(&quay["group"]), text(&device["device"])]);
+    fs::remove_dir_all(&ada.home).unwrap();
+    fs::rename(backup, &ada.home).unwrap();
+
+    let status = ada.command(&["status"]).output().unwrap();
+    assert_eq!(ada.ok(&["show", "Quay"])[0]["status"], "rejoining");
+    assert!(!status.status.success(), "it has ended before the rejoin");
+}
+
 #[test]
 fn a_closed_pipe_changes_no_exit_code() {
     let mut fleet = Fleet::start(3, "");
