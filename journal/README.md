@@ -445,6 +445,7 @@ One entry for each bug: how it showed, its cause, its fix and the test that show
 - [N197: A repeat that was due in a lost group cut every later catching up short](n197-a-stale-repeat-cut-catching-up-short.md)
 - [N198: A stranger's devices overtook a rejoin of the stranger's group](n198-a-strangers-devices-overtook-a-rejoin.md)
 - [N199: Work that waits in one group ends a command before its device has rejoined another](n199-a-busy-group-cuts-catching-up-short.md)
+- [N200: A drained node can take devices](n200-a-drained-node-can-take-devices.md)
 - [Soaking with the harsher faults](soaking-with-harsher-faults.md)
 - [The hostile simulator's bounds were tightened again](the-hostile-bounds-were-tightened-again.md)
 - [The checks that had been eased were looked at again](the-eased-checks-were-looked-at-again.md)

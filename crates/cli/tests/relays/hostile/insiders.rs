@@ -424,8 +424,6 @@ fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new
         quay.handsets[ana].events.contains(&Event::Revoked { device, result: Ok(()) })
             && quay.handsets[0].device.group(other).unwrap().member(device).is_none()
     });
-    // The departure has that member look up the true list. If it gets no answer, that is A25.
-    quay.settle();
     quay.set_online(ana, false);
     copy_folders(&mut quay.fleet, &[0, 1, 2], "backup", "data");
     quay.set_online(stolen, true);
