@@ -35,6 +35,7 @@ mod inbox;
 mod isolation;
 mod label;
 mod lists;
+mod migration;
 #[cfg(feature = "native")]
 pub mod native;
 mod outlet;

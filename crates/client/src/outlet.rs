@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use hawser_protocol::wire::Request;
 
 use crate::event::Event;
-use crate::store::Key;
+use crate::store::{Changes, Key};
 
 /// A queue that has grown beyond this gives its memory back when it empties.
 const SPARE_EVENTS: usize = 4;
@@ -25,6 +25,8 @@ pub(crate) struct Outlet {
     /// What has changed since the last batch, and what waits for the next.
     changed: BTreeSet<Key>,
     staged: Held,
+    /// What a migration changed, which leads the first batch.
+    migrated: Changes,
     /// What waits for the batch that is being saved.
     saving: Option<Held>,
     requests: Vec<Request>,
@@ -41,6 +43,18 @@ impl Outlet {
         if self.persistent {
             self.changed.insert(key);
         }
+    }
+
+    /// Has the next batch begin with these changes, and holds everything back until it is saved.
+    pub(crate) fn stage_migration(&mut self, changes: Changes) {
+        if self.persistent && !changes.is_empty() {
+            self.migrated = changes;
+            self.touch(Key::Format);
+        }
+    }
+
+    pub(crate) fn take_migration(&mut self) -> Changes {
+        std::mem::take(&mut self.migrated)
     }
 
     pub(crate) fn request(&mut self, request: Request) {

@@ -10,6 +10,7 @@
 //! that was [delayed](Kind::Delayed), which enters when it can be read, with the log's time.
 
 mod errands;
+mod released;
 mod scribe;
 
 use bytes::Bytes;
@@ -22,6 +23,10 @@ use crate::store::{LoadError, decode, encode};
 use crate::wish::WishId;
 pub use errands::Errands;
 pub use scribe::Scribe;
+
+/// The version of a stored entry. It follows the group and the time, where release 0.1.0, whose
+/// entries had no version, put an `Option`'s tag of 0 or 1.
+const ENTRY_VERSION: u8 = 2;
 
 /// Counts a device's entries from 1, across all its groups. 0 is before the first.
 pub type Position = u64;
@@ -203,12 +208,22 @@ pub enum Cause {
 impl Entry {
     /// The entry as a driver stores it.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(self)
+        let Self { group, time_ms, ends, kind } = self;
+        encode(&(group, time_ms, ENTRY_VERSION, ends, kind))
     }
 
     /// The entry that was stored so.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, LoadError> {
-        decode(bytes)
+        let (_, _, version): (GroupId, u64, u8) =
+            postcard::from_bytes(bytes).map_err(|_| LoadError::Damaged)?;
+        match version {
+            0 | 1 => released::read(bytes),
+            ENTRY_VERSION => {
+                let (group, time_ms, _, ends, kind): (_, _, u8, _, _) = decode(bytes)?;
+                Ok(Self { group, time_ms, ends, kind })
+            }
+            other => Err(LoadError::Format(other.into())),
+        }
     }
 
     /// The file that it carries, if it is a message with one.

@@ -1,17 +1,31 @@
 //! How the sequencer's own data is stored: a version byte, then postcard.
+//!
+//! Five types are stored: `LogEntry`, `Snapshot`, and the archive's `EpochStart`, `Welcomes` and
+//! `Checkpoint`. Nothing is rewritten in place. Old bytes are converted each time they are read, so
+//! a log or a segment may mix versions, and a crash cannot interrupt a migration.
+//!
+//! A new variant at the end of an enum needs nothing more. For any other change of layout, copy the
+//! released type into a `v9` module, with the types that enclose it up to the stored one. Implement
+//! `From<v9::Snapshot> for Snapshot`, say, and read it with [`decode_or_migrate`]. The conversion
+//! must depend on nothing but its input, as every replica must reach the same state.
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
 
-const VERSION: u8 = 9;
+/// The version that is written. It rises once in each release that changes a stored type.
+const VERSION: u8 = 10;
+/// The version that release 0.1.0 wrote.
+const V9: u8 = 9;
 
 /// Stored bytes that this build cannot read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
     /// They were written by another version.
-    #[error("stored data has format {0}, but this relay reads format {VERSION}; upgrade it")]
+    #[error(
+        "stored data has format {0}, but this relay reads formats {V9} to {VERSION}; upgrade it"
+    )]
     Version(u8),
     /// They do not parse.
     #[error("stored data is malformed")]
@@ -35,14 +49,22 @@ pub(crate) fn sorted<K: Ord + Serialize, V: Serialize, S: Serializer>(
     to.collect_map(pairs)
 }
 
+/// Reads a type whose layout is the same in every version.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    postcard::from_bytes(body(bytes)?).map_err(|_| Unreadable::Malformed)
+    decode_or_migrate::<T, T>(bytes)
 }
 
-fn body(bytes: &[u8]) -> Result<&[u8], Unreadable> {
-    match bytes {
-        [VERSION, rest @ ..] => Ok(rest),
-        [other, ..] => Err(Unreadable::Version(*other)),
-        [] => Err(Unreadable::Malformed),
-    }
+/// Reads a type that version 9 stored as `Old`.
+pub(crate) fn decode_or_migrate<Old, T>(bytes: &[u8]) -> Result<T, Unreadable>
+where
+    Old: DeserializeOwned + Into<T>,
+    T: DeserializeOwned,
+{
+    let value = match bytes {
+        [VERSION, body @ ..] => postcard::from_bytes(body).ok(),
+        [V9, body @ ..] => postcard::from_bytes(body).ok().map(Old::into),
+        [other, ..] => return Err(Unreadable::Version(*other)),
+        [] => None,
+    };
+    value.ok_or(Unreadable::Malformed)
 }

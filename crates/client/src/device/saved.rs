@@ -7,12 +7,12 @@ use bytes::Bytes;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::{Enrolment, Federation, Message};
 use hawser_protocol::{GroupId, Identity};
-use zeroize::Zeroizing;
 
 use super::Device;
 use crate::chance::Chance;
 use crate::config::Config;
 use crate::group::Group;
+use crate::migration;
 use crate::store::{Batch, FORMAT, Key, LoadError, Part, decode, encode};
 
 impl Device {
@@ -40,17 +40,14 @@ impl Device {
         config: Config,
         seed: [u8; 32],
     ) -> Result<Self, LoadError> {
-        let pairs: Vec<_> =
-            pairs.into_iter().map(|(key, value)| (key, Zeroizing::new(value))).collect();
-        check_format(&pairs)?;
-        let values = pairs.iter().map(|(key, value)| Ok((decode(key)?, &value[..])));
-        let values: BTreeMap<Key, &[u8]> = values.collect::<Result<_, LoadError>>()?;
+        let (values, migrated) = migration::read(pairs)?;
         let (identity, federation) =
             load_identity(values.get(&Key::Identity).ok_or(LoadError::Damaged)?)?;
         let mut device = Self::assemble(identity, Arc::new(federation), config, Chance::new(seed));
         let mut groups: BTreeMap<GroupId, Vec<(Part, &[u8])>> = BTreeMap::new();
-        for (key, value) in values {
-            match key {
+        device.cx.outlet.stage_migration(migrated);
+        for (key, value) in &values {
+            match key.clone() {
                 Key::Format | Key::Identity => {}
                 Key::Shelf => device.shelf.ledger = decode(value)?,
                 Key::Leaf(number) => device.shelf.load_leaf(number, value)?,
@@ -77,7 +74,11 @@ impl Device {
     /// this is called, the more it covers for the same cost.
     pub fn poll_batch(&mut self) -> Option<Batch> {
         let (keys, events) = self.cx.outlet.begin_batch()?;
-        let mut changes = Vec::with_capacity(keys.len());
+        let migrated = self.cx.outlet.take_migration().into_iter();
+        let mut changes = Vec::from_iter(
+            migrated.map(|(key, value)| (encode(&key), value.map(|it| it.to_vec()))),
+        );
+        changes.reserve(keys.len());
         let mut last_group = None;
         for key in keys {
             changes.push((encode(&key), self.save(&key)));
@@ -126,18 +127,6 @@ impl Device {
                 Some(encode(&self.cx.uploads.part(group, message, index)?))
             }
         }
-    }
-}
-
-fn check_format(pairs: &[(Vec<u8>, Zeroizing<Vec<u8>>)]) -> Result<(), LoadError> {
-    let format_key = encode(&Key::Format);
-    match pairs.iter().find(|(key, _)| *key == format_key) {
-        Some((_, value)) => match decode(value)? {
-            FORMAT => Ok(()),
-            other => Err(LoadError::Format(other)),
-        },
-        None if pairs.is_empty() => Err(LoadError::Empty),
-        None => Err(LoadError::Damaged),
     }
 }
 

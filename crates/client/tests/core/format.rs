@@ -1,11 +1,14 @@
-//! What a device stores cannot change unless its format's number does.
+//! What a release stored reads the same in every later one.
 //!
-//! A store with every kind of part is kept under that number. After changing the number, make the
-//! new one with `HAWSER_KEEP_STORE=1 cargo test -p hawser-client format::`, and delete the old.
+//! A store with every kind of part is kept for each released format. For a release with a new
+//! format, add one with `HAWSER_KEEP_STORE=1 cargo test -p hawser-client format::`.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 
+use hawser_client::timeline::{Entry, Errand, Kind};
 use hawser_client::{Config, Device, Wish};
+use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Policy, Subject};
 
 use crate::rescue::{come_back, cut_off, say, spoiling};
@@ -52,7 +55,7 @@ fn busy_store() -> Disk {
 /// What a device makes of a store, which must use up every byte of every value.
 fn reading(disk: Disk) -> String {
     let device = Device::resume(disk, Config::default(), [1; 32]);
-    let device = device.expect("the stored layout has changed, so the format's number must");
+    let device = device.expect("the stored layout has changed, so it needs a migration");
     let views = device.groups().map(|it| {
         let (unsent, wishes) = (Vec::from_iter(it.unsent()), Vec::from_iter(it.wishes()));
         let place = (it.name(), it.status(), it.cursor(), it.agreement(), it.doubt(), it.delayed());
@@ -61,18 +64,57 @@ fn reading(disk: Disk) -> String {
     views.collect()
 }
 
+fn stores() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores")
+}
+
+/// Each released store, with what its own release made of it.
+fn released_stores() -> Vec<(String, Disk)> {
+    let files = std::fs::read_dir(stores()).unwrap();
+    let files = files.map(|file| std::fs::read(file.unwrap().path()).unwrap());
+    let kept = Vec::from_iter(files.map(|bytes| postcard::from_bytes(&bytes).unwrap()));
+    assert!(!kept.is_empty());
+    kept
+}
+
 #[test]
-fn a_store_of_the_present_format_reads_as_it_did_when_it_was_written() {
-    let fresh = busy_store();
-    let path = format!("{}/tests/stores/{}", env!("CARGO_MANIFEST_DIR"), fresh[&vec![0]][0]);
-    // This writes the store that later builds must still read. It is off so that the test compares
-    // with the store that was kept. Set it once, after changing the format's number. The gain was
-    // not measured, and no journal entry covers it.
+fn a_released_store_reads_as_it_did_when_it_was_written() {
+    for (then, disk) in released_stores() {
+        assert_eq!(reading(disk), then);
+    }
+}
+
+#[test]
+fn the_first_batch_brings_a_released_store_wholly_to_the_present_format() {
+    let (fresh, format_key) = (busy_store(), vec![0]);
+    // This writes the store that later releases must still read. It is off because a format keeps
+    // changing until it is released. Set it once for each release. See journal/stored-formats.md.
     if std::env::var_os("HAWSER_KEEP_STORE").is_some() {
         let kept = postcard::to_stdvec(&(reading(fresh.clone()), &fresh)).unwrap();
-        std::fs::File::create_new(&path).unwrap().write_all(&kept).unwrap();
+        let path = stores().join(fresh[&format_key][0].to_string());
+        std::fs::File::create_new(path).unwrap().write_all(&kept).unwrap();
     }
-    let kept = std::fs::read(path).expect("no store of this format has been kept yet");
-    let (then, disk): (String, Disk) = postcard::from_bytes(&kept).unwrap();
-    assert_eq!(reading(disk), then);
+    for (then, mut disk) in released_stores() {
+        let mut device = Device::resume(disk.clone(), Config::default(), [1; 32]).unwrap();
+        for (key, value) in device.poll_batch().unwrap_or_default().changes {
+            match value {
+                Some(value) => disk.insert(key, value),
+                None => disk.remove(&key),
+            };
+        }
+        assert_eq!(disk[&format_key], fresh[&format_key]);
+        assert_eq!(reading(disk), then);
+    }
+}
+
+#[test]
+fn timeline_entries_of_the_released_and_the_present_version_read_alike() {
+    let group = GroupId::default();
+    for ends in [None, Some(Errand::Creation)] {
+        let entry = Entry { group, time_ms: 5, ends, kind: Kind::Removed { epoch: 7 } };
+        let mut released = postcard::to_stdvec(&group).unwrap();
+        released.extend(if ends.is_some() { &[5, 1, 0, 2, 7][..] } else { &[5, 0, 2, 7] });
+        assert_eq!(Entry::from_bytes(&released).as_ref(), Ok(&entry));
+        assert_eq!(Entry::from_bytes(&entry.to_bytes()), Ok(entry));
+    }
 }
